@@ -1,0 +1,1 @@
+"""Tollgate: a merge gate whose main only ever holds trees that were tested."""

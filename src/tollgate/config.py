@@ -1,0 +1,150 @@
+"""The one TOML file that configures every role."""
+
+import hashlib
+import re
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, field
+
+from tollgate.errors import TollgateError
+
+Count = Annotated[int, Meta(ge=1)]
+Seconds = Annotated[float, Meta(gt=0)]
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+Url = Annotated[str, Meta(pattern=r"^https?://[^/\s]+\Z")]
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Repo(Section, kw_only=True):
+    url: Annotated[str, Meta(pattern=r"^[^-]")]
+    branch: Annotated[str, Meta(pattern=r"^\w[\w./-]*\Z")] = "main"
+    merge_method: Literal["merge", "squash"] = "merge"
+    dry_run: bool = False
+    poll_seconds: Seconds = 1.0
+    timeout_seconds: Seconds = 60.0
+    committer_name: str = "Tollgate"
+    committer_email: str = "tollgate@localhost"
+
+
+class Job(Section, kw_only=True):
+    name: Name = "test"
+    command: Annotated[str, Meta(min_length=1)]
+    shards: Annotated[int, Meta(ge=1, le=256)] = 1
+    timeout_seconds: Seconds = 7200.0
+    # A log line that matches fails the shard at once. The group `test`, if any, names the test.
+    failure_pattern: str | None = None
+    # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
+    junit: str | None = None
+    runner: Name = "shell"
+
+    def __post_init__(self) -> None:
+        try:
+            re.compile(self.failure_pattern or "")
+        except re.error as error:
+            raise ValueError(f"failure_pattern is not a regular expression: {error}") from None
+
+
+class Queue(Section, kw_only=True):
+    policy: Literal["classic", "wide", "scouted"] = "classic"
+    max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
+    # Unset: one build's worth.
+    min_workers: Count | None = None
+    # Unset: the policy's own start.
+    window_start: Count | None = None
+    window_floor: Count = 3
+    window_ceiling: Count | None = None
+    window_increase: Annotated[int, Meta(ge=0)] = 1
+    window_divisor: Count = 2
+    # Globs of project directories. Other files belong to their directory, cut at `project_depth`.
+    projects: tuple[str, ...] = ()
+    project_depth: Count = 3
+
+
+class Cluster(Section, kw_only=True):
+    """Every long-lived process by name, with the address at which the others reach it."""
+
+    coordinators: dict[Name, Url] = field(default_factory=dict)
+    cells: dict[Name, Url] = field(default_factory=dict)
+    # Empty: the embedded SQLite store. A member uses its URL's port and the next two.
+    stores: dict[Name, Url] = field(default_factory=dict)
+    sqlite_file: str = "store.sqlite"
+    lease_seconds: Seconds = 2.0
+    worker_lease_seconds: Seconds = 10.0
+
+
+class Security(Section, kw_only=True):
+    tokens_dir: str = "tokens"
+    tls_ca: str | None = None
+    tls_cert: str | None = None
+    tls_key: str | None = None
+    allow_plain: bool = False
+    # The account that jobs run as, so that they can't read the worker's token.
+    job_user: str | None = None
+
+
+class Retention(Section, kw_only=True):
+    """Verdicts and their deciding builds are kept for good. These bound everything else."""
+
+    records: Annotated[int, Meta(ge=10_000)] = 1_000_000
+    builds: Annotated[int, Meta(ge=1000)] = 200_000
+    log_days: Seconds = 14.0
+    log_bytes_per_shard: Count = 8 * 2**20
+    log_bytes_per_cell: Count = 20 * 2**30
+
+
+class Gitea(Section, kw_only=True):
+    url: Annotated[str, Meta(pattern=r"^https?://")]
+    repo: Annotated[str, Meta(pattern=r"^[\w.-]+/[\w.-]+\Z")]
+    # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
+    dashboard_url: str | None = None
+    sync_seconds: Seconds = 30.0
+
+
+class Config(Section, kw_only=True):
+    repo: Repo
+    jobs: Annotated[tuple[Job, ...], Meta(min_length=1)]
+    queue: Queue = Queue()
+    cluster: Cluster = field(default_factory=Cluster)
+    security: Security = Security()
+    retention: Retention = Retention()
+    gitea: Gitea | None = None
+
+    def __post_init__(self) -> None:
+        if len({job.name for job in self.jobs}) < len(self.jobs):
+            raise ValueError("two jobs have the same name")
+        if len(self.cluster.stores) not in (0, 3):
+            raise ValueError("cluster.stores must list three members, or none for SQLite")
+
+    @property
+    def shards(self) -> int:
+        """Workers that one build holds."""
+        return sum(job.shards for job in self.jobs)
+
+    @property
+    def job_digest(self) -> str:
+        """Names the job definitions. A build counts only under the digest that it ran with."""
+        return hashlib.sha256(msgspec.json.encode(self.jobs, order="sorted")).hexdigest()[:16]
+
+
+def load_config(path: Path) -> Config:
+    """Reads `path`. Relative file names in it are taken from its directory."""
+    try:
+        config = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise TollgateError(f"{path}: {error}") from None
+    folder = path.resolve().parent
+    files = {
+        name: str(folder / value)
+        for name in ("tokens_dir", "tls_ca", "tls_cert", "tls_key")
+        if (value := getattr(config.security, name))
+    }
+    return msgspec.structs.replace(
+        config,
+        security=msgspec.structs.replace(config.security, **files),
+        cluster=msgspec.structs.replace(config.cluster, sqlite_file=str(folder / config.cluster.sqlite_file)),
+    )

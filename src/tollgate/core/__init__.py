@@ -1,0 +1,1 @@
+"""The pure state machine: no I/O, no clock, no randomness. Start with `gate.py`."""

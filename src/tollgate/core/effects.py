@@ -1,0 +1,42 @@
+"""What the gate asks of the world. Act on an effect only after the records before it are stored."""
+
+from msgspec import Struct
+
+from tollgate.core.model import Landing
+
+
+class Assemble(Struct, frozen=True):
+    """Merge this candidate, and any unmerged ones above it. Answer with `assembled` or `conflicted`."""
+
+    candidate: int
+
+
+class Dispatch(Struct, frozen=True):
+    """Run this build on `shards` workers. A lower `priority` is served first."""
+
+    build: int
+    tree: str
+    shards: int
+    attempt: int
+    priority: int
+    # Machines on which an earlier try hung or was lost.
+    avoid: tuple[str, ...] = ()
+
+
+class Release(Struct, frozen=True):
+    """The build has ended: stop what is left of it, and free its workers."""
+
+    build: int
+
+
+class Push(Struct, frozen=True):
+    """Push this landing. Answer with `landed` or `not_landed`, once the outcome is certain."""
+
+    landing: Landing
+
+
+class ReadMain(Struct, frozen=True):
+    """A verdict is due. Read the origin's main, and answer with `main_read` or `main_moved`."""
+
+
+Effect = Assemble | Dispatch | Release | Push | ReadMain

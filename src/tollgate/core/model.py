@@ -1,0 +1,151 @@
+"""The things that the gate keeps track of.
+
+Candidates form a tree whose root is main. With A, B and C queued and B in doubt:
+
+    main ── A ─┬─ B          B's own build decides B, once A has landed
+               └─ C          C is built on what is expected to land
+
+Each candidate is merged once, and a build is one attempt to test one candidate. A landing moves the
+root down the tree. Whatever hangs off the path that it took is void.
+"""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
+BuildKind = Literal["chain", "scout", "main"]
+BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
+Reason = Literal["tests", "conflict", "parent", "timeout"]
+Outcome = Literal["passed", "failed", "timeout"]
+
+
+class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
+    """The facts of a request to merge one commit. Ids rise in order of acknowledgement."""
+
+    id: int
+    commit: str
+    key: str
+    author: str = ""
+    title: str = ""
+    ref: str | None = None
+    after: int | None = None
+    # The commits between main and `commit`, newest first.
+    covers: tuple[str, ...] = ()
+    # The changed paths, or a sample of them across directories if there are many.
+    paths: tuple[str, ...] = ()
+    # Changes that must land first and have not. One that failed stays here for good.
+    needs: tuple[int, ...] = ()
+
+
+class Change(Approval, kw_only=True):
+    approved_at: float
+    # Sorts the queue. Only `promote` makes it differ from the order of ids.
+    place: int
+    urgent: bool = False
+    other_keys: tuple[str, ...] = ()
+    state: ChangeState = "queued"
+    ended_at: float | None = None
+    # The deciding build.
+    build: int | None = None
+    reason: Reason | None = None
+    merged_as: str | None = None
+    # How it ended, in words.
+    note: str = ""
+    builds: list[int] = field(default_factory=list)
+    candidates: list[int] = field(default_factory=list)
+
+
+class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
+    """A possible future of main: its parent plus one change. A root has neither."""
+
+    id: int
+    parent: int | None
+    change: int | None
+    depth: int
+    # None until it is assembled.
+    tree: str | None = None
+    # Why it can't be assembled, with the paths that conflict.
+    broken: Literal["conflict", "parent"] | None = None
+    conflicts: tuple[str, ...] = ()
+    # It can no longer become main, or decide anything.
+    void: bool = False
+    # By change id.
+    children: dict[int, int] = field(default_factory=dict)
+    builds: list[int] = field(default_factory=list)
+
+
+class Seat(Struct, frozen=True, gc=False):
+    """Where one shard runs."""
+
+    worker: str
+    machine: str
+
+
+class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
+    shard: int
+    worker: str
+    # The tree hash that the worker verified and ran.
+    tree: str
+    outcome: Outcome
+    # How long the job had run, by the worker's monotonic clock.
+    seconds: float
+    test: str | None = None
+    # The end of the log, for a shard that did not pass.
+    excerpt: str = ""
+
+
+class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
+    id: int
+    kind: BuildKind
+    candidate: int
+    change: int | None
+    # Main when it was planned, as a commit and as a candidate's depth.
+    base: str
+    base_depth: int
+    job: str
+    shards: int
+    # Whether its first failed shard stops the others.
+    fail_fast: bool = True
+    why: str = ""
+    planned_at: float
+    state: BuildState = "waiting"
+    # Which try at its tree this is, from 1. Set once the tree is known.
+    attempt: int = 0
+    started_at: float | None = None
+    # The index of the record that started it: an order that no clock can upset.
+    started_index: int = 0
+    # By shard.
+    seats: tuple[Seat, ...] = ()
+    results: list[ShardResult] = field(default_factory=list)
+    ended_at: float | None = None
+    reason: Reason | None = None
+    # Why it was cancelled or lost, or could not be assembled.
+    note: str = ""
+    # The machine that went away under it.
+    lost_machine: str | None = None
+
+    @property
+    def live(self) -> bool:
+        return self.state in ("waiting", "running")
+
+    @property
+    def failure(self) -> ShardResult | None:
+        """The first shard that did not pass."""
+        return next((result for result in self.results if result.outcome != "passed"), None)
+
+
+class Step(Struct, frozen=True, gc=False):
+    """One commit of a landing: the build that passed, and the changes that land on that pass."""
+
+    build: int
+    tree: str
+    changes: tuple[int, ...]
+
+
+class Landing(Struct, frozen=True, gc=False):
+    """The intent to push. `id` is unique across epochs, and the fence names it if the push happened."""
+
+    id: str
+    base: str
+    steps: tuple[Step, ...]

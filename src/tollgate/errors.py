@@ -1,0 +1,23 @@
+"""Errors whose text is meant for the person who caused them."""
+
+
+class TollgateError(Exception):
+    """Shown as one line by the command line, and as `{"error": ...}` with `status` by the API."""
+
+    status = 400
+
+
+class NotFound(TollgateError):
+    status = 404
+
+
+class Conflict(TollgateError):
+    """The request is well formed, but the present state rules it out."""
+
+    status = 409
+
+
+class Unavailable(TollgateError):
+    """No safe answer can be given now. The same request may be sent again."""
+
+    status = 503

@@ -1,0 +1,78 @@
+"""Listeners and outgoing connections, with the same TLS and error rules for every role."""
+
+import contextlib
+import ipaddress
+import ssl
+from collections.abc import AsyncIterator
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from yarl import URL
+
+from tollgate.config import Security
+from tollgate.errors import TollgateError
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def listen_host(url: str, security: Security) -> str:
+    """The interface to bind for `url`. Refuses plain HTTP beyond loopback unless it was asked for."""
+    address = URL(url)
+    host = address.host or ""
+    if address.scheme == "https" and not (security.tls_cert and security.tls_key):
+        raise TollgateError(f"{url} needs security.tls_cert and security.tls_key")
+    if is_loopback(host):
+        return "127.0.0.1" if host == "localhost" else host
+    if address.scheme != "https" and not security.allow_plain:
+        raise TollgateError(f"{url} would carry tokens in clear: use https, or set security.allow_plain")
+    return "0.0.0.0"
+
+
+@contextlib.asynccontextmanager
+async def serve(app: web.Application, url: str, security: Security) -> AsyncIterator[None]:
+    host, context = listen_host(url, security), None
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
+    await runner.setup()
+    try:
+        try:
+            if security.tls_cert and url.startswith("https"):
+                context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+                context.load_cert_chain(security.tls_cert, security.tls_key)
+            await web.TCPSite(runner, host, URL(url).port, ssl_context=context, backlog=4096).start()
+        except OSError as error:
+            raise TollgateError(f"can't listen on {url}: {error}") from None
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:
+    """A session with no overall deadline: each caller states its own."""
+    context = ssl.create_default_context(cafile=tls_ca) if tls_ca else True
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=context, limit=0),
+        timeout=aiohttp.ClientTimeout(total=None, sock_connect=3),
+    )
+
+
+def json_response(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+@web.middleware
+async def json_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except TollgateError as error:
+        return json_response({"error": str(error)}, error.status)
+    except msgspec.DecodeError as error:
+        return json_response({"error": f"bad request: {error}"}, 400)
+    except web.HTTPClientError as error:
+        return json_response({"error": error.text}, error.status)

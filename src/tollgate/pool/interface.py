@@ -1,0 +1,23 @@
+"""What the pool tells its owner. The core decides what each report is worth."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from tollgate.core.model import Seat, ShardResult
+
+
+class PoolListener(Protocol):
+    def pool_changed(self, live_workers: int, machines: int) -> None:
+        """The workers in service, busy or not, and the machines that they are on."""
+
+    def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
+        """May be repeated. False: this placement is not the build's, so stop it on those seats."""
+
+    def shard_ended(self, build: int, result: ShardResult) -> None:
+        """May be late or repeated. Report `build_started` first."""
+
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        """`machine` is set if a worker went away, and None if it reported an error of its own."""
+
+    async def stored(self) -> None:
+        """Returns once all that was reported so far is in the store: results may then be acknowledged."""

@@ -1,0 +1,69 @@
+"""What the coordinator needs from a store. It holds bytes, and knows nothing of changes or builds."""
+
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+import msgspec
+
+from tollgate.errors import Unavailable
+
+
+class StoreUnavailable(Unavailable):
+    """No quorum, or no answer. A write that raised this may still have been committed."""
+
+
+class Deposed(Unavailable):
+    """The term is over, and the write changed nothing."""
+
+
+class Term(msgspec.Struct, frozen=True):
+    """One coordinator's time as leader. Epochs only rise."""
+
+    epoch: int
+    name: str
+    url: str
+
+
+class Store(Protocol):
+    """Reads are linearizable. Writes are durable on return, and fenced: they fail once a later term began."""
+
+    async def leader(self) -> Term | None:
+        """The term whose lease is live."""
+
+    async def campaign(self, name: str, url: str, above_epoch: int = 0) -> Term | None:
+        """Begins a term, unless a lease is live. Its epoch is above all earlier ones and `above_epoch`."""
+
+    async def renew(self, term: Term) -> None: ...
+
+    async def resign(self, term: Term) -> None: ...
+
+    async def append(self, term: Term, first_index: int, records: Sequence[bytes]) -> None:
+        """Adds up to 1 MiB of records, all or none. The log starts at index 1 and has no gaps.
+
+        Safe to repeat with the same arguments. With no records, it only checks the fence.
+        """
+
+    async def read(self, after: int, limit: int) -> list[tuple[int, bytes]]:
+        """The first kept records above index `after`. Empty only at the log's end."""
+
+    async def trim(self, term: Term, through: int) -> None:
+        """Lets records up to index `through` go."""
+
+    async def put(self, term: Term, rows: Mapping[str, bytes]) -> None:
+        """Writes archive rows, any number of them, not atomically."""
+
+    async def get(self, keys: Sequence[str]) -> list[bytes | None]: ...
+
+    async def delete(self, term: Term, start: str, end: str) -> None:
+        """Deletes the archive rows with `start <= key < end`."""
+
+    async def save_snapshot(self, term: Term, data: bytes) -> None:
+        """Replaces the snapshot, of any size, atomically."""
+
+    async def load_snapshot(self) -> bytes | None: ...
+
+    async def close(self) -> None: ...
+
+
+# An archive row that a restore writes. The next leader catches up from the origin, then deletes it.
+RESTORED_KEY = "restored"

@@ -1,0 +1,57 @@
+"""Bearer tokens: one file per right, one token per line.
+
+A process presents the first line and accepts any. Files are read again when they change, so a token
+is rotated by adding the new one everywhere, moving it to the top, and deleting the old one.
+"""
+
+import hmac
+from pathlib import Path
+from typing import Literal
+
+from tollgate.errors import TollgateError
+
+# `cluster` is what coordinators, cells and store guards show each other.
+Right = Literal["viewer", "approver", "admin", "worker", "cluster"]
+
+
+class Unauthorized(TollgateError):
+    status = 401
+
+
+class Forbidden(TollgateError):
+    status = 403
+
+
+class Tokens:
+    def __init__(self, folder: str | Path) -> None:
+        self._folder = Path(folder)
+        self._cache: dict[str, tuple[tuple[int, int], list[str]]] = {}
+
+    def lines(self, name: str) -> list[str]:
+        path = self._folder / name
+        try:
+            stat = path.stat()
+        except FileNotFoundError:
+            return []
+        version = (stat.st_mtime_ns, stat.st_size)
+        if name not in self._cache or self._cache[name][0] != version:
+            self._cache[name] = (version, path.read_text(encoding="utf-8-sig").split())
+        return self._cache[name][1]
+
+    def own(self, name: str) -> str:
+        if not (lines := self.lines(name)):
+            raise TollgateError(f"{self._folder / name} is missing or empty: put the {name} token there")
+        return lines[0]
+
+    def header(self, right: Right) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.own(right)}"}
+
+    def require(self, authorization: str | None, *allowed: Right) -> Right:
+        """Returns the first of `allowed` that the Authorization header proves."""
+        shown = (authorization or "").removeprefix("Bearer ").strip().encode(errors="replace")
+        for right in (*allowed, "viewer", "approver", "admin", "worker", "cluster"):
+            if any(hmac.compare_digest(shown, token.encode()) for token in self.lines(right)):
+                if right not in allowed:
+                    raise Forbidden(f"this needs the {allowed[0]} token, and yours is the {right} token")
+                return right
+        raise Unauthorized("missing or wrong token: send `Authorization: Bearer TOKEN`")
