@@ -1,0 +1,1 @@
+"""Worker nodes: each runs one shard at a time and keeps its result until it is acknowledged."""

@@ -1,0 +1,61 @@
+"""The one interface behind which every kind of job runs.
+
+A worker fetches the build's objects, calls `prepare`, then calls `run` under the job's timeout. It
+stops either by cancelling the task. Any exception makes the build lost, and blames nobody.
+"""
+
+import functools
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from importlib.metadata import entry_points
+from pathlib import Path
+
+from msgspec import Struct
+
+from tollgate.config import Job
+from tollgate.errors import TollgateError
+from tollgate.packs.cache import ObjectCache
+
+LogSink = Callable[[bytes], None]
+
+
+class Assignment(Struct, frozen=True, kw_only=True):
+    build: int
+    # Which try at this tree it is, from 1.
+    attempt: int
+    tree: str
+    job: Job
+    # From 0, among the `job.shards` of this job.
+    shard: int
+
+
+class Verdict(Struct, frozen=True):
+    passed: bool
+    # The test that failed, if the job says.
+    test: str | None = None
+
+
+class Runner(ABC):
+    """Made anew for each shard. `dir` is its worker's own, and is kept from one shard to the next."""
+
+    def __init__(self, assignment: Assignment, cache: ObjectCache, dir: Path, job_user: str | None) -> None:
+        self.assignment = assignment
+        self.cache = cache
+        self.dir = dir
+        self.job_user = job_user
+
+    @abstractmethod
+    async def prepare(self) -> str:
+        """Gets ready to run, and returns the hash of the tree that it really has."""
+
+    @abstractmethod
+    async def run(self, log: LogSink) -> Verdict:
+        """Runs the job. However this ends, cancellation included, nothing of the job may be left running."""
+
+
+@functools.cache
+def runner_named(name: str) -> type[Runner]:
+    for entry in entry_points(group="tollgate.runners", name=name):
+        runner: type[Runner] = entry.load()
+        return runner
+    raise TollgateError(f"no runner named {name!r} is installed on this worker")
