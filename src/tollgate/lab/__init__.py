@@ -1,0 +1,1 @@
+"""Workloads, the simulator and the load driver. The gate itself never imports this package."""
