@@ -63,7 +63,7 @@ class Report(msgspec.Struct, kw_only=True):
         title = Text(f"{self.workload}, seed {self.seed}, policy {self.policy}")
         table = Table(title=title, title_justify="left", show_header=False, box=None, pad_edge=False)
         ended = f"{self.merged} merged, {self.failed} failed, {self.withdrawn} withdrawn"
-        waits = f"p50 {self.wait_p50:.1f}, p95 {self.wait_p95:.1f}, p99 {self.wait_p99:.1f}, max {self.wait_max:.1f}"
+        waits = ", ".join(f"{k} {getattr(self, f'wait_{k}'):.1f}" for k in ("p50", "p95", "p99", "max"))
         for row in (
             ("changes", ended + (f", {self.unfinished} unfinished" if self.unfinished else "")),
             ("wait, minutes", waits),
@@ -96,7 +96,7 @@ def make_report(
     builds_lost: int = 0,
     failover_seconds: float = 0.0,
 ) -> Report:
-    """`endings` is by the workload's ids. `worker_seconds` is in its time, `failover_seconds` in real time."""
+    """`endings` is by the workload's ids. Only `failover_seconds` is in real time."""
     header, approvals, truth = workload.header, workload.approvals, Truth(workload)
     states = Counter(endings[a.id].state if a.id in endings else "queued" for a in approvals)
     verdicts = [

@@ -25,7 +25,7 @@ class Line(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     pass
 
 
-class Header(Line, kw_only=True, omit_defaults=False):
+class Header(Line, frozen=True, kw_only=True, omit_defaults=False):
     workload: str
     seed: int = 1
     workers: Annotated[int, Meta(ge=1, le=1_000_000)] = 3000
@@ -49,14 +49,14 @@ class Header(Line, kw_only=True, omit_defaults=False):
         return self.run_minutes * 60
 
 
-class Defect(Line, kw_only=True):
+class Defect(Line, frozen=True, kw_only=True):
     test: str
     at: Share
     with_: tuple[Id, ...] = field(default=(), name="with")
     unless: tuple[Id, ...] = ()
 
 
-class Approve(Line, kw_only=True):
+class Approve(Line, frozen=True, kw_only=True):
     at: Time
     id: Id = field(name="approve")
     author: str = ""
@@ -65,12 +65,12 @@ class Approve(Line, kw_only=True):
     after: Id | None = None
 
 
-class Withdraw(Line, kw_only=True):
+class Withdraw(Line, frozen=True, kw_only=True):
     at: Time
     id: Id = field(name="withdraw")
 
 
-class OutsidePush(Line, kw_only=True):
+class OutsidePush(Line, frozen=True, kw_only=True):
     at: Time
     id: Id = field(name="push")
     edits: Annotated[tuple[Edit, ...], Meta(min_length=1)]
@@ -82,7 +82,7 @@ FaultKind = Literal["kill", "pause", "cut", "wipe", "rewind"]
 FaultTarget = Literal["leader", "standby", "store", "cell", "machine", "worker", "git"]
 
 
-class Fault(Line, kw_only=True):
+class Fault(Line, frozen=True, kw_only=True):
     at: Time
     kind: FaultKind = field(name="fault")
     target: FaultTarget
@@ -97,7 +97,7 @@ class Fault(Line, kw_only=True):
         return min(population, wanted)
 
 
-class FlakeRate(Line, kw_only=True):
+class FlakeRate(Line, frozen=True, kw_only=True):
     at: Time
     rate: Share = field(name="flake_rate")
 
