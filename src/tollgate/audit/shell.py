@@ -1,0 +1,53 @@
+"""Plain git commands on one bare repository. The gate's own git code is what is under audit."""
+
+import os
+import subprocess
+from pathlib import Path
+from typing import Self
+
+from tollgate.errors import TollgateError
+
+TIMEOUT_SECONDS = 1800
+_ENVIRONMENT = {
+    "GIT_TERMINAL_PROMPT": "0",
+    "GIT_NO_REPLACE_OBJECTS": "1",
+    **{f"GIT_{who}_NAME": "audit" for who in ("AUTHOR", "COMMITTER")},
+    **{f"GIT_{who}_EMAIL": "audit@localhost" for who in ("AUTHOR", "COMMITTER")},
+}
+
+
+class Git:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.resolve()
+
+    @classmethod
+    def create(cls, folder: Path) -> Self:
+        folder.mkdir(parents=True, exist_ok=True)
+        git = cls(folder)
+        git.run("init", "--quiet", "--bare", "--template=", "--initial-branch=main")
+        return git
+
+    def attempt(self, *arguments: str, feed: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+        try:
+            return subprocess.run(
+                ["git", "-c", "gc.auto=0", "--git-dir=.", *arguments],
+                cwd=self.folder,
+                input=feed,
+                capture_output=True,
+                env=os.environ | _ENVIRONMENT,
+                timeout=TIMEOUT_SECONDS,
+            )
+        except subprocess.TimeoutExpired:
+            raise TollgateError(f"git {arguments[0]} did not end in {TIMEOUT_SECONDS} s") from None
+
+    def run(self, *arguments: str, feed: bytes = b"") -> bytes:
+        done = self.attempt(*arguments, feed=feed)
+        if done.returncode:
+            raise TollgateError(f"git {arguments[0]}: {done.stderr.decode(errors='replace').strip()}")
+        return done.stdout
+
+    def line(self, *arguments: str, feed: bytes = b"") -> str:
+        return self.run(*arguments, feed=feed).decode(errors="replace").strip()
+
+    def lines(self, *arguments: str, feed: bytes = b"") -> list[str]:
+        return self.line(*arguments, feed=feed).splitlines()

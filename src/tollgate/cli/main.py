@@ -1,0 +1,81 @@
+"""The entry point. A command's module is imported only when it runs, so clients start fast."""
+
+import importlib
+from typing import Any
+
+import click
+
+from tollgate.errors import TollgateError
+
+# Section -> command -> (module, summary). The summaries are here so that --help imports nothing.
+SECTIONS = {
+    "Try it": {
+        "demo": ("demo", "Play a short workload on a throwaway cluster."),
+        "up": ("local", "Start a whole gate on this machine."),
+        "down": ("local", "Stop it, and keep its data."),
+    },
+    "Merge changes": {
+        "approve": ("changes", "Queue a commit for main."),
+        "withdraw": ("changes", "Take an approval back."),
+        "status": ("changes", "Show the gate and its queue."),
+        "show": ("changes", "Explain one change."),
+        "logs": ("changes", "Print the job output of a change."),
+    },
+    "Run the gate": {
+        "promote": ("admin", "Move a change to the front."),
+        "pause": ("admin", "Stop merging."),
+        "resume": ("admin", "Merge again."),
+        "machines": ("admin", "List the worker machines."),
+        "drain": ("admin", "Give a machine no new builds."),
+        "undrain": ("admin", "Put a machine back in service."),
+        "audit": ("audit", "Check the five promises against git."),
+    },
+    "Deploy": {
+        "init": ("setup", "Write a deployment's configuration and tokens."),
+        "check": ("setup", "Check a configuration and its git host."),
+        "coordinator": ("roles", "Run a coordinator."),
+        "store": ("store", "Run, back up or restore the store."),
+        "cell": ("roles", "Run a cell."),
+        "worker": ("roles", "Run this machine's workers."),
+        "git": ("roles", "Serve a bare repository, for trials."),
+    },
+    "Measure": {
+        "sim": ("sim", "Play a workload in virtual time."),
+        "bench": ("bench", "Play a workload on a real cluster."),
+        "workload": ("sim", "Write a workload file."),
+    },
+}
+MODULES = {name: module for commands in SECTIONS.values() for name, (module, _) in commands.items()}
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(MODULES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in MODULES:
+            return None
+        module = importlib.import_module(f"tollgate.cli.{MODULES[cmd_name]}")
+        command: click.Command = getattr(module, cmd_name)
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, commands in SECTIONS.items():
+            with formatter.section(title):
+                formatter.write_dl([(name.ljust(11), summary) for name, (_, summary) in commands.items()])
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # click ends quietly, as `tollgate logs | head` needs.
+        except (TollgateError, OSError) as error:
+            from tollgate.cli.output import one_line
+
+            raise click.ClickException(one_line(error)) from None
+
+
+@click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "show_default": True})
+@click.version_option(package_name="tollgate")
+def main() -> None:
+    """A merge gate: main only ever holds trees that were tested."""

@@ -1,0 +1,124 @@
+"""One role in the foreground. Each command imports only its own role."""
+
+import socket
+from collections.abc import Callable, Mapping
+from functools import partial
+from pathlib import Path
+
+import click
+import msgspec
+
+from tollgate.config import Name, Security, Url, load_config
+from tollgate.errors import TollgateError
+from tollgate.process import run_role
+from tollgate.tokens import Tokens
+
+FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+config_option = click.option(
+    "--config", "config_file", required=True, type=click.Path(path_type=Path), help="The gate's TOML file."
+)
+name_option = click.option("--name", required=True, help="This node's name under [cluster] in that file.")
+dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Where it keeps its data.")
+
+
+def _require_listed(name: str, section: str, members: Mapping[str, str]) -> None:
+    if name not in members:
+        raise TollgateError(f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}")
+
+
+def _require_form(value: str, form: object, expected: str) -> None:
+    try:
+        msgspec.convert(value, form)
+    except msgspec.ValidationError:
+        raise TollgateError(f"{value!r} is not {expected}") from None
+
+
+@click.command()
+@config_option
+@name_option
+@dir_option
+def coordinator(config_file: Path, name: str, folder: Path) -> None:
+    """Run a coordinator. One of them leads; all of them serve the API and the dashboard."""
+    from tollgate.coordinator.main import run_coordinator
+
+    config = load_config(config_file)
+    _require_listed(name, "coordinators", config.cluster.coordinators)
+    folder.mkdir(parents=True, exist_ok=True)
+    run_role(name, run_coordinator(config, name, folder))
+
+
+@click.command()
+@config_option
+@name_option
+@dir_option
+def cell(config_file: Path, name: str, folder: Path) -> None:
+    """Run a cell, which places builds on up to about 500 workers and caches packs for them."""
+    from tollgate.cell.main import run_cell
+
+    config = load_config(config_file)
+    _require_listed(name, "cells", config.cluster.cells)
+    folder.mkdir(parents=True, exist_ok=True)
+    run_role(name, run_cell(config, name, folder))
+
+
+@click.command()
+@click.option("--cell", "cells", required=True, multiple=True, help="A cell's URL. Repeat, or use commas.")
+@click.option("--tokens-dir", required=True, type=FOLDER, help="Holds the file `worker`.")
+@dir_option
+@click.option("--machine", default=socket.gethostname, show_default="the host name", help="Names this machine.")
+@click.option("--count", default=1, type=click.IntRange(1, 50_000), help="Worker nodes to run.")
+@click.option("--nodes-per-process", default=1, type=click.IntRange(min=1), help="Raise it for scale tests.")
+@click.option("--name", "names", multiple=True, help="Run just these nodes, in this process, instead.")
+@click.option("--tls-ca", type=click.Path(exists=True, dir_okay=False), help="The CA of the cells.")
+@click.option("--job-user", help="Run jobs as this account, which can't read the token. Needs root.")
+def worker(
+    cells: tuple[str, ...],
+    tokens_dir: Path,
+    folder: Path,
+    machine: str,
+    count: int,
+    nodes_per_process: int,
+    names: tuple[str, ...],
+    tls_ca: str | None,
+    job_user: str | None,
+) -> None:
+    """Run this machine's worker nodes, each as a process that is restarted if it dies.
+
+    A node runs one shard at a time. The nodes of a machine share one object cache.
+    """
+    from tollgate.supervisor import supervise
+    from tollgate.worker.main import run_workers
+
+    urls = [url.strip().rstrip("/") for given in cells for url in given.split(",")]
+    for url in urls:
+        _require_form(url, Url, "a cell's URL, such as https://host:7410")
+    nodes = names or tuple(f"{machine}-{number}" for number in range(1, count + 1))
+    for name in (machine, *nodes):
+        _require_form(name, Name, "a name of up to 63 letters, digits, dots and dashes: see --machine")
+    Tokens(tokens_dir).own("worker")
+    folder.mkdir(parents=True, exist_ok=True)
+
+    def host(group: tuple[str, ...]) -> None:
+        run_role(group[0], run_workers(urls, tokens_dir, folder, machine, group, tls_ca, job_user))
+
+    if names:
+        host(names)
+        return
+    children: dict[str, Callable[[], None]] = {
+        nodes[first]: partial(host, nodes[first : first + nodes_per_process])
+        for first in range(0, count, nodes_per_process)
+    }
+    supervise(children)
+
+
+@click.command()
+@click.option("--repo", required=True, type=FOLDER, help="The bare repository.")
+@click.option("--listen", required=True, help="Such as http://127.0.0.1:7430.")
+@click.option("--config", "config_file", type=click.Path(path_type=Path), help="For its [security].")
+def git(repo: Path, listen: str, config_file: Path | None) -> None:
+    """Serve a bare repository over HTTP, as the origin of a trial."""
+    from tollgate.git.server import serve_origin
+
+    _require_form(listen, Url, "a URL such as http://127.0.0.1:7430")
+    security = load_config(config_file).security if config_file else Security()
+    run_role("git", serve_origin(repo, listen, security))

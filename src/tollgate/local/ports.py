@@ -1,0 +1,43 @@
+"""Loopback ports that stay free while a node is down, though many clusters start at once."""
+
+import fcntl
+import os
+import random
+import socket
+import tempfile
+from pathlib import Path
+
+from tollgate.errors import TollgateError
+
+# Below the range from which the kernel picks the ports of outgoing connections.
+FIRST, LAST = 10_000, 32_000
+
+
+def reserve_ports(count: int = 1) -> int:
+    """The first of `count` consecutive free ports.
+
+    All of a user's clusters share one cursor, so no port is handed out twice before the range wraps.
+    """
+    path = Path(tempfile.gettempdir()) / f"tollgate-ports-{os.getuid()}"
+    with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:
+        fcntl.flock(cursor, fcntl.LOCK_EX)
+        start = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
+        for port in (*range(start, LAST), *range(FIRST, start)):
+            if all(map(_is_free, range(port, port + count))):
+                cursor.seek(0)
+                cursor.write((port + count).to_bytes(2))
+                return port
+    raise TollgateError(f"no free port between {FIRST} and {LAST}")
+
+
+def reserve_url(count: int = 1, scheme: str = "http") -> str:
+    return f"{scheme}://127.0.0.1:{reserve_ports(count)}"
+
+
+def _is_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True

@@ -1,0 +1,103 @@
+"""Starting, finding and stopping the processes of a local cluster."""
+
+import asyncio
+import contextlib
+import signal
+import sys
+import time
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import psutil
+
+from tollgate.errors import TollgateError
+from tollgate.local.manifest import Node
+
+STOP_SECONDS = 15.0
+
+
+async def spawn(commands: Sequence[tuple[list[str], str]]) -> list[int]:
+    """Runs each (arguments, log file) as a daemon that outlives the caller. Returns their pids."""
+    pipe = asyncio.subprocess.PIPE
+    launcher = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-m", "tollgate.local.launch"),
+        stdin=pipe,
+        stdout=pipe,
+        stderr=pipe,
+        start_new_session=True,
+    )
+    pids, complaint = await launcher.communicate(msgspec.json.encode(commands))
+    if launcher.returncode:
+        raise TollgateError(f"can't start the processes: {complaint[-300:].decode(errors='replace')}")
+    return msgspec.json.decode(pids, type=list[int])
+
+
+def birth(pid: int) -> float:
+    """Seconds from boot to the start of the process, which a step of the clock leaves alone."""
+    try:
+        return psutil.Process(pid).create_time() - psutil.boot_time()
+    except psutil.Error:
+        return 0.0
+
+
+def find(node: Node) -> psutil.Process | None:
+    """The node's process, unless it has ended or its pid now belongs to another."""
+    # The boot time is known only to the second.
+    if node.pid is None or not node.born or abs(birth(node.pid) - node.born) > 1.5:
+        return None
+    with contextlib.suppress(psutil.Error):
+        if _alive(process := psutil.Process(node.pid)):
+            return process
+    return None
+
+
+def send(processes: Iterable[psutil.Process], number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+async def terminate(processes: Sequence[psutil.Process]) -> None:
+    """Asks them to stop, then kills what is left of them and of everything that they had started."""
+    family = _with_descendants(processes)
+    send(processes, signal.SIGTERM)
+    send(family, signal.SIGCONT)
+    await wait_gone(processes)
+    await kill(_with_descendants(family))
+
+
+async def kill(processes: Sequence[psutil.Process]) -> None:
+    send(processes, signal.SIGKILL)
+    if left := await wait_gone(processes):
+        raise TollgateError(f"process {left[0].pid} outlived SIGKILL: is its disk stuck?")
+
+
+async def wait_gone(processes: Sequence[psutil.Process]) -> Sequence[psutil.Process]:
+    """Returns those that did not end in time."""
+    deadline = time.monotonic() + STOP_SECONDS
+    while (processes := list(filter(_alive, processes))) and time.monotonic() < deadline:  # noqa: ASYNC110
+        await asyncio.sleep(0.02)
+    return processes
+
+
+def _alive(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def _with_descendants(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
+    """One pass over the process table. `Process.children` makes one per root, and there may be thousands."""
+    family = list(filter(_alive, roots))
+    if not family:
+        return []
+    known = {process.pid for process in family}
+    children: dict[int, list[psutil.Process]] = {}
+    for pid in set(psutil.pids()) - known:
+        with contextlib.suppress(psutil.Error):
+            process = psutil.Process(pid)
+            children.setdefault(process.ppid(), []).append(process)
+    for process in family:
+        family.extend(children.pop(process.pid, ()))
+    return family
