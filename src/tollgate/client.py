@@ -32,7 +32,9 @@ class Reply(NamedTuple):
         try:
             return msgspec.json.decode(self.body)
         except msgspec.DecodeError:
-            raise TollgateError(f"{self.url} answered {self.status} without JSON: is it a coordinator?") from None
+            raise TollgateError(
+                f"{self.url} answered {self.status} without JSON: is it a coordinator?"
+            ) from None
 
     @property
     def error(self) -> str:
@@ -50,7 +52,9 @@ class Refused(TollgateError):
 class Client:
     """Sends a request again, unchanged, after no answer or a 503, for up to `patience` seconds."""
 
-    def __init__(self, urls: Sequence[str], token: str, tls_ca: str | None = None, patience: float = 20) -> None:
+    def __init__(
+        self, urls: Sequence[str], token: str, tls_ca: str | None = None, patience: float = 20
+    ) -> None:
         self.urls = [url.rstrip("/") for url in urls]
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._patience = patience

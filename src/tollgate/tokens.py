@@ -5,13 +5,23 @@ is rotated by adding the new one everywhere, moving it to the top, and deleting 
 """
 
 import hmac
+import secrets
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 from tollgate.errors import TollgateError
 
 # `cluster` is what coordinators, cells and store guards show each other.
 Right = Literal["viewer", "approver", "admin", "worker", "cluster"]
+
+
+def create_tokens(folder: Path) -> None:
+    """Gives each right that has no token yet a new one, which only the owner can read."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for right in get_args(Right):
+        if not (path := folder / right).exists():
+            path.touch(mode=0o600)
+            path.write_text(secrets.token_hex(24) + "\n")
 
 
 class Unauthorized(TollgateError):
@@ -49,7 +59,7 @@ class Tokens:
     def require(self, authorization: str | None, *allowed: Right) -> Right:
         """Returns the first of `allowed` that the Authorization header proves."""
         shown = (authorization or "").removeprefix("Bearer ").strip().encode(errors="replace")
-        for right in (*allowed, "viewer", "approver", "admin", "worker", "cluster"):
+        for right in (*allowed, *get_args(Right)):
             if any(hmac.compare_digest(shown, token.encode()) for token in self.lines(right)):
                 if right not in allowed:
                     raise Forbidden(f"this needs the {allowed[0]} token, and yours is the {right} token")

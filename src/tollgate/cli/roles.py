@@ -23,7 +23,9 @@ dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="W
 
 def _require_listed(name: str, section: str, members: Mapping[str, str]) -> None:
     if name not in members:
-        raise TollgateError(f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}")
+        raise TollgateError(
+            f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}"
+        )
 
 
 def _require_form(value: str, form: object, expected: str) -> None:
@@ -65,7 +67,9 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
 @click.option("--cell", "cells", required=True, multiple=True, help="A cell's URL. Repeat, or use commas.")
 @click.option("--tokens-dir", required=True, type=FOLDER, help="Holds the file `worker`.")
 @dir_option
-@click.option("--machine", default=socket.gethostname, show_default="the host name", help="Names this machine.")
+@click.option(
+    "--machine", default=socket.gethostname, show_default="the host name", help="Names this machine."
+)
 @click.option("--count", default=1, type=click.IntRange(1, 50_000), help="Worker nodes to run.")
 @click.option("--nodes-per-process", default=1, type=click.IntRange(min=1), help="Raise it for scale tests.")
 @click.option("--name", "names", multiple=True, help="Run just these nodes, in this process, instead.")

@@ -30,7 +30,7 @@ class Shape(Struct, frozen=True, kw_only=True):
 class Node(Struct, kw_only=True):
     name: str
     role: Role
-    # Of its latest process. None before the first start, and once it was stopped.
+    # Of its latest process. None before the first start.
     pid: int | None = None
     dir: str
     log: str
@@ -50,6 +50,7 @@ class Manifest(Struct, kw_only=True):
     token: str
     origin: str
     tls_ca: str | None = None
+    folder: str
     shape: Shape
     nodes: list[Node]
     # False until the store's members have formed their cluster. Only then may they start with --init.
@@ -61,7 +62,9 @@ class Manifest(Struct, kw_only=True):
         try:
             return msgspec.json.decode(path.read_bytes(), type=cls)
         except FileNotFoundError:
-            raise TollgateError(f"no cluster in {folder}: make one with `tollgate up --dir {folder}`") from None
+            raise TollgateError(
+                f"no cluster in {folder}: make one with `tollgate up --dir {folder}`"
+            ) from None
         except msgspec.DecodeError as error:
             raise TollgateError(f"{path}: {error}") from None
 

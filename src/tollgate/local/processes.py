@@ -2,10 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import psutil
@@ -16,20 +20,30 @@ from tollgate.local.manifest import Node
 STOP_SECONDS = 15.0
 
 
-async def spawn(commands: Sequence[tuple[list[str], str]]) -> list[int]:
-    """Runs each (arguments, log file) as a daemon that outlives the caller. Returns their pids."""
-    pipe = asyncio.subprocess.PIPE
-    launcher = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-m", "tollgate.local.launch"),
-        stdin=pipe,
-        stdout=pipe,
-        stderr=pipe,
+class Launch(NamedTuple):
+    # A command that runs the one after it, or nothing.
+    launcher: list[str]
+    arguments: list[str]
+    log: str
+
+
+def spawn(launches: Sequence[Launch]) -> list[int]:
+    """Runs each as a daemon that outlives the caller. Returns their pids."""
+    done = subprocess.run(
+        [sys.executable, "-P", "-m", "tollgate.local.launch"],
+        input=msgspec.json.encode(launches),
+        capture_output=True,
         start_new_session=True,
     )
-    pids, complaint = await launcher.communicate(msgspec.json.encode(commands))
-    if launcher.returncode:
-        raise TollgateError(f"can't start the processes: {complaint[-300:].decode(errors='replace')}")
-    return msgspec.json.decode(pids, type=list[int])
+    if done.returncode:
+        raise TollgateError(f"can't start the processes: {done.stderr[-300:].decode(errors='replace')}")
+    return msgspec.json.decode(done.stdout, type=list[int])
+
+
+def last_words(node: Node) -> str:
+    with Path(node.log).open("rb") as log:
+        log.seek(max(0, log.seek(0, os.SEEK_END) - 1000))
+        return log.read().decode(errors="replace").strip().rpartition("\n")[2].removeprefix("Error: ")
 
 
 def birth(pid: int) -> float:

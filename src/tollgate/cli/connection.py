@@ -1,0 +1,59 @@
+"""How a client command finds the gate."""
+
+import functools
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import click
+
+from tollgate.client import Client
+from tollgate.errors import TollgateError
+
+
+class Gate(NamedTuple):
+    urls: list[str]
+    token: str
+    tls_ca: str | None
+    # A local cluster's directory.
+    folder: Path | None
+    as_json: bool
+
+    def client(self, patience: float = 10) -> Client:
+        return Client(self.urls, self.token, self.tls_ca, patience)
+
+
+def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
+    if folder:
+        from tollgate.local.manifest import Manifest
+
+        manifest = Manifest.read(folder)
+        return Gate(manifest.api, manifest.token, manifest.tls_ca, folder, as_json)
+    urls = os.environ.get("TOLLGATE_URL", "").replace(",", " ").split()
+    token = os.environ.get("TOLLGATE_TOKEN", "").strip()
+    if not urls or not token:
+        raise TollgateError("which gate? Give --dir, or set TOLLGATE_URL and TOLLGATE_TOKEN")
+    if not token.isprintable():
+        raise TollgateError("TOLLGATE_TOKEN must be one token, on one line")
+    for url in urls:
+        if not url.startswith(("http://", "https://")):
+            raise TollgateError(f"TOLLGATE_URL: {url} does not start with http:// or https://")
+    return Gate(urls, token, os.environ.get("TOLLGATE_TLS_CA") or None, None, as_json)
+
+
+def gate_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Adds --dir and --json to a command, which gets them as `gate`."""
+
+    @click.option(
+        "--dir",
+        "folder",
+        type=click.Path(path_type=Path),
+        help="A gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
+    )
+    @click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
+    @functools.wraps(command)
+    def connected(folder: Path | None, as_json: bool, **arguments: Any) -> None:
+        command(gate=find_gate(folder, as_json), **arguments)
+
+    return connected

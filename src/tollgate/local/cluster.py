@@ -1,0 +1,256 @@
+"""The cluster that `up`, `down`, `bench` and the tests all drive."""
+
+import asyncio
+import hashlib
+import time
+from collections.abc import Callable, Iterable
+from importlib.metadata import version
+from pathlib import Path
+from typing import Self
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from tollgate.client import Client
+from tollgate.config import Config, load_config
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.local import layout, processes
+from tollgate.local.layout import CONFIG_FILE, Wiring
+from tollgate.local.manifest import Manifest, Node, Role, Shape, write_private
+from tollgate.tokens import Right, Tokens, create_tokens
+
+# `up` gives up after this long without any sign of progress.
+STALL_SECONDS = 120.0
+LOOPBACK = Wiring()
+VERSION = version("tollgate")
+
+Report = Callable[[str], None]
+
+
+class LocalCluster:
+    def __init__(self, folder: Path, manifest: Manifest, wiring: Wiring = LOOPBACK) -> None:
+        self.folder = folder
+        self.manifest = manifest
+        self._wiring = wiring
+
+    @classmethod
+    def create(
+        cls, folder: Path, config: Config, shape: Shape, serve: Path | None = None, wiring: Wiring = LOOPBACK
+    ) -> Self:
+        """Writes a cluster's files, and starts nothing. With `serve`, that bare repository is the origin."""
+        folder = folder.resolve()
+        (folder / "logs").mkdir(parents=True, exist_ok=True)
+        nodes = layout.plan(folder, shape, wiring, _scheme(config), serve.resolve() if serve else None)
+        if serve:
+            config = replace(config, repo=replace(config.repo, url=f"{nodes[0].url}/{serve.name}"))
+        if wiring != LOOPBACK:
+            config = replace(config, security=replace(config.security, allow_plain=True))
+        manifest = Manifest(
+            api=[], token="", origin=config.repo.url, folder=str(folder), shape=shape, nodes=nodes
+        )
+        cluster = cls(folder, manifest, wiring)
+        cluster._write_config(config)
+        return cluster
+
+    @classmethod
+    def open(cls, folder: Path) -> Self:
+        folder = folder.resolve()
+        manifest = Manifest.read(folder)
+        if manifest.folder != str(folder):
+            raise TollgateError(f"{folder} was moved or copied from {manifest.folder}, and only runs there")
+        return cls(folder, manifest)
+
+    async def __aenter__(self) -> Self:
+        try:
+            await self.up()
+        except BaseException:
+            await self.down()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.down()
+
+    @property
+    def config(self) -> Config:
+        return load_config(self.folder / CONFIG_FILE)
+
+    def nodes(self, role: Role | None = None) -> list[Node]:
+        return [node for node in self.manifest.nodes if role in (None, node.role)]
+
+    def node(self, name: str) -> Node:
+        return {node.name: node for node in self.manifest.nodes}[name]
+
+    def process(self, node: Node) -> psutil.Process | None:
+        return processes.find(node)
+
+    def client(self, right: Right = "admin", patience: float = 20) -> Client:
+        security = self.config.security
+        return Client(self.manifest.api, Tokens(security.tokens_dir).own(right), security.tls_ca, patience)
+
+    async def leader(self, patience: float = 60) -> Node:
+        deadline = time.monotonic() + patience
+        async with self.client(patience=patience) as client:
+            while not (name := (await client.get("/v1/status"))["leader"]):
+                if time.monotonic() > deadline:
+                    raise Unavailable("no coordinator leads")
+                await asyncio.sleep(0.05)
+        return self.node(name)
+
+    async def configure(self, config: Config, shape: Shape | None = None) -> None:
+        """Takes on new settings, and stops the nodes that they drop. `up` restarts those that they affect."""
+        shape = shape or self.manifest.shape
+        if shape.store != self.manifest.shape.store:
+            raise TollgateError(
+                f"the data in {self.folder} is in {self.manifest.shape.store}: use a new --dir"
+            )
+        if config.repo.url != self.manifest.origin:
+            raise TollgateError(f"{self.folder} is the gate of {self.manifest.origin}: use a new --dir")
+        if not self.manifest.api[0].startswith(f"{_scheme(config)}:"):
+            raise TollgateError(f"TLS can't be turned on or off in {self.folder}: use a new --dir")
+        if shape != self.manifest.shape:
+            old = {_identity(node): node for node in self.manifest.nodes}
+            planned = self.nodes("git") + layout.plan(self.folder, shape, self._wiring, _scheme(config), None)
+            nodes = [old.pop(_identity(node), node) for node in planned]
+            await self.stop(old.values())
+            self.manifest.nodes, self.manifest.shape = nodes, shape
+        self._write_config(config)
+
+    async def up(self, report: Report = lambda text: None) -> None:
+        """Starts what is not running, and restarts, one coordinator at a time, what runs on old settings."""
+        config = self.config
+        self._write_manifest(config)
+        await self.start(self.manifest.nodes)
+        hosts = self._hosts(self.manifest.nodes).values()
+        stale = [hosted[0] for hosted in hosts if hosted[0].settings != self._settings(config, hosted)]
+        singly = [[node] for node in stale if node.role != "worker"]
+        for batch in filter(None, [*singly, [node for node in stale if node.role == "worker"]]):
+            await self.wait_ready(report, workers=0)
+            report(f"restarting {batch[0].name} on the new settings")
+            await self.stop(batch)
+            await self.start(batch)
+        await self.wait_ready(report)
+
+    async def down(self) -> None:
+        # In this order, the leader can resign, and does not take the workers' going for a fault.
+        order: tuple[Role, ...] = ("coordinator", "worker", "cell", "store", "git")
+        for role in order:
+            await self.stop(self.nodes(role))
+
+    async def start(self, nodes: Iterable[Node]) -> None:
+        """Starts the processes of those that have none, and does not wait for them to serve."""
+        config = self.config
+        hosts = [hosted for hosted in self._hosts(nodes).values() if not self.process(hosted[0])]
+        if not hosts:
+            return
+        launches = []
+        for hosted in hosts:
+            arguments = layout.command(self.folder, config, hosted)
+            if hosted[0].role == "store" and not self.manifest.formed:
+                arguments.append("--init")
+            launches.append(processes.Launch(self._wiring.launcher(hosted[0]), arguments, hosted[0].log))
+        # No `await` from here on: a cancellation must not leave processes that the manifest does not know.
+        for hosted, pid in zip(hosts, processes.spawn(launches), strict=True):
+            born, settings = processes.birth(pid), self._settings(config, hosted)
+            for node in hosted:
+                node.pid, node.born, node.settings = pid, born, settings
+        self.manifest.write(self.folder)
+
+    async def stop(self, nodes: Iterable[Node]) -> None:
+        await processes.terminate(self._processes(nodes))
+
+    async def kill(self, nodes: Iterable[Node]) -> None:
+        """SIGKILL to the nodes' own processes, as in a crash. What they had started is left to them."""
+        await processes.kill(self._processes(nodes))
+
+    def send(self, nodes: Iterable[Node], number: int) -> None:
+        processes.send(self._processes(nodes), number)
+
+    async def wait_ready(self, report: Report = lambda text: None, workers: int | None = None) -> None:
+        """Returns once every coordinator answers, one leads, and the workers have joined."""
+        workers = self.manifest.shape.workers if workers is None else workers
+        seen: set[str] = set()
+        deadline = time.monotonic() + STALL_SECONDS
+        while missing := await self._missing(workers):
+            report(f"waiting for {missing}")
+            if missing not in seen:
+                seen.add(missing)
+                deadline = time.monotonic() + STALL_SECONDS
+            for node, *_ in self._hosts(self.manifest.nodes).values():
+                if not self.process(node):
+                    raise TollgateError(f"{node.name} stopped: {processes.last_words(node)} (see {node.log})")
+            if time.monotonic() > deadline:
+                raise TollgateError(f"gave up waiting for {missing} (see {self.folder / 'logs'})")
+            await asyncio.sleep(0.1)
+        if not self.manifest.formed:
+            self.manifest.formed = True
+            self.manifest.write(self.folder)
+
+    async def _missing(self, workers: int) -> str | None:
+        for node in self.nodes("coordinator"):
+            async with Client(
+                [str(node.url)], self.manifest.token, self.manifest.tls_ca, patience=0
+            ) as client:
+                try:
+                    status = await client.get("/v1/status")
+                    if not status["leader"]:
+                        return f"a leader: {status['paused']}"
+                except Unavailable as error:
+                    return f"{node.name}: {error}"
+        joined = status["workers"]["live"]
+        return f"workers: {joined} of {workers} have joined" if joined < workers else None
+
+    def _hosts(self, nodes: Iterable[Node]) -> dict[str, list[Node]]:
+        """For each process that runs one of `nodes`, all the nodes that it runs."""
+        hosts: dict[str, list[Node]] = {node.host: [] for node in nodes}
+        for node in self.manifest.nodes:
+            if node.host in hosts:
+                hosts[node.host].append(node)
+        return hosts
+
+    def _processes(self, nodes: Iterable[Node]) -> list[psutil.Process]:
+        return list(filter(None, map(self.process, {node.host: node for node in nodes}.values())))
+
+    def _settings(self, config: Config, hosted: list[Node]) -> str:
+        """A digest of all that the process reads when it starts."""
+        reads: dict[Role, object] = {
+            "coordinator": config,
+            "cell": (config.cluster.cells, config.security, config.retention),
+            "store": (config.cluster.stores, config.security),
+        }
+        settings = (VERSION, layout.command(self.folder, config, hosted), reads.get(hosted[0].role))
+        return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()[:16]
+
+    def _write_config(self, config: Config) -> None:
+        def urls(role: Role) -> dict[str, str]:
+            return {node.name: str(node.url) for node in self.nodes(role)}
+
+        members = replace(
+            config.cluster,
+            coordinators=urls("coordinator"),
+            cells=urls("cell"),
+            stores=urls("store"),
+            sqlite_file=str(self.folder / "store.sqlite"),
+        )
+        security = replace(config.security, tokens_dir=str(self.folder / "tokens"))
+        config = replace(config, cluster=members, security=security)
+        create_tokens(Path(security.tokens_dir))
+        # An unchanged file keeps the comments that someone put in it.
+        if not (self.folder / CONFIG_FILE).exists() or config != self.config:
+            write_private(self.folder / CONFIG_FILE, msgspec.toml.encode(config))
+        self._write_manifest(config)
+
+    def _write_manifest(self, config: Config) -> None:
+        self.manifest.api = [str(node.url) for node in self.nodes("coordinator")]
+        self.manifest.token = Tokens(config.security.tokens_dir).own("admin")
+        self.manifest.tls_ca = config.security.tls_ca
+        self.manifest.write(self.folder)
+
+
+def _scheme(config: Config) -> str:
+    return "https" if config.security.tls_cert else "http"
+
+
+def _identity(node: Node) -> tuple[str, str, str | None]:
+    return node.name, node.host, node.machine
