@@ -21,7 +21,7 @@ def reserve_ports(count: int = 1) -> int:
     path = Path(tempfile.gettempdir()) / f"tollgate-ports-{os.getuid()}"
     with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:
         fcntl.flock(cursor, fcntl.LOCK_EX)
-        start = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
+        start: int = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
         for port in (*range(start, LAST), *range(FIRST, start)):
             if all(map(_is_free, range(port, port + count))):
                 cursor.seek(0)

@@ -1,0 +1,72 @@
+# Sourced by the other scripts. Leaves the shell in the repository's root, with .venv and .tools on PATH.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+export PATH="$PWD/.venv/bin:$PWD/.tools/bin:$PATH"
+
+have() { command -v "$1" >/dev/null; }
+
+find_python() {
+    for python in python3.11 python3 python; do
+        if "$python" -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null; then
+            echo "$python"
+            return
+        fi
+    done
+    echo "Tollgate needs Python 3.11 or later on PATH." >&2
+    return 1
+}
+
+# install_package [EXTRA]: does nothing if the dependencies have not changed since the last time.
+install_package() {
+    local stamp=".venv/.installed-${1:-base}" wanted python
+    wanted="$PWD $(cat pyproject.toml constraints.txt | cksum)"
+    [[ -f $stamp && $(<"$stamp") == "$wanted" ]] && return
+    echo "Installing Tollgate and its dependencies into .venv" >&2
+    if [[ ! -x .venv/bin/pip ]]; then
+        python=$(find_python)
+        "$python" -m venv .venv
+    fi
+    .venv/bin/python -m pip install --quiet --disable-pip-version-check \
+        --constraint constraints.txt --editable ".${1:+[$1]}"
+    echo "$wanted" >"$stamp"
+}
+
+# from_conda_forge PROGRAM PACKAGE
+from_conda_forge() {
+    local conda
+    conda=$(command -v micromamba || command -v mamba || command -v conda) || return 1
+    "$conda" create --quiet --yes --prefix "$PWD/.tools/$1" --override-channels --channel conda-forge "$2" &&
+        ln -sf "../$1/bin/$1" ".tools/bin/$1"
+}
+
+# unpack_from_debian PROGRAM PACKAGE: needs no root, and starts no service as `apt-get install` would.
+unpack_from_debian() {
+    have apt-get || return 1
+    local folder="$PWD/.tools/$1"
+    local apt=(apt-get -qq -o "Dir::State::Lists=$folder/lists" -o "Dir::Cache=$folder/cache")
+    mkdir -p "$folder/lists/partial" "$folder/cache"
+    (cd "$folder" && "${apt[@]}" update && "${apt[@]}" download "$2" && dpkg-deb -x "$2"_*.deb . && rm -r lists cache ./*.deb) &&
+        ln -sf "../$1/usr/bin/$1" ".tools/bin/$1"
+}
+
+# install_from_debian PACKAGE: only as root, since a test run should not ask for a password.
+install_from_debian() {
+    have apt-get && [[ $EUID == 0 ]] && apt-get -qq update &&
+        DEBIAN_FRONTEND=noninteractive apt-get -qq install --yes --no-install-recommends "$1" >/dev/null
+}
+
+missing() {
+    echo "Can't install $1 here. Put it on PATH, or $2." >&2
+    [[ -z ${CI:-} ]]
+}
+
+install_test_tools() {
+    mkdir -p .tools/bin
+    have "${TOLLGATE_ETCD:-etcd}" || unpack_from_debian etcd etcd-server || from_conda_forge etcd 'etcd=3.5' || {
+        echo "Can't install etcd here. Put etcd 3.4 or 3.5 on PATH." >&2
+        return 1
+    }
+    have chromium || install_from_debian chromium || missing chromium "the browser tests are skipped"
+    have gitea || from_conda_forge gitea 'gitea=1.25' || missing "Gitea 1.25" "the Gitea tests are skipped"
+    have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
+}
