@@ -1,0 +1,1 @@
+"""Durable state: one fenced store, over SQLite or over guarded etcd members."""

@@ -1,0 +1,27 @@
+"""Opens the store that a configuration names."""
+
+from pathlib import Path
+
+from tollgate.config import Config
+from tollgate.store.backend import Backend
+from tollgate.store.etcd import EtcdBackend, Members
+from tollgate.store.fenced import FencedStore
+from tollgate.store.interface import Store, StoreUnavailable
+from tollgate.store.sqlite import SqliteBackend
+
+
+async def open_backend(config: Config) -> Backend:
+    """An unusable SQLite file is refused at once. etcd members may come up later, so none is asked yet."""
+    if config.cluster.stores:
+        return EtcdBackend(Members(config.cluster.stores, config.security))
+    backend = SqliteBackend(Path(config.cluster.sqlite_file))
+    try:
+        await backend.get([])
+    except StoreUnavailable:
+        await backend.close()
+        raise
+    return backend
+
+
+async def open_store(config: Config) -> Store:
+    return FencedStore(await open_backend(config), config.cluster.lease_seconds)

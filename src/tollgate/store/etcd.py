@@ -1,0 +1,173 @@
+"""The replicated backend: etcd's JSON gateway, reached through the guards of its three members."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from tollgate.config import Security
+from tollgate.net import client_session
+from tollgate.store.backend import EVERY_KEY, Row, Write, just_after
+from tollgate.store.interface import StoreUnavailable
+from tollgate.tokens import Tokens
+
+T = TypeVar("T")
+
+# A request with no answer after this long is also sent to the next member. The first answer wins.
+HEDGE_SECONDS = 0.5
+RETRY_SECONDS = 0.03
+CALL_SECONDS = 4.0
+DUMP_ROWS = 5000
+DUMP_PAGE_SECONDS = 60.0
+
+
+# The gateway omits false, zero and empty fields, and writes 64-bit integers as strings.
+class Header(msgspec.Struct):
+    revision: int = 0
+    member_id: int = 0
+
+
+class Pair(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class RangeReply(msgspec.Struct):
+    header: Header = msgspec.field(default_factory=Header)
+    kvs: list[Pair] = []
+
+
+class Step(msgspec.Struct):
+    response_range: RangeReply = msgspec.field(default_factory=RangeReply)
+
+
+class TxnReply(msgspec.Struct):
+    header: Header
+    succeeded: bool = False
+    responses: list[Step] = []
+
+
+class Failure(msgspec.Struct):
+    error: str = ""
+    message: str = ""
+
+
+class MemberError(Exception):
+    """Why one member gave no answer."""
+
+
+async def ask(session: aiohttp.ClientSession, url: str, body: object, reply: type[T], **options: Any) -> T:
+    """One request to one guard, or to an etcd. The caller bounds the wait."""
+    try:
+        async with session.post(url, data=msgspec.json.encode(body), **options) as response:
+            data = await response.read()
+        if response.status != 200:
+            failure = msgspec.json.decode(data, type=Failure)
+            raise MemberError(failure.error or failure.message)
+        return msgspec.json.decode(data, type=reply, strict=False)
+    except aiohttp.ClientSSLError as error:
+        raise MemberError(f"TLS failed: {error.os_error}") from None
+    except (aiohttp.ClientError, OSError):
+        raise MemberError("can't be reached") from None
+    except msgspec.DecodeError:
+        raise MemberError("does not answer like a store member") from None
+
+
+class Members:
+    """Requests to the guards, by name."""
+
+    def __init__(self, urls: Mapping[str, str], security: Security) -> None:
+        self.urls = dict(urls)
+        self.tokens = Tokens(security.tokens_dir)
+        self.tokens.own("cluster")
+        self.session = client_session(security.tls_ca)
+
+    async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
+        try:
+            async with asyncio.timeout(seconds):
+                headers = self.tokens.header("cluster")
+                return await ask(self.session, self.urls[name] + path, body, reply, headers=headers)
+        except TimeoutError:
+            raise MemberError("no answer") from None
+
+    async def close(self) -> None:
+        await self.session.close()
+
+
+class EtcdBackend:
+    def __init__(self, members: Members) -> None:
+        self._members = members
+        self._preferred = next(iter(members.urls))
+
+    async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+        # A transaction that only reads is linearizable, and does not go through the log.
+        body = {"success": [{"request_range": {"key": key}} for key in keys]}
+        reply = await self._call("/v3/kv/txn", body, TxnReply)
+        return [kvs[0].value if (kvs := step.response_range.kvs) else None for step in reply.responses]
+
+    async def scan(self, start: bytes, end: bytes, limit: int, values: bool = True) -> list[Row]:
+        body = {"key": start, "range_end": end, "limit": limit, "keys_only": not values}
+        return _rows(await self._call("/v3/kv/range", body, RangeReply))
+
+    async def commit(self, write: Write) -> bool:
+        compare = [
+            {"key": key, "target": "VERSION", "version": 0}
+            if value is None
+            else {"key": key, "target": "VALUE", "value": value}
+            for key, value in write.expect
+        ]
+        deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in write.delete]
+        puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
+        reply = await self._call("/v3/kv/txn", {"compare": compare, "success": deletes + puts}, TxnReply)
+        return reply.succeeded
+
+    async def dump(self) -> AsyncIterator[list[Row]]:
+        start, end = EVERY_KEY
+        revision = (await self._call("/v3/kv/range", {"key": start}, RangeReply)).header.revision
+        while True:
+            body = {"key": start, "range_end": end, "limit": DUMP_ROWS, "revision": revision}
+            rows = _rows(await self._call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
+            if not rows:
+                return
+            yield rows
+            start = just_after(rows[-1][0])
+
+    async def close(self) -> None:
+        await self._members.close()
+
+    async def _call(self, path: str, body: object, reply: type[T], seconds: float = CALL_SECONDS) -> T:
+        """Asks members in turn until one answers. A slow one is not given up, as all may be that slow."""
+        if self._members.session.closed:
+            raise StoreUnavailable("the store is closed")
+        names = sorted(self._members.urls, key=lambda name: name != self._preferred)
+        reasons = dict.fromkeys(self._members.urls, "no answer")
+        hedge_seconds = HEDGE_SECONDS * seconds / CALL_SECONDS
+        asked: dict[asyncio.Task[T], str] = {}
+        try:
+            async with asyncio.timeout(seconds):
+                turns = itertools.cycle(names)
+                while True:
+                    name = next(turns)
+                    asked[asyncio.create_task(self._members.ask(name, path, body, reply, seconds))] = name
+                    done, _ = await asyncio.wait(asked, timeout=hedge_seconds, return_when="FIRST_COMPLETED")
+                    for task in done:
+                        name = asked.pop(task)
+                        if not isinstance(error := task.exception(), MemberError):
+                            self._preferred = name
+                            return task.result()
+                        reasons[name] = str(error)
+                    await asyncio.sleep(RETRY_SECONDS if done else 0)
+        except TimeoutError:
+            details = "; ".join(f"{name}: {reason}" for name, reason in reasons.items())
+            raise StoreUnavailable(f"no store member can answer with a quorum ({details})") from None
+        finally:
+            for task in asked:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()
+
+
+def _rows(reply: RangeReply) -> list[Row]:
+    return [(pair.key, pair.value) for pair in reply.kvs]

@@ -1,0 +1,225 @@
+"""The Store, written once over either backend.
+
+Safety rests on one rule: a leader's write is conditional on the row that names its term. The lease only
+decides when a standby tries to replace that row, so no clock can cause a wrong answer.
+"""
+
+import asyncio
+import hashlib
+import time
+from collections.abc import Mapping, Sequence
+
+from tollgate.store import layout
+from tollgate.store.backend import (
+    BATCH_BYTES,
+    BATCH_ROWS,
+    MAX_VALUE_BYTES,
+    Backend,
+    Row,
+    Write,
+    batches,
+    just_after,
+)
+from tollgate.store.interface import Deposed, StoreUnavailable, Term
+from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
+
+DELETE_ROWS = 2000
+ATTEMPTS = 5
+
+
+class FencedStore:
+    def __init__(self, backend: Backend, lease_seconds: float) -> None:
+        self._backend = backend
+        self._lease_seconds = lease_seconds
+        self._identity: bytes | None = None
+        self._lease_seen: tuple[bytes | None, float] = (None, 0.0)
+        self._serial: bytes | None = None
+        self._in_order = asyncio.Lock()
+        self._saving = asyncio.Lock()
+
+    async def leader(self) -> Term | None:
+        rows, live = await self._observe()
+        return _term(rows[TERM]) if live else None
+
+    async def campaign(self, name: str, url: str, above_epoch: int = 0) -> Term | None:
+        rows, live = await self._observe()
+        if live:
+            return None
+        last = _term(rows[TERM])
+        term = Term(max(last.epoch if last else 0, above_epoch) + 1, name, url)
+        lease = self._new_lease()
+        identity = rows[IDENTITY] or encode(layout.Identity(layout.VERSION, layout.nonce()))
+        write = Write(expect=list(rows.items()), put=[_fence(term), (LEASE, lease), (IDENTITY, identity)])
+        if await self._backend.commit(write) or await self._backend.get([LEASE]) == [lease]:
+            self._identity = identity
+            return term
+        return None
+
+    async def renew(self, term: Term) -> None:
+        if not await self._commit(term, Write(put=[(LEASE, self._new_lease())])):
+            raise _deposed(term)
+
+    async def resign(self, term: Term) -> None:
+        ended = encode(layout.TermRow(term, ended=True))
+        await self._commit(term, Write(put=[(TERM, ended)], delete=[(LEASE, just_after(LEASE))]))
+
+    async def append(self, term: Term, first_index: int, records: Sequence[bytes]) -> None:
+        if not records:
+            await self._get_as_leader(term, HEAD)
+            return
+        last_index = first_index + len(records) - 1
+        key, batch = layout.log_key(last_index), encode(layout.Batch(term.epoch, first_index, list(records)))
+        _require_fits(key, batch)
+        write = Write(
+            expect=[(HEAD, encode(first_index - 1) if first_index != 1 else None)],
+            put=[(key, batch), (HEAD, encode(last_index))],
+        )
+        if await self._commit(term, write) or await self._backend.get([key]) == [batch]:
+            return
+        head = await self._get_as_leader(term, HEAD)
+        raise ValueError(f"can't append at {first_index}: the log ends at {decode(head) if head else 0}")
+
+    async def read(self, after: int, limit: int) -> list[tuple[int, bytes]]:
+        if limit < 1:
+            return []
+        after = max(after, 0)
+        start = layout.log_key(after + 1)
+        # etcd visits every key of a range whatever the limit, so the narrow range goes first.
+        rows = await self._backend.scan(start, layout.log_key(after + 1 + limit), limit)
+        rows = rows or await self._backend.scan(start, layout.LOG_END, 1)
+        found = (decode(value, type=layout.Batch) for _, value in rows)
+        records = (item for batch in found for item in enumerate(batch.records, batch.first_index))
+        return [item for item in records if item[0] > after][:limit]
+
+    async def trim(self, term: Term, through: int) -> None:
+        await self._delete(term, layout.log_key(0), layout.log_key(max(through, 0) + 1))
+
+    async def put(self, term: Term, rows: Mapping[str, bytes]) -> None:
+        stored = [(layout.archive_key(key), value) for key, value in rows.items()]
+        for row in stored:
+            _require_fits(*row)
+        for batch in batches(stored):
+            await self._write_in_order(term, put=batch)
+
+    async def get(self, keys: Sequence[str]) -> list[bytes | None]:
+        values: list[bytes | None] = []
+        for first in range(0, len(keys), BATCH_ROWS):
+            values += await self._backend.get([*map(layout.archive_key, keys[first : first + BATCH_ROWS])])
+        return values
+
+    async def delete(self, term: Term, start: str, end: str) -> None:
+        await self._delete(term, layout.archive_key(start), layout.archive_key(end))
+
+    async def save_snapshot(self, term: Term, data: bytes) -> None:
+        async with self._saving:
+            # Settles an earlier save that got no answer, so that the slot read next is truly the live one.
+            await self._write_in_order(term)
+            [current] = await self._backend.get([SNAPSHOT])
+            slot = 1 - decode(current, type=layout.Snapshot).slot if current else 0
+            offsets = range(0, len(data), BATCH_BYTES)
+            for number, offset in enumerate(offsets):
+                chunk = (layout.chunk_key(slot, number), data[offset : offset + BATCH_BYTES])
+                await self._write_in_order(term, put=[chunk])
+            pointer = encode(layout.Snapshot(slot, len(offsets), await _digest(data)))
+            await self._write_in_order(term, put=[(SNAPSHOT, pointer)], delete=[layout.slot_range(1 - slot)])
+
+    async def load_snapshot(self) -> bytes | None:
+        for _ in range(ATTEMPTS):
+            identity, pointer = await self._backend.get([IDENTITY, SNAPSHOT])
+            self._require_same_store(identity)
+            if pointer is None:
+                return None
+            snapshot = decode(pointer, type=layout.Snapshot)
+            keys = [layout.chunk_key(snapshot.slot, number) for number in range(snapshot.chunks)]
+            data = b"".join([(await self._backend.get([key]))[0] or b"" for key in keys])
+            if await _digest(data) == snapshot.sha256:
+                return data
+        raise StoreUnavailable("the store's snapshot is damaged, or is replaced faster than it can be read")
+
+    async def close(self) -> None:
+        await self._backend.close()
+
+    async def _observe(self) -> tuple[dict[bytes, bytes | None], bool]:
+        """The rows that say who leads, and whether the lease among them is live."""
+        keys = (IDENTITY, TERM, LEASE)
+        asked_at = time.monotonic()
+        rows = dict(zip(keys, await self._backend.get(keys), strict=True))
+        self._require_same_store(rows[IDENTITY])
+        if (lease := rows[LEASE]) is None:
+            return rows, False
+        if lease != self._lease_seen[0]:
+            self._lease_seen = (lease, time.monotonic())
+        return rows, asked_at - self._lease_seen[1] < decode(lease, type=layout.Lease).seconds
+
+    def _require_same_store(self, row: bytes | None) -> None:
+        if row is not None:
+            identity = decode(row, type=layout.Identity)
+            if identity.version != layout.VERSION:
+                raise StoreUnavailable(
+                    f"the store has format {identity.version}, and this Tollgate reads {layout.VERSION}"
+                )
+            if identity.restoring:
+                raise StoreUnavailable(
+                    "a restore has not finished: wait, or run `tollgate store restore` again"
+                )
+        # What this process remembers of the log would be wrong for another store.
+        if self._identity not in (None, row):
+            raise StoreUnavailable("the store was restored or emptied: restart this coordinator")
+        self._identity = row
+
+    def _new_lease(self) -> bytes:
+        return encode(layout.Lease(self._lease_seconds, layout.nonce()))
+
+    async def _commit(self, term: Term, write: Write) -> bool:
+        # A restored store may come to use an epoch again, but never an identity.
+        same_store = [(IDENTITY, self._identity)] if self._identity else []
+        expect = [_fence(term), *same_store, *write.expect]
+        return await self._backend.commit(Write(expect=expect, put=write.put, delete=write.delete))
+
+    async def _get_as_leader(self, term: Term, key: bytes) -> bytes | None:
+        identity, current, value = await self._backend.get([IDENTITY, TERM, key])
+        if (TERM, current) != _fence(term) or self._identity not in (None, identity):
+            raise _deposed(term)
+        return value
+
+    async def _write_in_order(
+        self, term: Term, put: Sequence[Row] = (), delete: Sequence[tuple[bytes, bytes]] = ()
+    ) -> None:
+        """Once this returns, no copy of this write or of an earlier one can take effect."""
+        serial = layout.nonce().encode()
+        async with self._in_order:
+            for _ in range(ATTEMPTS):
+                write = Write(expect=[(SERIAL, self._serial)], put=[*put, (SERIAL, serial)], delete=delete)
+                done = await self._commit(term, write)
+                self._serial = serial if done else await self._get_as_leader(term, SERIAL)
+                if self._serial == serial:
+                    return
+        raise StoreUnavailable(f"another process is writing to the store in epoch {term.epoch}")
+
+    async def _delete(self, term: Term, start: bytes, end: bytes) -> None:
+        """In pages, so that no one write keeps the store from renewing the lease."""
+        await self._write_in_order(term)
+        while start < end and (rows := await self._backend.scan(start, end, DELETE_ROWS, values=False)):
+            start = just_after(rows[-1][0])
+            await self._write_in_order(term, delete=[(rows[0][0], start)])
+
+
+def _fence(term: Term) -> Row:
+    return TERM, encode(layout.TermRow(term))
+
+
+def _term(row: bytes | None) -> Term | None:
+    return decode(row, type=layout.TermRow).term if row else None
+
+
+def _deposed(term: Term) -> Deposed:
+    return Deposed(f"{term.name} no longer leads: epoch {term.epoch} is over")
+
+
+def _require_fits(key: bytes, value: bytes) -> None:
+    if len(key) + len(value) > MAX_VALUE_BYTES:
+        raise ValueError(f"{key[:80]!r} takes {len(value)} bytes, and a row holds {MAX_VALUE_BYTES}")
+
+
+async def _digest(data: bytes) -> str:
+    return (await asyncio.to_thread(hashlib.sha256, data)).hexdigest()

@@ -1,0 +1,81 @@
+"""The store's keys and values. They are the same in SQLite, in etcd and in a backup."""
+
+import secrets
+
+import msgspec
+
+from tollgate.store.interface import Term
+
+VERSION = 1
+
+IDENTITY = b"m/identity"
+# The latest term. Every write of a leader is conditional on this row.
+TERM = b"m/term"
+LEASE = b"m/lease"
+# The index of the log's last record.
+HEAD = b"m/head"
+# Changed by each write to the archive or the snapshot, which makes late copies of earlier ones fail.
+SERIAL = b"m/serial"
+SNAPSHOT = b"m/snapshot"
+# Written by a guard before its member rejoins.
+BARRIER = b"m/barrier"
+LOG_END = b"l0"
+
+
+class Identity(msgspec.Struct, frozen=True):
+    version: int
+    # New with each new or restored store.
+    nonce: str
+    restoring: bool = False
+
+
+class TermRow(msgspec.Struct, frozen=True):
+    term: Term
+    ended: bool = False
+
+
+class Lease(msgspec.Struct, frozen=True):
+    """Holds no time of day. It has run out for whoever sees it stay the same for `seconds`."""
+
+    seconds: float
+    nonce: str
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True):
+    """One append, as one row."""
+
+    epoch: int
+    first_index: int
+    records: list[bytes]
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """Names which of two slots holds the chunks. The next snapshot is written to the other."""
+
+    slot: int
+    chunks: int
+    sha256: str
+
+
+encode = msgspec.msgpack.encode
+decode = msgspec.msgpack.decode
+
+
+def nonce() -> str:
+    return secrets.token_hex(12)
+
+
+def log_key(last_index: int) -> bytes:
+    return b"l/%020d" % last_index
+
+
+def archive_key(key: str) -> bytes:
+    return b"a/" + key.encode()
+
+
+def chunk_key(slot: int, number: int) -> bytes:
+    return b"s/%d/%08d" % (slot, number)
+
+
+def slot_range(slot: int) -> tuple[bytes, bytes]:
+    return chunk_key(slot, 0), chunk_key(slot + 1, 0)

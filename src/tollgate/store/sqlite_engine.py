@@ -1,0 +1,123 @@
+"""The child process that holds the SQLite connection. One JSON line in, one out, until its input closes.
+
+It starts a transaction only with the whole request in hand, and ends it before it answers. So a
+coordinator that is stopped at any moment holds no lock, and a standby can take over.
+"""
+
+import fcntl
+import os
+import sqlite3
+import sys
+from pathlib import Path
+
+import msgspec
+
+APPLICATION_ID = int.from_bytes(b"Toll")
+BUSY_SECONDS = 3.0
+
+
+class Get(msgspec.Struct, tag=True):
+    keys: list[bytes]
+
+
+class Scan(msgspec.Struct, tag=True):
+    start: bytes
+    end: bytes
+    limit: int
+    values: bool
+
+
+class Commit(msgspec.Struct, tag=True):
+    expect: list[tuple[bytes, bytes | None]]
+    put: list[tuple[bytes, bytes]]
+    delete: list[tuple[bytes, bytes]]
+
+
+class Freeze(msgspec.Struct, tag=True):
+    """From now on, reads see the file as it is at this moment."""
+
+
+Request = Get | Scan | Commit | Freeze
+
+
+class Reply(msgspec.Struct):
+    number: int
+    error: str | None = None
+    values: list[bytes | None] = []
+    rows: list[tuple[bytes, bytes]] = []
+    committed: bool = False
+
+
+def connect(path: Path) -> sqlite3.Connection:
+    # Switching a new file to WAL does not wait for a busy lock, so processes take turns.
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        db = sqlite3.connect(path, timeout=BUSY_SECONDS, isolation_level=None)
+        [owner] = db.execute("PRAGMA application_id").fetchone()
+        if owner != APPLICATION_ID and db.execute("SELECT 1 FROM sqlite_master").fetchone():
+            raise sqlite3.DatabaseError("it is another program's database")
+        db.executescript(
+            "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA journal_size_limit=67108864"
+        )
+        if owner != APPLICATION_ID:
+            db.executescript(
+                f"BEGIN IMMEDIATE; PRAGMA application_id={APPLICATION_ID};"
+                "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL); COMMIT"
+            )
+        os.fsync(folder)
+        return db
+    finally:
+        os.close(folder)
+
+
+def answer(db: sqlite3.Connection, number: int, request: Request) -> Reply:
+    match request:
+        case Get(keys):
+            return Reply(number, values=_get(db, keys))
+        case Scan(start, end, limit, values):
+            column = "value" if values else "x''"
+            query = f"SELECT key, {column} FROM rows WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+            return Reply(number, rows=db.execute(query, (start, end, limit)).fetchall())
+        case Commit(expect, put, delete):
+            with db:
+                db.execute("BEGIN IMMEDIATE")
+                if _get(db, [key for key, _ in expect]) != [value for _, value in expect]:
+                    return Reply(number)
+                db.executemany("DELETE FROM rows WHERE key >= ? AND key < ?", delete)
+                db.executemany("REPLACE INTO rows VALUES (?, ?)", put)
+            return Reply(number, committed=True)
+        case Freeze():
+            db.execute("BEGIN")
+            return Reply(number, values=_get(db, [b""]))
+
+
+def _get(db: sqlite3.Connection, keys: list[bytes]) -> list[bytes | None]:
+    found = dict(db.execute(f"SELECT key, value FROM rows WHERE key IN ({','.join('?' * len(keys))})", keys))
+    return [found.get(key) for key in keys]
+
+
+def serve(path: Path) -> None:
+    os.umask(0o077)
+    decoder = msgspec.json.Decoder(tuple[int, Request])
+    db = None
+    for line in sys.stdin.buffer:
+        if not line.endswith(b"\n"):
+            break  # The coordinator died in the middle of a request.
+        number, request = decoder.decode(line)
+        try:
+            db = db or connect(path)
+            reply = answer(db, number, request)
+        except (sqlite3.Error, OSError) as error:
+            reply = Reply(number, error=str(error))
+        sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
+        sys.stdout.buffer.flush()
+    if db:
+        db.close()
+
+
+if __name__ == "__main__":
+    try:
+        serve(Path(sys.argv[1]))
+    except BrokenPipeError:
+        os._exit(0)
