@@ -2,8 +2,11 @@
 
 import hashlib
 import re
+import tomllib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta, field
@@ -14,6 +17,9 @@ Count = Annotated[int, Meta(ge=1)]
 Seconds = Annotated[float, Meta(gt=0)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Url = Annotated[str, Meta(pattern=r"^https?://[^/\s]+\Z")]
+Overrides = Mapping[str, Mapping[str, object]]
+
+SQLITE_FILE = "store.sqlite"
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -72,9 +78,22 @@ class Cluster(Section, kw_only=True):
     cells: dict[Name, Url] = field(default_factory=dict)
     # Empty: the embedded SQLite store. A member uses its URL's port and the next two.
     stores: dict[Name, Url] = field(default_factory=dict)
-    sqlite_file: str = "store.sqlite"
+    sqlite_file: str = SQLITE_FILE
     lease_seconds: Seconds = 2.0
     worker_lease_seconds: Seconds = 10.0
+    # For a worker to fetch and check out a tree. After that the build is lost, and nobody is blamed.
+    prepare_seconds: Seconds = 900.0
+
+    def __post_init__(self) -> None:
+        urls = [urlsplit(url) for nodes in (self.coordinators, self.cells, self.stores) for url in nodes.values()]
+        if len({(url.hostname, url.port, url.scheme) for url in urls}) < len(urls):
+            raise ValueError("two nodes have the same address")
+        if len(self.stores) not in (0, 3):
+            raise ValueError("stores must list three members, or none for SQLite")
+        # Each would keep a queue of its own, unless `sqlite_file` names a file that they share.
+        hosts = {urlsplit(url).hostname for url in self.coordinators.values()}
+        if len(hosts) > 1 and not self.stores and self.sqlite_file == SQLITE_FILE:
+            raise ValueError("coordinators on several hosts can't share SQLite: list three stores")
 
 
 class Security(Section, kw_only=True):
@@ -117,8 +136,6 @@ class Config(Section, kw_only=True):
     def __post_init__(self) -> None:
         if len({job.name for job in self.jobs}) < len(self.jobs):
             raise ValueError("two jobs have the same name")
-        if len(self.cluster.stores) not in (0, 3):
-            raise ValueError("cluster.stores must list three members, or none for SQLite")
 
     @property
     def shards(self) -> int:
@@ -131,12 +148,31 @@ class Config(Section, kw_only=True):
         return hashlib.sha256(msgspec.json.encode(self.jobs, order="sorted")).hexdigest()[:16]
 
 
-def load_config(path: Path) -> Config:
+def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
+    """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
+    try:
+        tables = tomllib.loads(text)
+        for name, values in (overrides or {}).items():
+            table = tables.setdefault(name, [{}] if name == "jobs" else {})
+            if values and isinstance(table, list):
+                if len(table) != 1:
+                    raise TollgateError(f"{source} has several jobs: set their {', '.join(values)} there")
+                table = table[0]
+            if isinstance(table, dict):
+                table.update(values)
+        return msgspec.convert(tables, Config)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise TollgateError(f"{source}: {error}") from None
+
+
+def load_config(path: Path, overrides: Overrides | None = None) -> Config:
     """Reads `path`. Relative file names in it are taken from its directory."""
     try:
-        config = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        raise TollgateError(f"{path}: {error}") from None
+        config = parse_config(path.read_text(encoding="utf-8-sig"), path, overrides)
+    except OSError as error:
+        raise TollgateError(f"{path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise TollgateError(f"{path}: save it as UTF-8") from None
     folder = path.resolve().parent
     files = {
         name: str(folder / value)
