@@ -1,0 +1,64 @@
+import pytest
+
+from tollgate.errors import TollgateError
+from tollgate.lab.generate import RECIPES, generate
+from tollgate.lab.workload import Fault, load_workload, parse_workload, save_workload
+
+HEADER = '{"workload": "t", "components": 10}'
+FIRST = '{"at": 5, "approve": "c1", "edits": [[1, 0, 0]]}'
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        ("{oops", "malformed"),
+        ('{"at": 6}', "exactly one of"),
+        ('{"at": 1, "withdraw": "c1"}', "in order"),
+        ('{"at": 6, "withdraw": "c9"}', "c9 is not an earlier approval"),
+        ('{"at": 6, "approve": "c1", "edits": [[1, 0, 1]]}', "used twice"),
+        ('{"at": 6, "approve": "c2", "edits": [[10, 0, 0]]}', "outside the header's repository"),
+        ('{"at": 6, "approve": "../c2", "edits": [[1, 0, 0]]}', "approve"),
+        ('{"at": 6, "approve": "c2", "edits": [[1, 0, 0]], "afetr": "c1"}', "afetr"),
+        ('{"at": 6, "push": "p", "edits": [[1, 0, 0]], "reverts": "c1"}', "not an earlier push"),
+        ('{"at": 6, "fault": "melt", "target": "leader"}', "melt"),
+    ],
+)
+def test_a_bad_line_is_named_with_its_number(line, complaint):
+    with pytest.raises(TollgateError, match=f"line 3: .*{complaint}"):
+        parse_workload([HEADER, FIRST, line])
+
+
+def test_an_empty_or_missing_file_is_refused(tmp_path):
+    with pytest.raises(TollgateError, match="empty"):
+        parse_workload([])
+    with pytest.raises(TollgateError, match="neither a file nor"):
+        load_workload(tmp_path / "none.jsonl")
+
+
+@pytest.mark.parametrize("file", ["w.jsonl", "w.jsonl.gz"])
+def test_a_saved_workload_reads_back_the_same(tmp_path, file):
+    workload = generate("storm", 3)
+    save_workload(workload, tmp_path / file)
+    assert load_workload(tmp_path / file) == workload
+
+
+@pytest.mark.parametrize("name", RECIPES)
+def test_every_named_workload_is_valid(tmp_path, name):
+    save_workload(generate(name), tmp_path / "w")
+    assert load_workload(tmp_path / "w").approvals
+
+
+def test_the_seed_alone_decides_the_traffic():
+    assert generate("smoke", 1) == generate("smoke", 1) != generate("smoke", 2)
+
+
+def test_peak_has_the_stated_rates():
+    approvals = [approval for seed in range(3) for approval in generate("peak", seed).approvals]
+    broken = [a for a in approvals if a.defects and not a.defects[0].with_]
+    assert len(approvals) / 18 == pytest.approx(350, rel=0.05)
+    assert len(broken) / len(approvals) == pytest.approx(0.03, rel=0.25)
+
+
+def test_a_share_strikes_at_least_one():
+    fault = Fault(at=0, kind="kill", target="machine", share=0.1)
+    assert [fault.victims(population) for population in (0, 2, 25)] == [0, 1, 3]
