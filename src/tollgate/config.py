@@ -14,7 +14,7 @@ from msgspec import Meta, field
 from tollgate.errors import TollgateError
 
 Count = Annotated[int, Meta(ge=1)]
-Seconds = Annotated[float, Meta(gt=0)]
+Seconds = Annotated[float, Meta(gt=0, le=10**9)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Url = Annotated[str, Meta(pattern=r"^https?://[^/\s]+\Z")]
 Overrides = Mapping[str, Mapping[str, object]]
@@ -70,15 +70,20 @@ class Queue(Section, kw_only=True):
     projects: tuple[str, ...] = ()
     project_depth: Count = 3
 
+    def __post_init__(self) -> None:
+        if self.window_ceiling and self.window_ceiling < max(self.window_floor, self.window_start or 0):
+            raise ValueError("window_ceiling is below window_floor or window_start")
+
 
 class Cluster(Section, kw_only=True):
     """Every long-lived process by name, with the address at which the others reach it."""
 
     coordinators: dict[Name, Url] = field(default_factory=dict)
     cells: dict[Name, Url] = field(default_factory=dict)
-    # Empty: the embedded SQLite store. A member uses its URL's port and the next two.
+    # Empty: the embedded SQLite store.
     stores: dict[Name, Url] = field(default_factory=dict)
     sqlite_file: str = SQLITE_FILE
+    store_quota_mib: Annotated[int, Meta(ge=16)] = 8192
     lease_seconds: Seconds = 2.0
     worker_lease_seconds: Seconds = 10.0
     # For a worker to fetch and check out a tree. After that the build is lost, and nobody is blamed.
