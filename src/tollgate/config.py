@@ -90,7 +90,9 @@ class Cluster(Section, kw_only=True):
     prepare_seconds: Seconds = 900.0
 
     def __post_init__(self) -> None:
-        urls = [urlsplit(url) for nodes in (self.coordinators, self.cells, self.stores) for url in nodes.values()]
+        urls = [
+            urlsplit(url) for nodes in (self.coordinators, self.cells, self.stores) for url in nodes.values()
+        ]
         if len({(url.hostname, url.port, url.scheme) for url in urls}) < len(urls):
             raise ValueError("two nodes have the same address")
         if len(self.stores) not in (0, 3):

@@ -8,8 +8,10 @@ from typing import Any, NamedTuple
 
 import click
 
+from tollgate.cli.options import json_option
 from tollgate.client import Client
 from tollgate.errors import TollgateError
+from tollgate.tokens import Tokens
 
 
 class Gate(NamedTuple):
@@ -29,7 +31,7 @@ def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
         from tollgate.local.manifest import Manifest
 
         manifest = Manifest.read(folder)
-        return Gate(manifest.api, manifest.token, manifest.tls_ca, folder, as_json)
+        return Gate(manifest.api, Tokens(folder / "tokens").own("admin"), manifest.tls_ca, folder, as_json)
     urls = os.environ.get("TOLLGATE_URL", "").replace(",", " ").split()
     token = os.environ.get("TOLLGATE_TOKEN", "").strip()
     if not urls or not token:
@@ -51,7 +53,7 @@ def gate_options(command: Callable[..., None]) -> Callable[..., None]:
         type=click.Path(path_type=Path),
         help="A gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
     )
-    @click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
+    @json_option
     @functools.wraps(command)
     def connected(folder: Path | None, as_json: bool, **arguments: Any) -> None:
         command(gate=find_gate(folder, as_json), **arguments)

@@ -8,15 +8,12 @@ from pathlib import Path
 import click
 import msgspec
 
+from tollgate.cli.options import FOLDER, config_option
 from tollgate.config import Name, Security, Url, load_config
 from tollgate.errors import TollgateError
 from tollgate.process import run_role
 from tollgate.tokens import Tokens
 
-FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
-config_option = click.option(
-    "--config", "config_file", required=True, type=click.Path(path_type=Path), help="The gate's TOML file."
-)
 name_option = click.option("--name", required=True, help="This node's name under [cluster] in that file.")
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Where it keeps its data.")
 

@@ -13,7 +13,7 @@ import psutil
 from msgspec.structs import replace
 
 from tollgate.client import Client
-from tollgate.config import Config, load_config
+from tollgate.config import SQLITE_FILE, Config, load_config
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.local import layout, processes
 from tollgate.local.layout import CONFIG_FILE, Wiring
@@ -85,9 +85,11 @@ class LocalCluster:
     def process(self, node: Node) -> psutil.Process | None:
         return processes.find(node)
 
+    def token(self, right: Right) -> str:
+        return Tokens(self.folder / "tokens").own(right)
+
     def client(self, right: Right = "admin", patience: float = 20) -> Client:
-        security = self.config.security
-        return Client(self.manifest.api, Tokens(security.tokens_dir).own(right), security.tls_ca, patience)
+        return Client(self.manifest.api, self.token(right), self.manifest.tls_ca, patience)
 
     async def leader(self, patience: float = 60) -> Node:
         deadline = time.monotonic() + patience
@@ -188,6 +190,12 @@ class LocalCluster:
             self.manifest.write(self.folder)
 
     async def _missing(self, workers: int) -> str | None:
+        for node in self.nodes("git") + self.nodes("store") + self.nodes("cell"):
+            async with Client([str(node.url)], "", self.manifest.tls_ca, patience=0) as client:
+                try:
+                    await client.request("GET", "/healthz")
+                except Unavailable as error:
+                    return f"{node.name}: {error}"
         for node in self.nodes("coordinator"):
             async with Client(
                 [str(node.url)], self.manifest.token, self.manifest.tls_ca, patience=0
@@ -231,7 +239,7 @@ class LocalCluster:
             coordinators=urls("coordinator"),
             cells=urls("cell"),
             stores=urls("store"),
-            sqlite_file=str(self.folder / "store.sqlite"),
+            sqlite_file=str(self.folder / SQLITE_FILE),
         )
         security = replace(config.security, tokens_dir=str(self.folder / "tokens"))
         config = replace(config, cluster=members, security=security)
@@ -243,7 +251,7 @@ class LocalCluster:
 
     def _write_manifest(self, config: Config) -> None:
         self.manifest.api = [str(node.url) for node in self.nodes("coordinator")]
-        self.manifest.token = Tokens(config.security.tokens_dir).own("admin")
+        self.manifest.token = self.token("admin")
         self.manifest.tls_ca = config.security.tls_ca
         self.manifest.write(self.folder)
 

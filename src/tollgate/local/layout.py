@@ -11,7 +11,6 @@ from tollgate.local.ports import reserve_ports
 
 CONFIG_FILE = "tollgate.toml"
 STORE_MEMBERS = 3
-PORTS_PER_STORE_MEMBER = 3
 
 
 class Wiring(Struct, frozen=True, kw_only=True):
@@ -49,7 +48,7 @@ def node_names(shape: Shape) -> dict[Role, list[str]]:
 
 def plan(folder: Path, shape: Shape, wiring: Wiring, scheme: str, served: Path | None) -> list[Node]:
     def listener(role: Role, name: str, data: Path) -> Node:
-        port = reserve_ports(PORTS_PER_STORE_MEMBER if role == "store" else 1)
+        port = reserve_ports()
         # git, and so every user of a trial's origin, would need to be told of the CA.
         url = f"{'http' if role == 'git' else scheme}://{wiring.hosts.get(name, wiring.hub)}:{port}"
         return Node(name=name, role=role, host=name, url=url, dir=str(data), log=_log(folder, name))
@@ -60,7 +59,7 @@ def plan(folder: Path, shape: Shape, wiring: Wiring, scheme: str, served: Path |
     for machine, workers in machines(shape).items():
         for number, name in enumerate(workers):
             host = workers[number - number % shape.nodes_per_process]
-            data = str(folder / "nodes" / machine / "nodes" / name)
+            data = str(machine_dir(folder, machine) / name)
             nodes.append(
                 Node(name=name, role="worker", host=host, machine=machine, dir=data, log=_log(folder, host))
             )

@@ -38,8 +38,8 @@ class Node(Struct, kw_only=True):
     machine: str | None = None
     # Worker nodes that share a process have the same `host`: the name of the first. Others have their own.
     host: str
-    # When the process began, in seconds since boot: tells it from a later one with the same pid.
-    born: float = 0.0
+    # When the process began: tells it from a later one with the same pid.
+    born: str = ""
     # A digest of the settings that it was started with.
     settings: str = ""
 

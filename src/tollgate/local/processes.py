@@ -18,6 +18,7 @@ from tollgate.errors import TollgateError
 from tollgate.local.manifest import Node
 
 STOP_SECONDS = 15.0
+BOOT = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
 
 
 class Launch(NamedTuple):
@@ -46,18 +47,18 @@ def last_words(node: Node) -> str:
         return log.read().decode(errors="replace").strip().rpartition("\n")[2].removeprefix("Error: ")
 
 
-def birth(pid: int) -> float:
-    """Seconds from boot to the start of the process, which a step of the clock leaves alone."""
+def birth(pid: int) -> str:
+    """The boot and the clock tick at which the process began. No later owner of the pid has the same."""
     try:
-        return psutil.Process(pid).create_time() - psutil.boot_time()
-    except psutil.Error:
-        return 0.0
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return ""
+    return f"{BOOT}:{int(fields[19])}"
 
 
 def find(node: Node) -> psutil.Process | None:
     """The node's process, unless it has ended or its pid now belongs to another."""
-    # The boot time is known only to the second.
-    if node.pid is None or not node.born or abs(birth(node.pid) - node.born) > 1.5:
+    if node.pid is None or not node.born or birth(node.pid) != node.born:
         return None
     with contextlib.suppress(psutil.Error):
         if _alive(process := psutil.Process(node.pid)):
@@ -73,11 +74,11 @@ def send(processes: Iterable[psutil.Process], number: int) -> None:
 
 async def terminate(processes: Sequence[psutil.Process]) -> None:
     """Asks them to stop, then kills what is left of them and of everything that they had started."""
-    family = _with_descendants(processes)
+    family = with_descendants(processes)
     send(processes, signal.SIGTERM)
     send(family, signal.SIGCONT)
     await wait_gone(processes)
-    await kill(_with_descendants(family))
+    await kill(with_descendants(family))
 
 
 async def kill(processes: Sequence[psutil.Process]) -> None:
@@ -101,7 +102,7 @@ def _alive(process: psutil.Process) -> bool:
         return False
 
 
-def _with_descendants(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
+def with_descendants(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
     """One pass over the process table. `Process.children` makes one per root, and there may be thousands."""
     family = list(filter(_alive, roots))
     if not family:

@@ -1,0 +1,11 @@
+"""Options that several commands share."""
+
+from pathlib import Path
+
+import click
+
+FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+config_option = click.option(
+    "--config", "config_file", required=True, type=click.Path(path_type=Path), help="The gate's TOML file."
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")

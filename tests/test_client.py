@@ -1,0 +1,100 @@
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import web
+
+from tollgate.client import Client, Refused
+from tollgate.config import Security
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.local.ports import reserve_url
+from tollgate.net import json_response, serve
+
+
+@pytest.fixture
+async def coordinator():
+    """Starts a server that gives its answers in turn, and then repeats the last. Returns its URL."""
+
+    async def start(*answers, seen=None, health=None):
+        answers = list(answers)
+
+        async def handle(request):
+            if request.path == "/healthz":
+                return await health() if health else json_response({})
+            if seen is not None:
+                seen.append((request.headers["Authorization"], await request.read()))
+            answer = answers.pop(0) if len(answers) > 1 else answers[0]
+            return await answer(request) if callable(answer) else json_response(answer[1], answer[0])
+
+        app = web.Application()
+        app.router.add_route("*", "/{path:.*}", handle)
+        await stack.enter_async_context(serve(app, url := reserve_url(), Security()))
+        return url
+
+    async with contextlib.AsyncExitStack() as stack:
+        yield start
+
+
+async def test_the_same_request_is_sent_until_it_gets_a_definite_answer(coordinator):
+    async def hang_up(request):
+        request.transport.abort()
+        return web.Response()
+
+    seen, statuses = [], []
+    url = await coordinator((503, {"error": "no leader"}), hang_up, (201, {"id": 1}), seen=seen)
+    async with Client([url], "secret") as client:
+        reply = await client.request(
+            "POST", "/v1/changes", {"key": "k"}, on_attempt=lambda r: statuses.append(r.status)
+        )
+
+    assert (reply.json(), statuses) == ({"id": 1}, [503, 0, 201])
+    assert seen == [("Bearer secret", b'{"key":"k"}')] * 3
+
+
+async def test_a_refusal_is_final(coordinator):
+    seen = []
+    async with Client([await coordinator((409, {"error": "too late"}), seen=seen)], "t") as client:
+        with pytest.raises(Refused, match="too late") as refusal:
+            await client.call("DELETE", "/v1/changes/1")
+    assert (refusal.value.status, len(seen)) == (409, 1)
+
+
+async def test_a_coordinator_that_freezes_is_left_for_another(coordinator):
+    frozen = asyncio.Event()
+
+    async def freeze(request):
+        frozen.set()
+        await asyncio.Event().wait()
+
+    async def health():
+        return await freeze(None) if frozen.is_set() else json_response({})
+
+    async def late_health():
+        await frozen.wait()
+        return json_response({})
+
+    urls = [
+        reserve_url(),
+        await coordinator(freeze, health=health),
+        await coordinator((200, "ok"), health=late_health),
+    ]
+    async with Client(urls, "t") as client:
+        assert await client.get("/v1/status") == "ok"
+    assert frozen.is_set()
+
+
+async def test_out_of_patience_it_gives_the_gates_reason_before_a_refused_connection(coordinator):
+    async with Client(
+        [await coordinator((503, {"error": "no quorum"})), reserve_url()], "t", patience=0
+    ) as client:
+        with pytest.raises(Unavailable, match="no quorum"):
+            await client.get("/v1/status")
+
+
+async def test_a_server_that_is_no_coordinator_is_named(coordinator):
+    async def page(request):
+        return web.Response(text="<html>")
+
+    async with Client([await coordinator(page)], "t") as client:
+        with pytest.raises(TollgateError, match="is it a coordinator"):
+            await client.get("/v1/status")
