@@ -27,6 +27,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     job: Job
     # From 0, among the `job.shards` of this job.
     shard: int
+    # A job outlives a frozen worker by no more than this.
+    lease_seconds: float = 10.0
 
 
 class Verdict(Struct, frozen=True):

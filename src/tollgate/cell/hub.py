@@ -1,0 +1,153 @@
+"""Joins a cell's workers to the leader. It absorbs their heartbeats, and passes on only what changed."""
+
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import msgspec
+import structlog
+from aiohttp import web
+
+from tollgate.config import Url
+from tollgate.errors import Conflict, TollgateError, Unavailable
+from tollgate.pool.link import LINK_ERRORS, MAX_BATCH_BYTES, Link, describe, hang_up
+from tollgate.pool.protocol import Forward, Gone, Report, Synced, Welcome
+from tollgate.tokens import Tokens
+
+log = structlog.get_logger()
+_reports = msgspec.msgpack.Decoder(list[Report])
+_orders = msgspec.msgpack.Decoder(list[Forward])
+
+MAX_REPORT_BYTES = 2**20
+
+
+class WorkerQuery(msgspec.Struct):
+    worker: str
+    boot: str
+
+
+class LeaderQuery(msgspec.Struct):
+    epoch: int
+    url: Url
+
+
+@dataclass(slots=True, eq=False)
+class Attachment:
+    link: Link
+    authorization: str
+    boot: str = ""
+    report: Report | None = None
+
+
+class Hub:
+    def __init__(self, tokens: Tokens, lease_seconds: float) -> None:
+        self.epoch = 0
+        self.leader_url: str | None = None
+        # While set, workers are sent away to other cells.
+        self.shedding = False
+        self._tokens = tokens
+        self._lease = lease_seconds
+        self._workers: dict[str, Attachment] = {}
+        self._leader: Attachment | None = None
+        self._leader_left_at = time.monotonic()
+
+    @property
+    def led(self) -> bool:
+        return self._leader is not None
+
+    def reports(self) -> Iterator[Report]:
+        return (worker.report for worker in self._workers.values() if worker.report)
+
+    def shed(self) -> None:
+        self.shedding = True
+        for worker in self._workers.values():
+            worker.link.drop()
+
+    def close(self) -> None:
+        """The leader goes first, so that it takes this for the cell's end and not for its workers'."""
+        if self._leader:
+            self._leader.link.drop()
+            self._leader = None
+        self.shed()
+
+    def drop_revoked(self) -> None:
+        """A connection lasts no longer than the token that opened it."""
+        for authorization in {worker.authorization for worker in self._workers.values()}:
+            try:
+                self._tokens.require(authorization, "worker")
+            except TollgateError:
+                for worker in self._workers.values():
+                    if worker.authorization == authorization:
+                        worker.link.drop()
+        if self._leader:
+            try:
+                self._tokens.require(self._leader.authorization, "cluster")
+            except TollgateError:
+                self._leader.link.drop()
+
+    async def serve_worker(self, request: web.Request) -> web.StreamResponse:
+        self._tokens.require(request.headers.get("Authorization"), "worker")
+        query = msgspec.convert(dict(request.query), WorkerQuery)
+        if self.shedding:
+            raise Unavailable("this cell is cut off from the leader: attach to another")
+        earlier = self._workers.get(query.worker)
+        if earlier and earlier.boot != query.boot:
+            raise Conflict(f"another process is attached as {query.worker}: worker names must be unique")
+        socket = web.WebSocketResponse(max_msg_size=MAX_REPORT_BYTES, compress=False)
+        worker = Attachment(Link(socket, self._lease), request.headers["Authorization"], query.boot)
+        self._workers[query.worker] = worker
+        if earlier:
+            earlier.link.drop()
+
+        def receive(report: Report) -> None:
+            if (report.worker, report.boot) != (query.worker, query.boot):
+                raise msgspec.ValidationError(f"it reported as {report.worker}")
+            worker.report = report
+            self._tell_leader(report)
+
+        try:
+            await socket.prepare(request)
+            await socket.send_bytes(msgspec.msgpack.encode(Welcome(lease_seconds=self._lease)))
+            await worker.link.run(_reports, receive)
+        except LINK_ERRORS as error:
+            log.warning("dropped a worker", worker=query.worker, error=describe(error))
+        finally:
+            if self._workers.get(query.worker) is worker:
+                del self._workers[query.worker]
+                self._tell_leader(Gone(worker=query.worker, silent=worker.link.silent))
+        await hang_up(socket)
+        return socket
+
+    async def serve_leader(self, request: web.Request) -> web.StreamResponse:
+        self._tokens.require(request.headers.get("Authorization"), "cluster")
+        query = msgspec.convert(dict(request.query), LeaderQuery, strict=False)
+        # An epoch is not honoured for ever: a gate that was set up afresh counts from the start again.
+        if query.epoch < self.epoch and (self.led or time.monotonic() - self._leader_left_at < self._lease):
+            raise Conflict(f"this cell obeys the leader of epoch {self.epoch}")
+        socket = web.WebSocketResponse(max_msg_size=MAX_BATCH_BYTES, compress=False)
+        leader = Attachment(Link(socket, self._lease), request.headers["Authorization"])
+        if self._leader:
+            self._leader.link.drop()
+        self._leader, self.epoch, self.leader_url, self.shedding = leader, query.epoch, query.url, False
+        for message in (*self.reports(), Synced()):
+            leader.link.send(message)
+        log.info("a leader connected", epoch=query.epoch, url=query.url)
+        try:
+            await socket.prepare(request)
+            await leader.link.run(_orders, self._forward)
+        except LINK_ERRORS as error:
+            log.warning("dropped the leader", error=describe(error))
+        finally:
+            if self._leader is leader:
+                self._leader, self._leader_left_at = None, time.monotonic()
+        await hang_up(socket)
+        return socket
+
+    def _tell_leader(self, news: Report | Gone) -> None:
+        if self._leader:
+            self._leader.link.send(news)
+
+    def _forward(self, forward: Forward) -> None:
+        # If the worker has left, the leader is about to hear of it.
+        if worker := self._workers.get(forward.worker):
+            worker.link.send(forward.order)

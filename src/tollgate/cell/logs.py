@@ -1,0 +1,110 @@
+"""Job logs, kept on the cell's disk for as long as the retention settings allow."""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from tollgate.config import Name, Retention
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.net import json_response
+from tollgate.pool.protocol import LOG_CHUNK_BYTES
+from tollgate.tokens import Tokens
+
+Number = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+BLOCK_BYTES = 4096
+BUILDS_PER_FOLDER = 1000
+SWEEP_SECONDS = 3600
+# A sweep leaves this share of the budget free, and the next is due once that much was written.
+SLACK = 0.1
+
+
+class Address(msgspec.Struct):
+    build: Number
+    shard: Number
+    worker: Name
+    offset: Number
+
+
+class LogStore:
+    def __init__(self, folder: Path, retention: Retention, tokens: Tokens) -> None:
+        self._folder = folder
+        self._retention = retention
+        self._tokens = tokens
+        self._unswept_bytes = 0
+        self._sweep_due = asyncio.Event()
+
+    async def append(self, request: web.Request) -> web.Response:
+        """Writes the body at `offset` unless that leaves a gap. Answers with the offset to send next."""
+        self._tokens.require(request.headers.get("Authorization"), "worker")
+        path, offset = self._locate(request)
+        data = await request.read()
+        if offset + len(data) > self._retention.log_bytes_per_shard:
+            raise TollgateError("this log is longer than retention.log_bytes_per_shard")
+        try:
+            size = await asyncio.to_thread(_write, path, offset, data)
+        except OSError as error:
+            self._sweep_due.set()
+            raise Unavailable(f"this cell can't store logs: {error.strerror}") from None
+        self._unswept_bytes += len(data) + (0 if offset else BLOCK_BYTES)
+        if self._unswept_bytes > self._retention.log_bytes_per_cell * SLACK:
+            self._sweep_due.set()
+        return json_response(size)
+
+    async def read(self, request: web.Request) -> web.Response:
+        self._tokens.require(request.headers.get("Authorization"), "cluster")
+        return web.Response(body=await asyncio.to_thread(_read, *self._locate(request)))
+
+    async def keep_tidy(self) -> None:
+        while True:
+            self._unswept_bytes = 0
+            self._sweep_due.clear()
+            await asyncio.to_thread(self.sweep)
+            await asyncio.sleep(1)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._sweep_due.wait(), SWEEP_SECONDS)
+
+    def sweep(self) -> None:
+        """Deletes what is too old, and the oldest of the rest until it fits."""
+        logs = []
+        for path in self._folder.glob("*/*.log"):
+            with contextlib.suppress(OSError):
+                stat = path.stat()
+                logs.append((stat.st_mtime, stat.st_size + BLOCK_BYTES, str(path)))
+        room = self._retention.log_bytes_per_cell * (1 - SLACK)
+        oldest = time.time() - self._retention.log_days * 86400
+        for written_at, size, name in sorted(logs, reverse=True):
+            room -= size
+            if room < 0 or written_at < oldest:
+                with contextlib.suppress(OSError):
+                    Path(name).unlink()
+                    Path(name).parent.rmdir()
+
+    def _locate(self, request: web.Request) -> tuple[Path, int]:
+        at = msgspec.convert({**request.query, **request.match_info}, Address, strict=False)
+        folder = self._folder / str(at.build // BUILDS_PER_FOLDER)
+        return folder / f"{at.build}.{at.shard}.{at.worker}.log", at.offset
+
+
+def _write(path: Path, offset: int, data: bytes) -> int:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        if offset > (size := file.seek(0, os.SEEK_END)):
+            return size
+        file.truncate(offset)
+        file.write(data)
+    return offset + len(data)
+
+
+def _read(path: Path, offset: int) -> bytes:
+    try:
+        with path.open("rb") as file:
+            file.seek(offset)
+            return file.read(LOG_CHUNK_BYTES)
+    except FileNotFoundError:
+        return b""

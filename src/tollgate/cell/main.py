@@ -1,0 +1,101 @@
+"""A cell: the process between the leader and a few hundred workers. It holds nothing that a build needs."""
+
+import asyncio
+from pathlib import Path
+
+import aiohttp
+import msgspec
+import structlog
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, ProcessCollector, generate_latest
+
+from tollgate.cell.hub import Hub
+from tollgate.cell.logs import LogStore
+from tollgate.config import Config
+from tollgate.net import client_session, json_errors, json_response, serve
+from tollgate.packs.relay import Relay
+from tollgate.pool.link import BEATS_PER_LEASE, LINK_ERRORS, race
+from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, WORKER_PATH
+from tollgate.tokens import Tokens
+
+log = structlog.get_logger()
+
+# Beats for which another cell must have had the leader, and this one not, before workers are sent there.
+STRANDED_BEATS = 2
+
+
+class Health(msgspec.Struct):
+    name: str
+    # Whether a leader is connected, and the epoch of the last one that was.
+    led: bool
+    epoch: int
+    workers: int
+
+
+async def run_cell(config: Config, name: str, dir: Path) -> None:
+    tokens = Tokens(config.security.tokens_dir)
+    tokens.own("cluster")
+    tokens.own("worker")
+    hub = Hub(tokens, config.cluster.worker_lease_seconds)
+    logs = LogStore(dir / "logs-v1", config.retention, tokens)
+    registry = _metrics(hub)
+
+    async def health(_: web.Request) -> web.Response:
+        return json_response(Health(name, hub.led, hub.epoch, sum(1 for _ in hub.reports())))
+
+    async def metrics(_: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async with client_session(config.security.tls_ca) as session:
+        relay = Relay(dir / "packs", session, tokens, lambda: hub.leader_url)
+        app = web.Application(middlewares=[json_errors])
+        app.router.add_get(WORKER_PATH, hub.serve_worker)
+        app.router.add_get(LEADER_PATH, hub.serve_leader)
+        app.router.add_get(LOG_PATH, logs.read)
+        app.router.add_post(LOG_PATH, logs.append)
+        app.router.add_get("/packs/{tail:.*}", relay.handle)
+        app.router.add_get("/healthz", health)
+        app.router.add_get("/metrics", metrics)
+        peers = [url for other, url in config.cluster.cells.items() if other != name]
+        beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
+        async with serve(app, config.cluster.cells[name], config.security):
+            try:
+                await race(logs.keep_tidy(), _watch(hub, session, peers, beat_seconds))
+            finally:
+                hub.close()
+
+
+async def _watch(hub: Hub, session: aiohttp.ClientSession, peers: list[str], beat_seconds: float) -> None:
+    """Workers stay through a time without any leader. They leave if only this cell is without one."""
+    stranded = 0
+    while True:
+        await asyncio.sleep(beat_seconds)
+        hub.drop_revoked()
+        asked = [] if hub.led else [_is_led(session, peer, beat_seconds) for peer in peers]
+        stranded = stranded + 1 if any(await asyncio.gather(*asked)) and not hub.led else 0
+        if stranded < STRANDED_BEATS:
+            hub.shedding = False
+        elif not hub.shedding:
+            log.warning("the leader reaches other cells but not this one: sending the workers there")
+            hub.shed()
+
+
+async def _is_led(session: aiohttp.ClientSession, url: str, seconds: float) -> bool:
+    try:
+        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(seconds)) as response:
+            return msgspec.json.decode(await response.read(), type=Health).led
+    except LINK_ERRORS:
+        return False
+
+
+def _metrics(hub: Hub) -> CollectorRegistry:
+    registry = CollectorRegistry()
+    ProcessCollector(registry=registry)
+    for name, meaning, read in (
+        ("workers", "Workers attached to this cell.", lambda: sum(1 for _ in hub.reports())),
+        ("busy_workers", "Those that hold a shard.", lambda: sum(bool(each.held) for each in hub.reports())),
+        ("led", "1 while a leader is connected.", lambda: hub.led),
+        ("epoch", "The epoch of the last leader that connected.", lambda: hub.epoch),
+    ):
+        Gauge(f"tollgate_cell_{name}", meaning, registry=registry).set_function(read)
+    return registry

@@ -1,0 +1,100 @@
+"""The leader's connections to the cells."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+import aiohttp
+import msgspec
+import structlog
+
+from tollgate.config import Cluster
+from tollgate.errors import Unavailable
+from tollgate.pool.link import (
+    LINK_ERRORS,
+    MAX_BATCH_BYTES,
+    Link,
+    describe,
+    hang_up,
+    jittered,
+    silence_seconds,
+)
+from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, Forward, Gone, Report, Start, Stop, Synced
+from tollgate.tokens import Tokens
+
+log = structlog.get_logger()
+News = Report | Gone | Synced
+_decoder = msgspec.msgpack.Decoder(list[News])
+
+REDIAL_SECONDS = 0.25
+LOG_SECONDS = 3.0
+
+
+class Cells:
+    def __init__(
+        self, cluster: Cluster, tokens: Tokens, session: aiohttp.ClientSession, epoch: int, url: str
+    ) -> None:
+        self._cluster = cluster
+        self._tokens = tokens
+        self._session = session
+        self._identity = {"epoch": str(epoch), "url": url}
+        self._links: dict[str, Link] = {}
+
+    def send(self, cell: str, worker: str, order: Start | Stop) -> None:
+        self._links[cell].send(Forward(worker=worker, order=msgspec.Raw(msgspec.msgpack.encode(order))))
+
+    async def dial(self, cell: str, heard: Callable[[str, News], None], cut: Callable[[str], None]) -> None:
+        """Stays connected to `cell` for good. Calls `cut` each time that the link ends."""
+        complaint = None
+        while True:
+            try:
+                await self._converse(cell, heard, cut)
+                complaint = None
+            except LINK_ERRORS as error:
+                if complaint != (complaint := describe(error)):
+                    log.warning("can't reach a cell", cell=cell, error=complaint)
+            await asyncio.sleep(jittered(REDIAL_SECONDS))
+
+    async def _converse(
+        self, cell: str, heard: Callable[[str, News], None], cut: Callable[[str], None]
+    ) -> None:
+        lease = self._cluster.worker_lease_seconds
+        async with asyncio.timeout(silence_seconds(lease)):
+            socket = await self._session.ws_connect(
+                self._cluster.cells[cell] + LEADER_PATH,
+                params=self._identity,
+                headers=self._tokens.header("cluster"),
+                max_msg_size=MAX_BATCH_BYTES,
+            )
+        link = self._links[cell] = Link(socket, lease)
+        log.info("connected to a cell", cell=cell)
+        try:
+            await link.run(_decoder, partial(heard, cell))
+            log.warning("lost a cell", cell=cell, silent=link.silent)
+        finally:
+            del self._links[cell]
+            cut(cell)
+            await hang_up(socket)
+
+    async def read_log(self, build: int, shard: int, worker: str, offset: int, likely: str | None) -> bytes:
+        """A worker that moves sends its whole log again, so the cell that has the most has it all."""
+        path = LOG_PATH.format(build=build, shard=shard, worker=worker)
+        cells = [likely] if likely else list(self._links)
+        replies = await asyncio.gather(*(self._read(cell, path, offset) for cell in cells))
+        chunks = [reply for reply in replies if reply is not None]
+        if not chunks:
+            raise Unavailable("no cell answers, and the cells keep the logs: try again shortly")
+        return max(chunks, key=len)
+
+    async def _read(self, cell: str, path: str, offset: int) -> bytes | None:
+        try:
+            async with self._session.get(
+                self._cluster.cells[cell] + path,
+                params={"offset": offset},
+                headers=self._tokens.header("cluster"),
+                timeout=aiohttp.ClientTimeout(LOG_SECONDS),
+                raise_for_status=True,
+            ) as response:
+                return await response.read()
+        except LINK_ERRORS:
+            return None

@@ -1,0 +1,149 @@
+"""The leader's handle on the workers, for one term: the scheduler, wired to the cells and to time."""
+
+import asyncio
+import codecs
+from collections.abc import Iterable
+
+import aiohttp
+from msgspec import Struct
+
+from tollgate.config import Config
+from tollgate.core.effects import Dispatch
+from tollgate.core.model import Build
+from tollgate.packs.ticket import Ticket
+from tollgate.pool.cells import Cells, News
+from tollgate.pool.interface import PoolListener
+from tollgate.pool.link import race
+from tollgate.pool.protocol import LOG_CHUNK_BYTES, Gone, Report
+from tollgate.pool.roster import MachineSummary
+from tollgate.pool.scheduler import Scheduler
+from tollgate.tokens import Tokens
+
+TICK_SECONDS = 0.1
+# How long a new leader waits to hear from every cell before it goes on with those that answered.
+ROLL_CALL_SECONDS = 2.0
+
+
+class LogChunk(Struct, frozen=True):
+    text: str
+    # The offset to ask for next.
+    next: int
+    # The shard has ended, and this is the last of its log.
+    done: bool
+
+
+class Pool:
+    def __init__(
+        self,
+        config: Config,
+        tokens: Tokens,
+        session: aiohttp.ClientSession,
+        epoch: int,
+        url: str,
+        listener: PoolListener,
+    ) -> None:
+        self._listener = listener
+        self._cells = Cells(config.cluster, tokens, session, epoch, url)
+        self._scheduler = Scheduler(config, epoch, listener, self._cells.send)
+        self._roster = self._scheduler.roster
+        self._cell_names = tuple(config.cluster.cells)
+        self._unheard_cells = set(self._cell_names)
+        self._announced: tuple[int, int] | None = None
+        self._stirred = asyncio.Event()
+        self._results_due = asyncio.Event()
+
+    @property
+    def live(self) -> int:
+        return self._roster.live
+
+    @property
+    def busy(self) -> int:
+        return len(self._roster.busy)
+
+    def summary(self) -> list[MachineSummary]:
+        return self._roster.summary()
+
+    def adopt(self, builds: Iterable[Build]) -> None:
+        """Call before `run`, with every waiting and running build. Whatever else workers hold is stopped."""
+        self._scheduler.adopt(builds)
+
+    def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
+        """May be repeated, which gives a build that is still queued its new priority."""
+        self._scheduler.dispatch(dispatch, ticket)
+        self._stirred.set()
+
+    def release(self, build: int) -> None:
+        self._scheduler.release(build)
+        self._stirred.set()
+
+    def set_drained(self, machines: set[str]) -> None:
+        """These finish what they hold, and get nothing new."""
+        self._roster.set_drained(machines)
+        self._stirred.set()
+
+    async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
+        running = self._scheduler.running_on(build, shard, worker)
+        holder = self._roster.workers.get(worker) if running else None
+        data = await self._cells.read_log(build, shard, worker, offset, holder.cell if holder else None)
+        done = not running and len(data) < LOG_CHUNK_BYTES
+        # A character that the chunk cuts in two is left for the next one.
+        text, used = codecs.utf_8_decode(data, "replace", done)
+        return LogChunk(text, offset + used, done)
+
+    async def run(self) -> None:
+        await race(
+            self._keep_time(),
+            self._place(),
+            self._acknowledge(),
+            *(self._cells.dial(cell, self._heard, self._cut) for cell in self._cell_names),
+        )
+
+    def _heard(self, cell: str, news: News) -> None:
+        if isinstance(news, Report):
+            self._scheduler.heard(cell, news)
+        elif isinstance(news, Gone):
+            self._scheduler.gone(cell, news.worker, silent=news.silent)
+        else:
+            self._unheard_cells.discard(cell)
+        self._stirred.set()
+
+    def _cut(self, cell: str) -> None:
+        self._scheduler.cut(cell)
+        self._stirred.set()
+
+    async def _keep_time(self) -> None:
+        """Time is a count of ticks, so a stall of this process runs no worker's lease out."""
+        elapsed = 0.0
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            elapsed += TICK_SECONDS
+            if elapsed >= ROLL_CALL_SECONDS:
+                self._unheard_cells.clear()
+            self._scheduler.tick(TICK_SECONDS)
+            self._announce()
+            self._stirred.set()
+
+    def _announce(self) -> None:
+        counts = (self._roster.live, self._roster.live_machines)
+        if not self._unheard_cells and counts != self._announced:
+            self._announced = counts
+            self._listener.pool_changed(*counts)
+
+    async def _place(self) -> None:
+        while True:
+            await self._stirred.wait()
+            self._stirred.clear()
+            if self._announced is None:
+                self._announce()
+            if self._announced is not None:
+                self._scheduler.place()
+            if self._scheduler.unacknowledged:
+                self._results_due.set()
+
+    async def _acknowledge(self) -> None:
+        while True:
+            await self._results_due.wait()
+            self._results_due.clear()
+            results, self._scheduler.unacknowledged = self._scheduler.unacknowledged, []
+            await self._listener.stored()
+            self._scheduler.acknowledge(results)

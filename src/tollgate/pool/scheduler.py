@@ -1,0 +1,368 @@
+"""Places builds on workers, and follows each shard to its end. It does no I/O and reads no clock.
+
+A build is queued, then offered to a worker for each shard, and started once they have all accepted.
+Until then a worker that fails only sends it back to the queue. After that, it makes the build lost.
+"""
+
+import heapq
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+import structlog
+
+from tollgate.config import Config
+from tollgate.core.effects import Dispatch
+from tollgate.core.model import Build, Seat, ShardResult
+from tollgate.packs.ticket import Ticket
+from tollgate.pool.health import Health
+from tollgate.pool.interface import PoolListener
+from tollgate.pool.link import silence_seconds
+from tollgate.pool.protocol import Held, Report, Start, Stop
+from tollgate.pool.roster import Roster, Worker
+
+log = structlog.get_logger()
+
+# As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
+ACCEPT_SHARE = 0.5
+RETURN_SHARE = 0.25
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    dispatch: Dispatch
+    ticket: Ticket
+
+
+@dataclass(slots=True, eq=False)
+class Placement:
+    build: int
+    seats: tuple[Seat, ...]
+    # None if an earlier leader started it.
+    request: Request | None
+    started: bool = False
+    lost: bool = False
+    spoiled: bool = False
+    # Shards by index: those not yet seen on their worker, and those whose result was passed on.
+    unseen: set[int] = field(default_factory=set)
+    ended: set[int] = field(default_factory=set)
+
+
+class Scheduler:
+    def __init__(
+        self,
+        config: Config,
+        epoch: int,
+        listener: PoolListener,
+        send: Callable[[str, str, Start | Stop], None],
+    ) -> None:
+        self.roster = Roster(config.shards)
+        # Results that the listener has, and whose workers wait to hear that they are stored.
+        self.unacknowledged: list[tuple[Placement, int]] = []
+        self._config = config
+        self._job_digest = config.job_digest
+        self._jobs = [(job, shard) for job in config.jobs for shard in range(job.shards)]
+        self._lease = config.cluster.worker_lease_seconds
+        self._epoch = epoch
+        self._listener = listener
+        self._send = send
+        self._health = Health()
+        self._now = 0.0
+        self._queued: dict[int, Request] = {}
+        # (priority, build). An entry that no longer matches `_queued` is skipped.
+        self._order: list[tuple[int, int]] = []
+        self._placements: dict[int, Placement] = {}
+        # By worker: the shard that it should hold.
+        self._wanted: dict[str, tuple[Placement, int]] = {}
+        # Builds that the last leader may have offered, with the workers found holding them.
+        self._inherited: dict[int, set[str]] = {}
+        # Deadlines. An absent worker's comes with whether its machine is to blame.
+        self._unseen_until: dict[Placement, float] = {}
+        self._absent_until: dict[str, tuple[float, bool]] = {}
+        self._quarantined_until: dict[str, float] = {}
+        self._deferring_until: float | None = None
+        self._deferred: set[str] = set()
+
+    def adopt(self, builds: Iterable[Build]) -> None:
+        for build in builds:
+            if build.state != "running":
+                self._inherited[build.id] = set()
+                continue
+            placement = Placement(build.id, build.seats, None, started=True)
+            placement.ended = {result.shard for result in build.results}
+            placement.spoiled = build.failure is not None
+            self._seat(placement, self._lease)
+
+    def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
+        if dispatch.build not in self._placements:
+            self._enqueue(Request(dispatch, ticket))
+
+    def release(self, build: int) -> None:
+        self._queued.pop(build, None)
+        self._reconcile_all(self._inherited.pop(build, ()))
+        if placement := self._placements.get(build):
+            self._unseat(placement)
+
+    def acknowledge(self, results: Iterable[tuple[Placement, int]]) -> None:
+        for placement, shard in results:
+            self._vacate(placement, shard)
+
+    def running_on(self, build: int, shard: int, worker: str) -> bool:
+        placement, index = self._wanted.get(worker, (None, 0))
+        return placement is not None and (placement.build, index) == (build, shard) and not placement.lost
+
+    def place(self) -> None:
+        """Serves the queue strictly in order, so that small gaps never starve its front."""
+        for build in self._inherited.keys() & self._queued.keys():
+            self._claim(self._queued[build])
+        while self._order:
+            priority, build = self._order[0]
+            request = self._queued.get(build)
+            if request is None or request.dispatch.priority != priority:
+                heapq.heappop(self._order)
+            elif workers := self.roster.take(len(self._jobs), request.dispatch.avoid):
+                self._offer(request, workers)
+            else:
+                return
+
+    def heard(self, cell: str, report: Report) -> None:
+        if worker := self.roster.heard(cell, report):
+            self._absent_until.pop(worker.name, None)
+            self._reconcile(worker)
+
+    def gone(self, cell: str, name: str, *, silent: bool) -> None:
+        if worker := self.roster.workers.get(name):
+            grace = self._lease - silence_seconds(self._lease) if silent else self._lease * RETURN_SHARE
+            self._detach(worker, cell, grace, blame=True)
+
+    def cut(self, cell: str) -> None:
+        for worker in list(self.roster.workers.values()):
+            self._detach(worker, cell, self._lease, blame=False)
+
+    def tick(self, seconds: float) -> None:
+        self._now = now = self._now + seconds
+        for name, (deadline, blame) in list(self._absent_until.items()):
+            if deadline <= now:
+                self._give_up_on(self.roster.workers[name], blame)
+        for placement, deadline in list(self._unseen_until.items()):
+            if deadline <= now and placement in self._unseen_until:
+                worker = placement.seats[min(placement.unseen)].worker
+                self._lose(
+                    placement, f"worker {worker} did not have its shard after a change of leader", None
+                )
+        for machine, deadline in list(self._quarantined_until.items()):
+            if deadline <= now:
+                del self._quarantined_until[machine]
+                self.roster.set_quarantined(machine, None)
+                log.info("trying a machine again", machine=machine)
+        while self._inherited and now >= self._lease:
+            self._reconcile_all(self._inherited.popitem()[1])
+        if self._deferring_until is not None and self._deferring_until <= now:
+            self._reconcile_all(self._deferred)
+            self._deferred.clear()
+
+    def _enqueue(self, request: Request) -> None:
+        self._queued[request.dispatch.build] = request
+        heapq.heappush(self._order, (request.dispatch.priority, request.dispatch.build))
+        if len(self._order) > 2 * len(self._queued) + 1000:
+            self._order = sorted((queued.dispatch.priority, build) for build, queued in self._queued.items())
+
+    def _claim(self, request: Request) -> None:
+        """Takes over the last leader's offer if every shard of it is still held."""
+        names = self._inherited.pop(request.dispatch.build)
+        holders = {}
+        for name in sorted(names & self.roster.workers.keys() - self._wanted.keys()):
+            worker = self.roster.workers[name]
+            held = worker.report.held
+            if worker.cell and held and _fresh(held) == self._held(request, held.shard, held.epoch):
+                holders[held.shard] = worker
+        if sorted(holders) == list(range(len(self._jobs))):
+            self._offer(request, [holders[shard] for shard in sorted(holders)])
+        self._reconcile_all(names)
+
+    def _offer(self, request: Request, workers: list[Worker]) -> None:
+        del self._queued[request.dispatch.build]
+        seats = tuple(Seat(worker.name, worker.report.machine) for worker in workers)
+        self._seat(Placement(request.dispatch.build, seats, request), self._lease * ACCEPT_SHARE)
+
+    def _seat(self, placement: Placement, seconds: float) -> None:
+        self._placements[placement.build] = placement
+        placement.unseen = set(range(len(placement.seats))) - placement.ended
+        for shard in placement.unseen:
+            self._wanted[placement.seats[shard].worker] = (placement, shard)
+        if placement.unseen:
+            self._unseen_until[placement] = self._now + seconds
+        self._reconcile_all(seat.worker for seat in placement.seats)
+
+    def _unseat(self, placement: Placement) -> None:
+        del self._placements[placement.build]
+        self._unseen_until.pop(placement, None)
+        for shard in range(len(placement.seats)):
+            self._vacate(placement, shard)
+
+    def _vacate(self, placement: Placement, shard: int) -> None:
+        name = placement.seats[shard].worker
+        if self._wanted.get(name) == (placement, shard):
+            del self._wanted[name]
+            self._reconcile_all([name])
+
+    def _reconcile_all(self, names: Iterable[str]) -> None:
+        for name in list(names):
+            if worker := self.roster.workers.get(name):
+                self._reconcile(worker)
+
+    def _reconcile(self, worker: Worker) -> None:
+        """Compares what the worker holds with what it should hold."""
+        if worker.cell:
+            held, wanted = worker.report.held, self._wanted.get(worker.name)
+            if wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
+                self._follow(*wanted, held)
+            else:
+                if held and not self._spares(worker, held):
+                    self._send(worker.cell, worker.name, Stop(build=held.build))
+                if wanted:
+                    self._missing(*wanted, worker, worker.cell)
+        busy = worker.awaited or worker.report.held is not None or worker.name in self._wanted
+        self.roster.mark(worker, busy=busy)
+
+    def _spares(self, worker: Worker, held: Held) -> bool:
+        if held.build in self._inherited:
+            self._inherited[held.build].add(worker.name)
+            return True
+        if held.epoch > self._epoch:
+            # This leader has most likely been deposed, and is about to find out.
+            self._deferring_until = self._deferring_until or self._now + self._lease
+            if self._now < self._deferring_until:
+                self._deferred.add(worker.name)
+                return True
+        return False
+
+    def _missing(self, placement: Placement, shard: int, worker: Worker, cell: str) -> None:
+        if shard in placement.ended or placement.lost:
+            return
+        if shard not in placement.unseen:
+            self._lose(placement, f"worker {worker.name} came back without its shard", worker.report.machine)
+        elif placement.request is None:
+            # Not at once: the report may be an old one, from a cell that was paused.
+            soon = self._now + self._lease * RETURN_SHARE
+            self._unseen_until[placement] = min(self._unseen_until[placement], soon)
+        elif worker.report.held is None:
+            worker.awaited = True
+            self._send(cell, worker.name, self._start_order(placement.request, shard))
+
+    def _held(self, request: Request, shard: int, epoch: int) -> Held:
+        build, tree = request.dispatch.build, request.dispatch.tree
+        return Held(build=build, shard=shard, tree=tree, job_digest=self._job_digest, epoch=epoch)
+
+    def _start_order(self, request: Request, shard: int) -> Start:
+        job, job_shard = self._jobs[shard]
+        return Start(
+            held=self._held(request, shard, self._epoch),
+            attempt=request.dispatch.attempt,
+            job=job,
+            job_shard=job_shard,
+            ticket=request.ticket,
+            prepare_seconds=self._config.cluster.prepare_seconds,
+            log_bytes=self._config.retention.log_bytes_per_shard,
+        )
+
+    def _follow(self, placement: Placement, shard: int, held: Held) -> None:
+        placement.unseen.discard(shard)
+        if not placement.unseen:
+            self._unseen_until.pop(placement, None)
+        if placement.started:
+            self._pass_on(placement, shard, held)
+        elif not placement.unseen:
+            placement.started = True
+            if self._listener.build_started(placement.build, placement.seats):
+                # Some shards may have ended already.
+                self._reconcile_all(seat.worker for seat in placement.seats)
+            else:
+                self.release(placement.build)
+
+    def _pass_on(self, placement: Placement, shard: int, held: Held) -> None:
+        if shard in placement.ended or placement.lost:
+            return
+        seat = placement.seats[shard]
+        if held.error is not None:
+            self._blame(placement, seat.machine, held.error)
+            self._lose(placement, f"worker {seat.worker}: {held.error}", None)
+        elif ending := held.ending:
+            placement.ended.add(shard)
+            if ending.outcome != "passed":
+                self._blame(placement, seat.machine, f"build {placement.build} failed")
+            elif len(placement.ended) == len(placement.seats) and not placement.spoiled:
+                self._health.passed({seat.machine for seat in placement.seats})
+            self.unacknowledged.append((placement, shard))
+            result = ShardResult(
+                shard=shard,
+                worker=seat.worker,
+                tree=ending.tree,
+                outcome=ending.outcome,
+                seconds=ending.seconds,
+                test=ending.test,
+                excerpt=ending.excerpt,
+            )
+            self._listener.shard_ended(placement.build, result)
+
+    def _detach(self, worker: Worker, cell: str, grace: float, *, blame: bool) -> None:
+        worker.hearsay.pop(cell, None)
+        if worker.cell != cell:
+            return
+        worker.cell = None
+        self._absent_until[worker.name] = (self._now + grace, blame)
+        self._reconcile(worker)
+        placement, shard = self._wanted.get(worker.name, (None, 0))
+        if placement and not placement.started and shard in placement.unseen:
+            self._take_back(placement)
+        if worker.hearsay:
+            self.heard(*worker.hearsay.popitem())
+
+    def _give_up_on(self, worker: Worker, blame: bool) -> None:
+        del self._absent_until[worker.name]
+        self.roster.forget(worker)
+        placement, shard = self._wanted.get(worker.name, (None, 0))
+        if placement is None or shard in placement.ended:
+            return
+        if blame:
+            self._lose(placement, f"worker {worker.name} went away", worker.report.machine)
+        else:
+            self._lose(placement, f"the cell of worker {worker.name} went away, and it found no other", None)
+
+    def _take_back(self, placement: Placement) -> None:
+        self._unseat(placement)
+        if placement.request:
+            self._enqueue(placement.request)
+
+    def _lose(self, placement: Placement, why: str, machine: str | None) -> None:
+        if not placement.started:
+            self._take_back(placement)
+        elif not placement.lost:
+            placement.lost = True
+            self._unseen_until.pop(placement, None)
+            if machine:
+                self._blame(placement, machine, why)
+            self._listener.build_lost(placement.build, why, machine)
+
+    def _blame(self, placement: Placement, machine: str, why: str) -> None:
+        """Only a build's first mishap counts against a machine."""
+        if placement.spoiled:
+            return
+        placement.spoiled = True
+        strikes = self._health.spoiled(machine)
+        least_workers = max(self._config.queue.min_workers or 0, len(self._jobs))
+        if (
+            strikes
+            and machine not in self.roster.quarantined
+            and self.roster.can_spare(machine, least_workers)
+        ):
+            seconds = self._health.sentence(machine)
+            reason = f"{strikes} builds went wrong here while others passed elsewhere. The last: {why}"
+            self._quarantined_until[machine] = self._now + seconds
+            self.roster.set_quarantined(machine, reason)
+            log.warning("took a machine out of service", machine=machine, seconds=seconds, why=reason)
+
+
+def _fresh(held: Held) -> Held:
+    return Held(
+        build=held.build, shard=held.shard, tree=held.tree, job_digest=held.job_digest, epoch=held.epoch
+    )

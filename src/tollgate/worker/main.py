@@ -1,0 +1,53 @@
+"""A process that hosts worker nodes of one machine."""
+
+import os
+import pwd
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from tollgate.errors import TollgateError
+from tollgate.net import client_session
+from tollgate.packs.cache import ObjectCache
+from tollgate.pool.link import race
+from tollgate.tokens import Tokens
+from tollgate.worker.node import Node
+from tollgate.worker.shard import Host
+from tollgate.worker.uplink import ranked
+
+CACHE = "cache"
+
+
+async def run_workers(
+    cells: Sequence[str],
+    tokens_dir: str | Path,
+    dir: Path,
+    machine: str,
+    names: Sequence[str],
+    tls_ca: str | None = None,
+    job_user: str | None = None,
+) -> None:
+    if CACHE in names:
+        raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
+    if job_user:
+        _check_job_user(job_user, Path(tokens_dir) / "worker")
+    tokens = Tokens(tokens_dir)
+    async with client_session(tls_ca) as session:
+        host = Host(machine, dir, ObjectCache(dir / CACHE, session, tokens), session, tokens, job_user)
+        preference = ranked(cells, machine)
+        await race(*(Node(name, host, preference).run() for name in names))
+
+
+def _check_job_user(user: str, token_file: Path) -> None:
+    try:
+        account = pwd.getpwnam(user)
+    except KeyError:
+        raise TollgateError(f"there is no account named {user} on this machine to run jobs as") from None
+    if os.geteuid() != 0:
+        raise TollgateError(f"only root can run jobs as {user}: start the worker as root")
+    groups = os.getgrouplist(user, account.pw_gid)
+    probe = subprocess.run(["test", "-r", token_file], user=user, group=account.pw_gid, extra_groups=groups)
+    if probe.returncode == 0:
+        raise TollgateError(
+            f"{user} can read {token_file}, so jobs could too: chmod 600 it, with root as owner"
+        )

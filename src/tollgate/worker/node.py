@@ -1,0 +1,107 @@
+"""A worker node. It holds one shard at most, from the order to start until the order to stop."""
+
+import asyncio
+import secrets
+from collections.abc import Sequence
+
+import structlog
+from msgspec.structs import replace
+
+from tollgate.pool.link import describe
+from tollgate.pool.protocol import Held, Report, Start, Stop
+from tollgate.worker.history import History
+from tollgate.worker.shard import Host, Shard
+from tollgate.worker.uplink import Uplink
+
+log = structlog.get_logger()
+
+# How long a result waits for the end of its log to reach the cell, and how long the log is tried after.
+LOG_WAIT_SECONDS = 1.0
+LOG_LINGER_SECONDS = 30.0
+# An error is reported ever more slowly while errors repeat, so that a broken worker can't spin the queue.
+FIRST_REST_SECONDS = 0.1
+LONGEST_REST_SECONDS = 10.0
+ERROR_CHARACTERS = 500
+
+
+class Node:
+    def __init__(self, name: str, host: Host, cells: Sequence[str]) -> None:
+        self._name = name
+        self._host = host
+        self._uplink = Uplink(cells, host.session, host.tokens)
+        self._boot = secrets.token_hex(8)
+        self._serial = 0
+        self._held: Held | None = None
+        self._work: asyncio.Task[None] | None = None
+        self._stopped = False
+        self._shipments: set[asyncio.Task[None]] = set()
+        self._rest_seconds = FIRST_REST_SECONDS
+
+    async def run(self) -> None:
+        History(self._host.dir / self._name, self._name).note("boot")
+        try:
+            await self._uplink.run(self._report, self._obey, self._interrupt)
+        finally:
+            self._interrupt()
+            for shipment in self._shipments:
+                shipment.cancel()
+            await asyncio.gather(*filter(None, [self._work]), *self._shipments, return_exceptions=True)
+
+    def _report(self) -> Report:
+        self._serial += 1
+        return Report(
+            worker=self._name,
+            machine=self._host.machine,
+            boot=self._boot,
+            serial=self._serial,
+            held=self._held,
+        )
+
+    def _obey(self, order: Start | Stop) -> None:
+        if isinstance(order, Start):
+            if self._held is None:
+                self._held, self._stopped = order.held, False
+                self._work = asyncio.create_task(self._serve(order))
+                self._work.add_done_callback(self._work_ended)
+            self._uplink.send(self._report())
+        elif self._held and self._held.build == order.build:
+            self._stopped = True
+            if self._work:
+                self._interrupt()
+            else:
+                self._hold(None)
+
+    def _interrupt(self) -> None:
+        """Kills the job, if one is running. Only once: a second cancellation would cut its clean-up short."""
+        if self._work and not self._work.cancelling():
+            self._work.cancel()
+
+    def _work_ended(self, _: asyncio.Task[None]) -> None:
+        self._work = None
+        settled = self._held and (self._held.ending or self._held.error)
+        self._hold(self._held if settled and not self._stopped else None)
+
+    def _hold(self, held: Held | None) -> None:
+        self._held = held
+        self._uplink.send(self._report())
+
+    async def _serve(self, order: Start) -> None:
+        shard = Shard(order, self._host, self._name, self._uplink)
+        shipment = asyncio.create_task(shard.ship_log())
+        self._shipments.add(shipment)
+        shipment.add_done_callback(self._shipments.discard)
+        try:
+            self._held = replace(order.held, ending=await shard.run())
+            self._rest_seconds = FIRST_REST_SECONDS
+            await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
+        except Exception as error:
+            log.warning("can't run a shard", worker=self._name, build=order.held.build, error=describe(error))
+            if not self._stopped:
+                await asyncio.sleep(self._rest_seconds)
+            self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
+            self._held = replace(order.held, error=describe(error)[:ERROR_CHARACTERS])
+        finally:
+            shard.log.close()
+            if not shipment.done():
+                limit = asyncio.get_running_loop().call_later(LOG_LINGER_SECONDS, shipment.cancel)
+                shipment.add_done_callback(lambda _: limit.cancel())

@@ -1,0 +1,152 @@
+"""One shard, from its order to its ending: fetch, check the tree, run, and send the log."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from tollgate.core.model import Outcome
+from tollgate.errors import TollgateError
+from tollgate.packs.cache import FetchFailed, ObjectCache
+from tollgate.pool.link import jittered, race
+from tollgate.pool.protocol import LOG_PATH, Ending, Start
+from tollgate.tokens import Tokens
+from tollgate.worker.history import History
+from tollgate.worker.joblog import JobLog
+from tollgate.worker.runner import Assignment, Runner, runner_named
+from tollgate.worker.uplink import Uplink
+
+FETCH_RETRY_SECONDS = 0.3
+UPLOAD_SECONDS = 30.0
+TEST_NAME_CHARACTERS = 300
+
+
+@dataclass(frozen=True, slots=True)
+class Host:
+    """What the nodes of one process share."""
+
+    machine: str
+    dir: Path
+    cache: ObjectCache
+    session: aiohttp.ClientSession
+    tokens: Tokens
+    job_user: str | None
+
+
+class Shard:
+    def __init__(self, order: Start, host: Host, worker: str, uplink: Uplink) -> None:
+        self.log = JobLog(order.log_bytes)
+        self._order = order
+        self._host = host
+        self._worker = worker
+        self._uplink = uplink
+        self._history = History(host.dir / worker, worker)
+
+    async def run(self) -> Ending:
+        """Any exception means that the worker could not run it, and says nothing about the change."""
+        runner = await self._prepare()
+        held = self._order.held
+        facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
+        self._history.note("start", **facts)
+        began, logged = time.monotonic(), "error"
+        try:
+            outcome, test = await self._run_job(runner)
+            logged = outcome
+        except asyncio.CancelledError:
+            logged = "cancelled"
+            raise
+        finally:
+            seconds = time.monotonic() - began
+            self.log.close()
+            self._history.note("end", **facts, outcome=logged, seconds=seconds)
+        return Ending(
+            tree=held.tree,
+            outcome=outcome,
+            seconds=seconds,
+            test=test[:TEST_NAME_CHARACTERS] if test else None,
+            excerpt="" if outcome == "passed" else self.log.excerpt(),
+        )
+
+    async def ship_log(self) -> None:
+        """Each cell that the worker attaches to gets the log from its start."""
+        while True:
+            cell, link = await self._uplink.attached()
+            if await race(self._ship_to(cell), link.ended()):
+                return
+            await asyncio.sleep(FETCH_RETRY_SECONDS)
+
+    async def _ship_to(self, cell: str) -> bool:
+        held = self._order.held
+        url = cell + LOG_PATH.format(build=held.build, shard=held.shard, worker=self._worker)
+
+        async def upload(offset: int, data: bytes) -> int:
+            async with self._host.session.post(
+                url,
+                params={"offset": offset},
+                data=data,
+                headers=self._host.tokens.header("worker"),
+                timeout=aiohttp.ClientTimeout(UPLOAD_SECONDS),
+                raise_for_status=True,
+            ) as response:
+                return msgspec.json.decode(await response.read(), type=int)
+
+        await self.log.ship(upload)
+        return True
+
+    async def _prepare(self) -> Runner:
+        order, host = self._order, self._host
+        assignment = Assignment(
+            build=order.held.build,
+            attempt=order.attempt,
+            tree=order.held.tree,
+            job=order.job,
+            shard=order.job_shard,
+            lease_seconds=self._uplink.lease_seconds,
+        )
+        runner = runner_named(order.job.runner)(
+            assignment, host.cache, host.dir / self._worker, host.job_user
+        )
+        try:
+            async with asyncio.timeout(order.prepare_seconds) as deadline:
+                await self._fetch()
+                tree = await runner.prepare()
+        except TimeoutError:
+            if not deadline.expired():
+                raise
+            raise TollgateError(f"no checkout after {order.prepare_seconds:g} s") from None
+        if tree != assignment.tree:
+            raise TollgateError(f"the checkout holds tree {tree}, not {assignment.tree}")
+        return runner
+
+    async def _fetch(self) -> None:
+        give_up_at = None
+        while True:
+            cell, link = await self._uplink.attached()
+            try:
+                if await race(self._fetch_from(cell), link.ended()):
+                    return
+            except FetchFailed:
+                # The cache has retried already, but perhaps with a cell that is about to be given up.
+                give_up_at = give_up_at or time.monotonic() + self._uplink.lease_seconds
+                if time.monotonic() >= give_up_at:
+                    raise
+            await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
+
+    async def _fetch_from(self, cell: str) -> bool:
+        await self._host.cache.ensure(cell, self._order.ticket)
+        return True
+
+    async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None]:
+        seconds = self._order.job.timeout_seconds
+        try:
+            async with asyncio.timeout(seconds) as deadline:
+                verdict = await runner.run(self.log.write)
+        except TimeoutError:
+            if not deadline.expired():
+                raise
+            self.log.write(f"\n[tollgate: stopped at the job's timeout of {seconds:g} s]\n".encode())
+            return "timeout", None
+        return ("passed", None) if verdict.passed else ("failed", verdict.test)

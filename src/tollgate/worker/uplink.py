@@ -1,0 +1,139 @@
+"""A worker's attachment to a cell. When one cell is lost, it goes on to the next."""
+
+import asyncio
+import hashlib
+from collections.abc import Callable, Sequence
+
+import aiohttp
+import msgspec
+import structlog
+
+from tollgate.errors import TollgateError
+from tollgate.pool.link import (
+    LINK_ERRORS,
+    MAX_BATCH_BYTES,
+    Link,
+    describe,
+    hang_up,
+    jittered,
+    silence_seconds,
+)
+from tollgate.pool.protocol import WORKER_PATH, Report, Start, Stop, Welcome
+from tollgate.tokens import Tokens
+
+log = structlog.get_logger()
+_orders = msgspec.msgpack.Decoder(list[Start | Stop])
+
+# Until a cell has said what it is.
+FIRST_LEASE_SECONDS = 10.0
+# As shares of the lease: the wait before the first dial, and the longest between rounds of the cells.
+FIRST_WAIT_SHARE = 0.02
+LONGEST_WAIT_SHARE = 0.1
+REFUSALS = {409: "another process is attached under this name", 503: "it is cut off from the leader"}
+
+
+def ranked(cells: Sequence[str], machine: str) -> list[str]:
+    """A machine's workers choose the same cell, and a dead cell's machines spread over all the others."""
+    return sorted(set(cells), key=lambda cell: hashlib.sha256(f"{machine} {cell}".encode()).digest())
+
+
+class Uplink:
+    def __init__(self, cells: Sequence[str], session: aiohttp.ClientSession, tokens: Tokens) -> None:
+        self.lease_seconds = FIRST_LEASE_SECONDS
+        self._cells = cells
+        self._session = session
+        self._tokens = tokens
+        self._current: tuple[str, Link] | None = None
+        self._attached = asyncio.Event()
+        self._welcomed = False
+        self._lease_timer: asyncio.TimerHandle | None = None
+        self._complaints: dict[str, str] = {}
+
+    async def attached(self) -> tuple[str, Link]:
+        """The cell's URL and the link to it, as soon as there is one."""
+        while self._current is None:
+            await self._attached.wait()
+        return self._current
+
+    def send(self, report: Report) -> None:
+        """Without a cell it is dropped, since each attachment begins with a report."""
+        if self._current:
+            self._current[1].send(report)
+
+    async def run(
+        self,
+        report: Callable[[], Report],
+        obey: Callable[[Start | Stop], None],
+        lease_ended: Callable[[], None],
+    ) -> None:
+        share, turn = FIRST_WAIT_SHARE, 0
+        try:
+            while True:
+                await asyncio.sleep(jittered(self.lease_seconds * share))
+                for _ in self._cells:
+                    cell = self._cells[turn % len(self._cells)]
+                    turn += 1
+                    if socket := await self._dial(cell, report()):
+                        await self._converse(cell, socket, report, obey, lease_ended)
+                        share = FIRST_WAIT_SHARE
+                        break
+                else:
+                    share = min(2 * share, LONGEST_WAIT_SHARE)
+        finally:
+            if self._lease_timer:
+                self._lease_timer.cancel()
+
+    async def _dial(self, cell: str, me: Report) -> aiohttp.ClientWebSocketResponse | None:
+        socket = None
+        try:
+            async with asyncio.timeout(silence_seconds(self.lease_seconds) / 2):
+                socket = await self._session.ws_connect(
+                    cell + WORKER_PATH,
+                    params={"worker": me.worker, "boot": me.boot},
+                    headers=self._tokens.header("worker"),
+                    max_msg_size=MAX_BATCH_BYTES,
+                )
+                welcome = msgspec.msgpack.decode(await socket.receive_bytes(), type=Welcome)
+        except (*LINK_ERRORS, aiohttp.WSMessageTypeError) as error:
+            if socket is not None:
+                await hang_up(socket)
+            self._complain(cell, me.worker, error)
+            return None
+        self.lease_seconds, self._welcomed = welcome.lease_seconds, True
+        self._complaints.clear()
+        return socket
+
+    def _complain(self, cell: str, worker: str, error: Exception) -> None:
+        status = error.status if isinstance(error, aiohttp.ClientResponseError) else 0
+        if status in (401, 403) and not self._welcomed:
+            raise TollgateError(
+                f"{cell} refuses this worker's token: copy the cell's `worker` token file here"
+            )
+        complaint = REFUSALS.get(status) or describe(error)
+        if self._complaints.get(cell) != complaint:
+            self._complaints[cell] = complaint
+            log.warning("can't attach to a cell", worker=worker, cell=cell, error=complaint)
+
+    async def _converse(
+        self,
+        cell: str,
+        socket: aiohttp.ClientWebSocketResponse,
+        report: Callable[[], Report],
+        obey: Callable[[Start | Stop], None],
+        lease_ended: Callable[[], None],
+    ) -> None:
+        if self._lease_timer:
+            self._lease_timer.cancel()
+        link = Link(socket, self.lease_seconds)
+        self._current = (cell, link)
+        self._attached.set()
+        link.send(report())
+        try:
+            await link.run(_orders, obey)
+        except LINK_ERRORS as error:
+            log.warning("dropped a cell", cell=cell, error=describe(error))
+        finally:
+            self._current = None
+            self._attached.clear()
+            self._lease_timer = asyncio.get_running_loop().call_later(self.lease_seconds, lease_ended)
+            await hang_up(socket)

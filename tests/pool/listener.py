@@ -1,0 +1,62 @@
+"""A listener that writes down what the pool tells it."""
+
+import asyncio
+from collections import defaultdict
+
+from tollgate.core.model import Build
+
+
+class Recorder:
+    def __init__(self):
+        self.sizes = []
+        self.started = {}
+        self.results = defaultdict(list)
+        self.lost = {}
+        self.refused = set()
+        self.quorum = asyncio.Event()
+        self.quorum.set()
+
+    def pool_changed(self, live_workers, machines):
+        self.sizes.append((live_workers, machines))
+
+    def build_started(self, build, seats):
+        if build in self.refused:
+            return False
+        assert build not in self.started, f"build {build} was started twice"
+        self.started[build] = tuple(seats)
+        return True
+
+    def shard_ended(self, build, result):
+        assert self.started[build][result.shard].worker == result.worker
+        self.results[build].append(result)
+
+    def build_lost(self, build, why, machine):
+        assert build in self.started and build not in self.lost
+        self.lost[build] = (why, machine)
+
+    async def stored(self):
+        await self.quorum.wait()
+
+    def outcomes(self, build):
+        return [result.outcome for result in sorted(self.results[build], key=lambda result: result.shard)]
+
+    def machines(self, build):
+        return {seat.machine for seat in self.started[build]}
+
+    def record(self, build):
+        """The build as the store would hold it."""
+        seats = self.started.get(build, ())
+        return Build(
+            id=build,
+            kind="chain",
+            candidate=1,
+            change=1,
+            base="",
+            base_depth=0,
+            job="",
+            shards=len(seats),
+            planned_at=0,
+            state="running" if seats else "waiting",
+            seats=seats,
+            results=list(self.results[build]),
+        )
