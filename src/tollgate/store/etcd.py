@@ -28,6 +28,7 @@ DUMP_PAGE_SECONDS = 60.0
 class Header(msgspec.Struct):
     revision: int = 0
     member_id: int = 0
+    cluster_id: int = 0
 
 
 class Pair(msgspec.Struct):

@@ -153,15 +153,7 @@ class FencedStore:
 
     def _require_same_store(self, row: bytes | None) -> None:
         if row is not None:
-            identity = decode(row, type=layout.Identity)
-            if identity.version != layout.VERSION:
-                raise StoreUnavailable(
-                    f"the store has format {identity.version}, and this Tollgate reads {layout.VERSION}"
-                )
-            if identity.restoring:
-                raise StoreUnavailable(
-                    "a restore has not finished: wait, or run `tollgate store restore` again"
-                )
+            layout.require_readable(row)
         # What this process remembers of the log would be wrong for another store.
         if self._identity not in (None, row):
             raise StoreUnavailable("the store was restored or emptied: restart this coordinator")

@@ -4,7 +4,7 @@ import secrets
 
 import msgspec
 
-from tollgate.store.interface import Term
+from tollgate.store.interface import StoreUnavailable, Term
 
 VERSION = 1
 
@@ -17,7 +17,7 @@ HEAD = b"m/head"
 # Changed by each write to the archive or the snapshot, which makes late copies of earlier ones fail.
 SERIAL = b"m/serial"
 SNAPSHOT = b"m/snapshot"
-# Written by a guard before its member rejoins.
+# Never exists. A guard deletes it to make the other two members commit.
 BARRIER = b"m/barrier"
 LOG_END = b"l0"
 
@@ -59,6 +59,14 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 encode = msgspec.msgpack.encode
 decode = msgspec.msgpack.decode
+
+
+def require_readable(row: bytes) -> None:
+    identity = decode(row, type=Identity)
+    if identity.version != VERSION:
+        raise StoreUnavailable(f"the store has format {identity.version}, and this Tollgate reads {VERSION}")
+    if identity.restoring:
+        raise StoreUnavailable("a restore has not finished: wait, or run `tollgate store restore` again")
 
 
 def nonce() -> str:

@@ -1,0 +1,145 @@
+"""`tollgate store`: run a member, or look at, back up and restore either kind of store."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import click
+
+from tollgate.cli.options import FOLDER, config_option, json_option
+from tollgate.cli.output import print_json, print_table, progress, say
+from tollgate.config import Config, load_config
+from tollgate.errors import TollgateError
+from tollgate.process import run_role
+from tollgate.store import backup as backups
+from tollgate.store.backend import Backend
+from tollgate.store.connect import open_backend
+from tollgate.store.guard.main import run_store
+from tollgate.store.status import StoreStatus, read_status
+
+FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+@click.group(invoke_without_command=True, no_args_is_help=True)
+@click.option("--config", "config_file", type=FILE, help="The gate's TOML file.")
+@click.option("--name", help="This member's name under [cluster.stores] in that file.")
+@click.option("--dir", "folder", type=FOLDER, help="Where it keeps its data.")
+@click.option("--init", is_flag=True, help="Found a new store, if all three have this flag and no data.")
+@click.pass_context
+def store(
+    context: click.Context, config_file: Path | None, name: str | None, folder: Path | None, init: bool
+) -> None:
+    """Run one of the three store members: an etcd, under a guard that distrusts its disk.
+
+    etcd is taken from TOLLGATE_ETCD, or else from PATH. The commands below also work on a SQLite store.
+    """
+    if command := context.invoked_subcommand:
+        if config_file or name or folder or init:
+            raise click.UsageError(f"options go after the command: tollgate store {command} --config FILE")
+        return
+    if not (config_file and name and folder):
+        raise click.UsageError("a member needs --config, --name and --dir")
+    config = load_config(config_file)
+    if name not in config.cluster.stores:
+        listed = ", ".join(config.cluster.stores) or "none, so the coordinators use SQLite"
+        raise TollgateError(f"{name} is not in cluster.stores, which lists: {listed}")
+    run_role(name, run_store(config, name, folder, init))
+
+
+@store.command()
+@config_option
+@json_option
+def status(config_file: Path, as_json: bool) -> None:
+    """Show the store and its members. Exits 1 if it can't serve."""
+    found = asyncio.run(read_status(load_config(config_file)))
+    if as_json:
+        print_json(found)
+    else:
+        _print_status(found)
+    if found.problem:
+        raise SystemExit(1)
+
+
+@store.command()
+@click.argument("file", type=FILE)
+@config_option
+@json_option
+def backup(file: Path, config_file: Path, as_json: bool) -> None:
+    """Copy the store to a new FILE. The gate may keep running."""
+    config = load_config(config_file)
+    if not config.cluster.stores and not Path(config.cluster.sqlite_file).exists():
+        raise TollgateError(f"{config.cluster.sqlite_file} does not exist")
+
+    async def run() -> backups.Summary:
+        async with _opened(config) as backend:
+            with progress() as report:
+                return await backups.back_up(backend, file, report)
+
+    _print_summary(asyncio.run(run()), f"Saved to {file}", as_json)
+
+
+@store.command()
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@config_option
+@click.option("--replace", is_flag=True, help="Overwrite a store that holds data.")
+@json_option
+def restore(file: Path, config_file: Path, replace: bool, as_json: bool) -> None:
+    """Fill the store from the backup FILE. Stop the coordinators first.
+
+    The gate then starts paused, and catches up from the origin.
+    """
+
+    async def run() -> backups.Summary:
+        async with _opened(load_config(config_file)) as backend:
+            with progress() as report:
+                return await backups.restore(backend, file, replace, report)
+
+    _print_summary(asyncio.run(run()), "Restored", as_json)
+    if not as_json:
+        say("Start the coordinators, read `tollgate status`, then run `tollgate resume`.")
+
+
+@contextlib.asynccontextmanager
+async def _opened(config: Config) -> AsyncIterator[Backend]:
+    backend = await open_backend(config)
+    try:
+        yield backend
+    finally:
+        await backend.close()
+
+
+def _print_summary(summary: backups.Summary, what: str, as_json: bool) -> None:
+    if as_json:
+        print_json(summary)
+    else:
+        say(f"{what}: {summary.rows:,} rows, through record {summary.last_index:,}.")
+
+
+def _print_status(found: StoreStatus) -> None:
+    term = found.last_term
+    facts = [
+        ("store", found.kind),
+        ("state", found.problem or "serving"),
+        ("last record", found.last_index),
+        ("last leader", term and f"{term.name}, epoch {term.epoch}"),
+        ("size", _mib(found.size_bytes) + (f" of {_mib(found.quota_bytes)}" if found.quota_bytes else "")),
+    ]
+    print_table((), facts)
+    if found.members:
+        click.echo()
+        rows = [
+            (
+                member.name,
+                member.url,
+                member.role,
+                member.size_bytes and _mib(member.size_bytes),
+                member.state,
+            )
+            for member in found.members
+        ]
+        print_table(("member", "url", "role", "size", "state"), rows)
+
+
+def _mib(size_bytes: int) -> str:
+    return f"{size_bytes / 2**20:,.1f} MiB"

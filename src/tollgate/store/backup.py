@@ -1,0 +1,140 @@
+"""Backups: every row as of one moment, in a file that restores into either kind of store.
+
+The file is gzip, whose checksum and length catch damage. It holds a first line and then pages of rows.
+"""
+
+import asyncio
+import gzip
+import tempfile
+import time
+import zlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from tollgate.errors import Conflict, TollgateError
+from tollgate.store import layout
+from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after
+from tollgate.store.disk import sync
+from tollgate.store.fenced import DELETE_ROWS
+from tollgate.store.interface import RESTORED_KEY
+from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, TERM, decode, encode
+
+FIRST_LINE = b"tollgate store backup, format %d\n" % layout.VERSION
+
+Progress = Callable[[str], None]
+
+
+class Summary(msgspec.Struct):
+    rows: int = 0
+    last_index: int = 0
+
+    def count(self, page: list[Row]) -> None:
+        self.rows += len(page)
+        if head := dict(page).get(HEAD):
+            self.last_index = decode(head, type=int)
+
+
+async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
+    """Safe while the gate runs. `path` appears only when it is whole."""
+    if path.exists():
+        raise TollgateError(f"{path} exists: give the backup a new name")
+    if not path.parent.is_dir():
+        raise TollgateError(f"{path.parent} is not a directory")
+    [row] = await backend.get([IDENTITY])
+    if row is None:
+        raise TollgateError("the store is empty: no coordinator has led on it")
+    layout.require_readable(row)
+    summary = Summary()
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
+        partial = Path(scratch, path.name)
+        partial.touch(0o600)
+        with gzip.open(partial, "wb", compresslevel=1) as file:
+            file.write(FIRST_LINE)
+            async for page in backend.dump():
+                data = encode(page)
+                file.write(len(data).to_bytes(8) + data)
+                summary.count(page)
+                progress(f"copied {summary.rows // 100_000 * 100_000:,} rows")
+        sync(partial)
+        partial.rename(path)
+    sync(path.parent)
+    return summary
+
+
+async def restore(backend: Backend, path: Path, replace: bool, progress: Progress) -> Summary:
+    """Until it has finished, coordinators refuse the store. One that is cut short can be run again."""
+    progress(f"checking {path}")
+    summary = Summary()
+    for page in _pages(path):
+        summary.count(page)
+    marker = await _claim(backend, replace, progress)
+
+    async def write(put: list[Row], *delete: tuple[bytes, bytes]) -> None:
+        """Each write changes the marker, so that a late copy of one can't undo a later one."""
+        nonlocal marker
+        last, marker = marker, dict(put).get(IDENTITY) or _identity(restoring=True)
+        await _swap(backend, [(IDENTITY, last)], [*dict([*put, (IDENTITY, marker)]).items()], list(delete))
+
+    progress("removing the old rows")
+    for start, end in ((EVERY_KEY[0], IDENTITY), (just_after(IDENTITY), EVERY_KEY[1])):
+        while rows := await backend.scan(start, end, DELETE_ROWS, values=False):
+            await write([], (rows[0][0], start := just_after(rows[-1][0])))
+    for number, batch in enumerate(batches(_restored_rows(path))):
+        await write(batch)
+        if number % 1000 == 0:
+            progress(f"writing rows: {100 * number * len(batch) // max(summary.rows, 1)}%")
+    await write([(layout.archive_key(RESTORED_KEY), b"1"), (IDENTITY, _identity(restoring=False))])
+    return summary
+
+
+async def _claim(backend: Backend, replace: bool, progress: Progress) -> bytes:
+    """Marks the store as being restored, unless a coordinator leads on it. Returns the marker."""
+    keys = (IDENTITY, LEASE)
+    identity, lease = seen = await backend.get(keys)
+    if identity and not replace and not decode(identity, type=layout.Identity).restoring:
+        raise Conflict("the store holds data: add --replace to overwrite it")
+    if lease:
+        progress("checking that no coordinator leads")
+        deadline = time.monotonic() + decode(lease, type=layout.Lease).seconds
+        while time.monotonic() < deadline and await backend.get(keys) == seen:  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+    marker = _identity(restoring=True)
+    await _swap(backend, list(zip(keys, seen, strict=True)), [(IDENTITY, marker)], [(TERM, just_after(TERM))])
+    return marker
+
+
+async def _swap(
+    backend: Backend,
+    expect: list[tuple[bytes, bytes | None]],
+    put: list[Row],
+    delete: list[tuple[bytes, bytes]],
+) -> None:
+    done = await backend.commit(Write(expect=expect, put=put, delete=delete))
+    if not done and await backend.get([IDENTITY]) != [dict(put)[IDENTITY]]:
+        raise Conflict("a coordinator or another restore is writing to the store: stop it first")
+
+
+def _identity(restoring: bool) -> bytes:
+    return encode(layout.Identity(layout.VERSION, layout.nonce(), restoring))
+
+
+def _restored_rows(path: Path) -> Iterator[Row]:
+    for page in _pages(path):
+        for key, value in page:
+            if key == TERM:
+                yield key, encode(layout.TermRow(decode(value, type=layout.TermRow).term, ended=True))
+            elif key not in (IDENTITY, LEASE, SERIAL):
+                yield key, value
+
+
+def _pages(path: Path) -> Iterator[list[Row]]:
+    try:
+        with gzip.open(path) as file:
+            if file.readline(100) != FIRST_LINE:
+                raise TollgateError(f"{path} is not a store backup of format {layout.VERSION}")
+            while size := int.from_bytes(file.read(8)):
+                yield decode(file.read(min(size, 2**31)), type=list[Row])
+    except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError) as error:
+        raise TollgateError(f"{path} is damaged, or is not a store backup: {error}") from None

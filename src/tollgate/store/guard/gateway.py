@@ -1,0 +1,73 @@
+"""A guard's line to its own etcd: requests passed on, health, and upkeep of the file's size."""
+
+import asyncio
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from tollgate.store.etcd import DUMP_PAGE_SECONDS, Failure, MemberError, ask
+from tollgate.store.guard.peers import Status
+from tollgate.store.guard.process import CLIENT_SOCKET
+from tollgate.store.layout import BARRIER
+
+T = TypeVar("T")
+
+# With this, etcd refuses a request at once when it knows no leader.
+NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
+HEALTH_SECONDS = 2.0
+UPKEEP_SECONDS = 600.0
+
+
+class Gateway:
+    def __init__(self) -> None:
+        self._session = aiohttp.ClientSession(
+            "http://etcd",
+            connector=aiohttp.UnixConnector(CLIENT_SOCKET, limit=0),
+            timeout=aiohttp.ClientTimeout(total=None),
+        )
+
+    async def forward(self, path: str, body: bytes) -> web.Response:
+        try:
+            async with (
+                asyncio.timeout(DUMP_PAGE_SECONDS),
+                self._session.post(path, data=body, headers=NEEDS_LEADER) as response,
+            ):
+                data = await response.read()
+            if response.status != 200:
+                failure = msgspec.json.decode(data, type=Failure)
+                raise MemberError(failure.error or failure.message)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            raise MemberError("its etcd does not answer") from None
+        return web.Response(body=data, content_type="application/json")
+
+    async def status_with_quorum(self) -> Status | None:
+        try:
+            await self._ask("/v3/kv/range", {"key": BARRIER}, object, HEALTH_SECONDS)
+            return await self._ask("/v3/maintenance/status", {}, Status, HEALTH_SECONDS)
+        except MemberError:
+            return None
+
+    async def drop_history(self, status: Status) -> None:
+        request = {"revision": status.header.revision, "physical": True}
+        await self._ask("/v3/kv/compaction", request, object, UPKEEP_SECONDS)
+
+    async def defragment(self) -> None:
+        """The member serves nothing meanwhile."""
+        await self._ask("/v3/maintenance/defragment", {}, object, UPKEEP_SECONDS)
+
+    async def clear_alarm(self, status: Status) -> None:
+        """Each member raises its own."""
+        request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
+        await self._ask("/v3/maintenance/alarm", request, object, HEALTH_SECONDS)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def _ask(self, path: str, body: object, reply: type[T], seconds: float) -> T:
+        try:
+            async with asyncio.timeout(seconds):
+                return await ask(self._session, path, body, reply, headers=NEEDS_LEADER)
+        except TimeoutError:
+            raise MemberError("no answer") from None

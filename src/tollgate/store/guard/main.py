@@ -1,0 +1,85 @@
+"""The `store` role: one member's port, in front of its guard."""
+
+import contextlib
+import fcntl
+import os
+from pathlib import Path
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from tollgate import net
+from tollgate.config import Config
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.store.backend import MAX_VALUE_BYTES
+from tollgate.store.etcd import MemberError, Members
+from tollgate.store.guard import peers, tunnel
+from tollgate.store.guard.member import Member
+from tollgate.store.guard.process import find_etcd
+from tollgate.tokens import Tokens
+
+# The only parts of etcd's API that can be reached from outside the member's directory.
+FORWARDED = ("kv/range", "kv/txn", "kv/deleterange", "maintenance/status", "maintenance/transfer-leadership")
+
+
+async def run_store(config: Config, name: str, folder: Path, init: bool) -> None:
+    program = find_etcd()
+    urls = config.cluster.stores
+    if len({*map(str.lower, urls)}) < len(urls) or len({*urls.values()}) < len(urls):
+        raise TollgateError("the members in cluster.stores need different addresses and names, case aside")
+    async with contextlib.AsyncExitStack() as stack:
+        members = Members(urls, config.security)
+        stack.push_async_callback(members.close)
+        _move_into(folder, name)
+        member = Member(name, members, program, config.cluster.store_quota_mib * 2**20, init)
+        stack.push_async_callback(member.gateway.close)
+        await stack.enter_async_context(net.serve(_app(member, members.tokens), urls[name], config.security))
+        await member.run()
+
+
+def _move_into(folder: Path, name: str) -> None:
+    """Takes the directory for the life of the process. etcd's sockets are in it, so it is private."""
+    os.umask(0o077)
+    folder.mkdir(parents=True, exist_ok=True)
+    try:
+        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise TollgateError(f"another store member is running in {folder}") from None
+    # A copy of another member's disk would vote under that member's id.
+    marker = folder / f"member-{name}"
+    if others := {*folder.glob("member-*")} - {marker}:
+        owner = others.pop().name.removeprefix("member-")
+        raise TollgateError(f"{folder} is the directory of {owner}: give {name} its own, or an empty one")
+    folder.chmod(0o700)
+    marker.touch()
+    os.chdir(folder)
+
+
+def _app(member: Member, tokens: Tokens) -> web.Application:
+    @web.middleware
+    async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path != "/healthz":
+            tokens.require(request.headers.get("Authorization"), "cluster")
+        return await handler(request)
+
+    async def health(request: web.Request) -> web.Response:
+        return net.json_response({"ok": member.report.quorum}, 200 if member.report.quorum else 503)
+
+    async def report(request: web.Request) -> web.Response:
+        return net.json_response(member.report)
+
+    async def forward(request: web.Request) -> web.Response:
+        if member.report.state != "running" or not member.report.cluster:
+            raise Unavailable(member.report.summary)
+        try:
+            return await member.gateway.forward(request.path, await request.read())
+        except MemberError as error:
+            raise Unavailable(member.report.summary if member.report.reason else str(error)) from None
+
+    app = web.Application(middlewares=[net.json_errors, authenticate], client_max_size=3 * MAX_VALUE_BYTES)
+    app.router.add_get("/healthz", health)
+    app.router.add_post(peers.REPORT_PATH, report)
+    app.router.add_get(tunnel.PATH, member.tunnels.accept)
+    for path in FORWARDED:
+        app.router.add_post(f"/v3/{path}", forward)
+    return app
