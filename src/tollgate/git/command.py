@@ -1,0 +1,149 @@
+"""Runs git with a deadline, a clean environment, and no credential in its errors."""
+
+import asyncio
+import contextlib
+import os
+import pwd
+import re
+import signal
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Protocol
+
+from tollgate.errors import Unavailable
+
+LOCAL_TIMEOUT_SECONDS = 1800.0
+# Variables that say how to reach a host. Git's others could redirect it to another repository.
+_TRANSPORT = ("GIT_SSH", "GIT_SSL", "GIT_ASKPASS", "GIT_PROXY", "GIT_EXEC_PATH", "GIT_CONFIG_GLOBAL")
+_PROGRESS = re.compile(
+    r"(remote: )?(\w+ (objects|deltas|connectivity):|Total \d|Delta compression|From |To )"
+)
+
+
+class GitFailed(Unavailable):
+    """`output` is what the command printed before it failed."""
+
+    def __init__(self, message: str, output: str = "", exit_status: int | None = None) -> None:
+        super().__init__(message)
+        self.output = output
+        self.exit_status = exit_status
+
+
+class Run(Protocol):
+    """Git, in some repository."""
+
+    async def __call__(self, *arguments: str, stdin: bytes = b"") -> bytes: ...
+
+
+def environment(settings: Mapping[str, str] | None = None, *, remote: bool = False) -> dict[str, str]:
+    """Only a command that talks to the origin sees the account's own git configuration."""
+    variables = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("GIT_") or name.startswith(_TRANSPORT)
+    }
+    variables |= {"LC_ALL": "C", "GIT_TERMINAL_PROMPT": "0", "GIT_NO_REPLACE_OBJECTS": "1"}
+    # Without this, glibc gives zlib's buffers back to the kernel after every object.
+    variables["MALLOC_TRIM_THRESHOLD_"] = str(2**26)
+    if not remote:
+        variables |= {"GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1", "GIT_ATTR_NOSYSTEM": "1"}
+    fixed = {
+        "core.hooksPath": os.devnull,
+        "core.attributesFile": os.devnull,
+        "core.excludesFile": os.devnull,
+        "maintenance.auto": "false",
+    }
+    # Unlike arguments, these are hidden from other accounts, and a URL may hold a password.
+    for number, (key, value) in enumerate({**fixed, **(settings or {})}.items()):
+        variables[f"GIT_CONFIG_KEY_{number}"], variables[f"GIT_CONFIG_VALUE_{number}"] = key, value
+        variables["GIT_CONFIG_COUNT"] = str(number + 1)
+    return variables
+
+
+def redact(text: str) -> str:
+    return re.sub(r"(?<=://)[^\s]*@", "", text)
+
+
+def summarize(stderr: bytes) -> str:
+    """Git's complaint on one line, without progress meters, hints or credentials."""
+    lines = (line.strip() for line in redact(stderr.decode(errors="replace")).splitlines())
+    kept = dict.fromkeys(line for line in lines if line and not _PROGRESS.match(line) and line[:5] != "hint:")
+    return "; ".join(kept)[:2000]
+
+
+def kill(process: subprocess.Popen[bytes]) -> None:
+    """Ends git and its helpers."""
+    if process.returncode is None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+
+
+async def git(
+    git_dir: Path,
+    *arguments: str,
+    stdin: bytes = b"",
+    env: Mapping[str, str] | None = None,
+    timeout: float = LOCAL_TIMEOUT_SECONDS,
+    account: pwd.struct_passwd | None = None,
+) -> bytes:
+    """Returns standard output. Gives up once git has shown no progress for `timeout` seconds."""
+    try:
+        # Popen uses vfork. The loop's own subprocesses fork, which stalls a large process.
+        process = subprocess.Popen(  # noqa: ASYNC220
+            ["git", f"--git-dir={git_dir}", *arguments],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            env=env or environment(),
+            start_new_session=True,
+            user=account.pw_uid if account else None,
+            group=account.pw_gid if account else None,
+            extra_groups=[] if account else None,
+            cwd="/" if account else None,
+        )
+    except OSError as error:
+        raise GitFailed(f"can't run git: {error}") from None
+    finished = asyncio.get_running_loop().run_in_executor(None, _finish, process, stdin, timeout)
+    try:
+        stdout, stderr = await asyncio.shield(finished)
+    except asyncio.CancelledError:
+        # The caller may clear git's locks next, so git has to be gone first.
+        kill(process)
+        await finished
+        raise
+    if process.returncode:
+        complaint = summarize(stderr) or f"git {arguments[0]} ended with status {process.returncode}"
+        raise GitFailed(complaint, redact(stdout.decode(errors="replace")), process.returncode)
+    return stdout
+
+
+def _finish(process: subprocess.Popen[bytes], stdin: bytes | None, timeout: float) -> tuple[bytes, bytes]:
+    heard = 0
+    with process:
+        while True:
+            try:
+                return process.communicate(stdin, timeout)
+            except subprocess.TimeoutExpired as expired:
+                if len(expired.stderr or b"") == heard:
+                    kill(process)
+                    return b"", b"no answer in %g s" % timeout
+                heard, stdin = len(expired.stderr or b""), None
+
+
+def init_bare(git_dir: Path, borrow_from: Path | None = None) -> None:
+    """Lays out a repository, or mends its layout. Hundreds of caches may start at once, so no process."""
+    for folder in ("objects/pack", "objects/info", "refs"):
+        (git_dir / folder).mkdir(parents=True, exist_ok=True)
+    files = {"HEAD": "ref: refs/heads/none\n", "config": "[core]\n\tbare = true\n"}
+    if borrow_from:
+        files["objects/info/alternates"] = f"{borrow_from / 'objects'}\n"
+    for name, content in files.items():
+        scratch = git_dir / f"init-{os.getpid()}"
+        scratch.write_text(content)
+        scratch.replace(git_dir / name)
+
+
+def lock_files(git_dir: Path) -> list[Path]:
+    """The locks that a killed git may leave behind."""
+    return [*git_dir.glob("*.lock"), *git_dir.glob("refs/**/*.lock"), *git_dir.glob("objects/info/**/*.lock")]

@@ -1,0 +1,83 @@
+"""The commits that the gate puts on main, and the trailers that say what each one landed."""
+
+import re
+from collections.abc import Sequence
+from urllib.parse import quote, unquote
+
+from msgspec import Struct
+
+from tollgate.core.model import Approval
+from tollgate.git.objects import Objects
+
+MOST_BODY = 64_000
+_CHANGE = re.compile(r"^Tollgate-Change: (\d{1,18}) ([0-9a-f]{40}) (\S*)$", re.M | re.A)
+_BUILD = re.compile(r"\nTollgate-Build: (\d{1,18})\n\Z", re.A)
+
+
+class LandingStep(Struct, frozen=True):
+    """One commit of a landing: the build that passed, its tree, and the changes that land on that pass."""
+
+    build: int
+    tree: str
+    changes: Sequence[Approval]
+
+
+class LandedChange(Struct, frozen=True):
+    id: int
+    commit: str
+    key: str
+
+
+class Landed(Struct, frozen=True):
+    commit: str
+    tree: str
+    build: int
+    changes: tuple[LandedChange, ...]
+
+
+def write_merge(objects: Objects, parent: str, step: LandingStep) -> str:
+    lines = [_one_line(f"{change.id}: {change.title or change.commit}") for change in step.changes]
+    if len(lines) == 1:
+        text = f"Merge change {lines[0]}"
+    else:
+        ids = ", ".join(str(change.id) for change in step.changes)
+        text = f"Merge changes {ids}\n\n" + "\n".join(lines)
+    parents = [parent, *(change.commit for change in step.changes)]
+    return objects.write_commit(step.tree, parents, f"{text}\n\n{_trailers(step)}")
+
+
+def write_squash(objects: Objects, parent: str, step: LandingStep, covers: Sequence[str]) -> str:
+    """The author of the oldest commit stays the author, and the others are named as co-authors."""
+    [change] = step.changes
+    own = [commit for commit in reversed(covers) if len(objects.parents_of(commit)) < 2] or [change.commit]
+    messages = [objects.message_of(commit).strip() for commit in own]
+    title = _one_line(change.title) or f"Squash change {change.id}"
+    if len(own) == 1 and messages[0].partition("\n")[0] == title:
+        text = messages[0]
+    else:
+        text = "\n\n".join([title, *(f"* {message}" for message in messages)])
+    # Nobody's text may pass for one of the gate's trailers.
+    text = re.sub(r"(?im)^(?=\s*tollgate-)", "> ", "\n".join(text[:MOST_BODY].replace("\0", "").splitlines()))
+    _, *others = dict.fromkeys(map(objects.author_of, own))
+    credits = "".join(_one_line(f"Co-authored-by: {name} <{email}>") + "\n" for name, email in others)
+    message = f"{text}\n\n{credits}{_trailers(step)}"
+    return objects.write_commit(step.tree, [parent], message, author=objects.commit(own[0]).author)
+
+
+def parse_landed(commit: str, tree: str, message: str) -> Landed | None:
+    """None for a commit that the gate did not make."""
+    trailers = message.rpartition("\n\n")[2]
+    changes = [LandedChange(int(number), oid, unquote(key)) for number, oid, key in _CHANGE.findall(trailers)]
+    build = _BUILD.search(trailers)
+    return Landed(commit, tree, int(build[1]), tuple(changes)) if build and changes else None
+
+
+def _trailers(step: LandingStep) -> str:
+    lines = [
+        f"Tollgate-Change: {each.id} {each.commit} {quote(each.key, safe='')}\n" for each in step.changes
+    ]
+    return "".join([*lines, f"Tollgate-Build: {step.build}\n"])
+
+
+def _one_line(text: str) -> str:
+    return " ".join("".join(each if each.isprintable() else " " for each in text).split())

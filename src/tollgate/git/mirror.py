@@ -1,0 +1,283 @@
+"""A coordinator's copy of the origin. Nothing in it is precious: it is rebuilt when damaged.
+
+It is two repositories. `fetched` holds only what came from the origin, so a commit found there may be
+approved. `work` borrows those objects, and adds the gate's own merges.
+"""
+
+import asyncio
+import contextlib
+import re
+import shutil
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Literal
+
+import structlog
+from msgspec import Struct
+
+from tollgate.config import Repo
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.git import history
+from tollgate.git.command import GitFailed, environment, git, init_bare, lock_files
+from tollgate.git.inspection import Inspected, covered, inspect
+from tollgate.git.objects import Objects
+
+log = structlog.get_logger()
+
+FENCE = "refs/tollgate/fence"
+PINS = "refs/tollgate/pins/"
+TIDY_SECONDS = 20.0
+MOST_PACKS = 30
+# Of the 256 directories of loose objects, in one.
+MOST_LOOSE = 20
+MOST_FETCHED_AT_ONCE = 500
+
+_SETTINGS = {
+    # One pack a fetch, which appears whole or not at all. So a commit that is here has all its files.
+    "fetch.unpackLimit": "1",
+    "fetch.recurseSubmodules": "no",
+    "push.recurseSubmodules": "no",
+    "push.followTags": "false",
+    "push.gpgSign": "false",
+    "protocol.version": "2",
+}
+_LOCAL_TROUBLE = re.compile(
+    r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
+    r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
+)
+_REFUSED_COMMIT = re.compile(r"not our ref|unadvertised object|couldn't find remote ref|no such remote ref")
+_MALFORMED = re.compile(r"fsck error|bad revision")
+
+
+class OriginDown(Unavailable):
+    """The origin gave no usable answer. A push that ends so may have happened."""
+
+
+class Main(Struct, frozen=True):
+    commit: str
+    tree: str
+    # What to merge against: `commit`, or under `squash` a commit that also descends from what landed.
+    history: str
+
+
+class Mirror:
+    def __init__(self, folder: Path, repo: Repo) -> None:
+        self.repo = repo
+        self.branch = f"refs/heads/{repo.branch}"
+        self._fetched = folder.absolute() / "fetched.git"
+        self.git_dir = folder.absolute() / "work.git"
+        self.scratch = self.git_dir / "scratch"
+        self.objects = Objects(self.git_dir, repo)
+        self._from_origin = Objects(self._fetched, repo)
+        # Rises when the mirror is rebuilt, which loses every speculative commit.
+        self.generation = 0
+        self._refs_turn = asyncio.Lock()
+        self._tidy_turn = asyncio.Lock()
+        self._tidier: asyncio.Task[None] | None = None
+        self._sound_at = -TIDY_SECONDS
+        self._main: tuple[tuple[object, ...], Main] | None = None
+
+    async def open(self) -> None:
+        """Needs no origin. Drops the speculative merges of the last run."""
+        await asyncio.to_thread(shutil.rmtree, self.git_dir, ignore_errors=True)
+        self._lay_out()
+        for leftover in [*lock_files(self._fetched), *self._fetched.glob("objects/pack/tmp_*")]:
+            leftover.unlink(missing_ok=True)
+        self._tidier = asyncio.create_task(self._keep_tidy())
+
+    async def close(self) -> None:
+        if self._tidier:
+            self._tidier.cancel()
+            await asyncio.wait([self._tidier])
+
+    async def refresh(self, *, pins: bool = True) -> Main:
+        """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
+        # A pattern may match nothing, where a plain name must exist.
+        patterns = [f"{self.branch}*", f"{FENCE}*", *([f"{PINS}*"] if pins else [])]
+        refspecs = [f"+{pattern}:{pattern}" for pattern in patterns]
+        async with self._refs_turn:
+            for lock in lock_files(self._fetched):
+                if lock.parent.name != "commit-graphs":
+                    lock.unlink(missing_ok=True)
+            generation = self.generation
+            try:
+                await self._fetch("--prune", "origin", *refspecs)
+            except OriginDown:
+                if generation == self.generation:
+                    raise
+                await self._fetch("--prune", "origin", *refspecs)
+            return await self._current_main()
+
+    def ref(self, name: str) -> str | None:
+        """The origin's value of it, at the last `refresh`."""
+        return self._from_origin.ref(name)
+
+    async def pins(self) -> bytes:
+        """`REF<NUL>MESSAGE<NUL>` for each pin of the last `refresh`."""
+        return await self._run(self._fetched, "for-each-ref", "--format=%(refname)%00%(contents)%00", PINS)
+
+    def has(self, oid: str, kind: Literal["commit", "tree"] = "commit") -> bool:
+        return self.objects.kind(oid) == kind
+
+    async def fetch(self, commits: Iterable[str]) -> dict[str, TollgateError]:
+        """Brings in those that never came from the origin. Returns why it gave some of them not."""
+        problems: dict[str, TollgateError] = {}
+        wanted = []
+        for commit in dict.fromkeys(commits):
+            if re.fullmatch(r"[0-9a-f]{40}", commit) and commit.strip("0"):
+                wanted.append(commit)
+            else:
+                problems[commit] = TollgateError("commit must be a full id: 40 lower-case hex digits")
+        missing = [commit for commit in wanted if not self._from_origin.kind(commit)]
+        for first in range(0, len(missing), MOST_FETCHED_AT_ONCE):
+            problems |= await self._fetch_commits(missing[first : first + MOST_FETCHED_AT_ONCE])
+        for commit in wanted:
+            if commit not in problems and (kind := self._from_origin.kind(commit)) != "commit":
+                if not kind:
+                    await self.repair()
+                    raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
+                problems[commit] = TollgateError(f"{commit} is a {kind}, not a commit")
+        return problems
+
+    async def require(self, commits: Iterable[str]) -> None:
+        """For approved commits, which a new leader may not have yet."""
+        for problem in (await self.fetch(commit for commit in commits if not self.has(commit))).values():
+            raise OriginDown(str(problem))
+
+    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
+        """What approving each would bring in, or why it can't be approved."""
+        problems = await self.fetch(commits)
+        sound = [commit for commit in dict.fromkeys(commits) if commit not in problems]
+        found = await inspect(self.git, self.objects, sound, main.history, self.repo.branch)
+        return [problems.get(commit) or found[commit] for commit in commits]
+
+    async def is_ancestor(self, ancestor: str, commit: str) -> bool:
+        """A commit is its own ancestor. One that is not here is nobody's, as all of main is here."""
+        if not self.has(ancestor):
+            return False
+        try:
+            await git(self.git_dir, "merge-base", "--is-ancestor", ancestor, commit)
+        except GitFailed as error:
+            if error.exit_status != 1:
+                await self.repair()
+                raise
+            return False
+        return True
+
+    async def contains(self, main: Main, commit: str) -> bool:
+        return await self.is_ancestor(commit, main.history)
+
+    async def covers(self, main: Main, commit: str) -> tuple[str, ...]:
+        """The commits between main and `commit`, newest first. Empty if main contains it."""
+        await self.require([commit])
+        return tuple(await covered(self.git, [commit], main.history))
+
+    async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
+        return await self._run(self.git_dir, *arguments, stdin=stdin)
+
+    async def push(self, *arguments: str) -> None:
+        await self._talk(self.git_dir, "push", "--progress", "--porcelain", "--no-verify", *arguments)
+
+    async def _run(self, git_dir: Path, *arguments: str, stdin: bytes = b"") -> bytes:
+        try:
+            return await git(git_dir, *arguments, stdin=stdin, env=environment({"core.fsync": "none"}))
+        except GitFailed:
+            await self.repair()
+            raise
+
+    async def _talk(self, git_dir: Path, *arguments: str, settings: Mapping[str, str] | None = None) -> None:
+        env = environment({**_SETTINGS, "remote.origin.url": self.repo.url, **(settings or {})}, remote=True)
+        try:
+            await git(git_dir, *arguments, env=env, timeout=self.repo.timeout_seconds)
+        except GitFailed as error:
+            if _LOCAL_TROUBLE.search(str(error)):
+                await self.repair()
+            raise
+
+    async def _fetch(self, *arguments: str, settings: Mapping[str, str] | None = None) -> None:
+        options = ("--progress", "--no-tags", "--no-write-fetch-head", "--no-show-forced-updates")
+        quiet = {"advice.fetchShowForcedUpdates": "false", **(settings or {})}
+        try:
+            await self._talk(self._fetched, "fetch", *options, *arguments, settings=quiet)
+        except GitFailed as error:
+            raise OriginDown(f"can't fetch from the origin: {error}") from None
+
+    async def _fetch_commits(self, commits: list[str]) -> dict[str, TollgateError]:
+        try:
+            # Git's own checks keep out what no worker could check out, such as a path through `.git`.
+            await self._fetch("origin", *commits, settings={"fetch.fsckObjects": "true"})
+        except OriginDown as error:
+            absent = _REFUSED_COMMIT.search(str(error))
+            if not (absent or _MALFORMED.search(str(error))):
+                raise
+            if len(commits) > 1:
+                half = len(commits) // 2
+                return await self._fetch_commits(commits[:half]) | await self._fetch_commits(commits[half:])
+            detail = str(error).partition(": ")[2]
+            why = "is not on the origin: push it first" if absent else f"is refused by git: {detail}"
+            return {commits[0]: TollgateError(f"commit {commits[0]} {why}")}
+        return {}
+
+    async def _current_main(self) -> Main:
+        commit, fence = self.ref(self.branch), self.ref(FENCE)
+        if not commit:
+            raise OriginDown(f"the origin has no branch {self.repo.branch}: push it, or set repo.branch")
+        key = (commit, fence, self.generation)
+        if not self._main or self._main[0] != key:
+            try:
+                against = commit
+                if self.repo.merge_method == "squash" and fence:
+                    against = await history.for_main(self.git, self.objects, commit, fence)
+                self._main = key, Main(commit, self.objects.tree_of(commit), against)
+            except GitFailed:
+                await self.repair()
+                raise
+        return self._main[1]
+
+    def _lay_out(self) -> None:
+        init_bare(self._fetched)
+        init_bare(self.git_dir, borrow_from=self._fetched)
+        self.scratch.mkdir(exist_ok=True)
+        self._reopen()
+
+    def _reopen(self) -> None:
+        self.objects.reopen()
+        self._from_origin.reopen()
+
+    async def repair(self) -> None:
+        """Starts again from nothing if git finds damage. The next `refresh` fills the mirror."""
+        asked_at = time.monotonic()
+        async with self._tidy_turn:
+            if self._sound_at > asked_at:
+                return
+            try:
+                await git(self._fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
+                await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
+            except GitFailed as error:
+                log.warning("rebuilding a damaged mirror", found=str(error)[:300])
+                for git_dir in (self.git_dir, self._fetched):
+                    await asyncio.to_thread(shutil.rmtree, git_dir, ignore_errors=True)
+                self.generation += 1
+                with contextlib.suppress(OSError):
+                    self._lay_out()
+            self._sound_at = time.monotonic()
+
+    async def _keep_tidy(self) -> None:
+        while True:
+            await asyncio.sleep(TIDY_SECONDS)
+            try:
+                await self.tidy()
+            except GitFailed as error:
+                log.warning("can't repack the mirror", error=str(error))
+
+    async def tidy(self) -> None:
+        """Gathers small packs and loose objects. It drops nothing: a queued commit has no ref here."""
+        async with self._tidy_turn:
+            for git_dir in (self._fetched, self.git_dir):
+                packs, loose = (list(git_dir.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
+                if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
+                    await git(git_dir, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
+                    self._reopen()
+                    if git_dir == self._fetched:
+                        await git(git_dir, "commit-graph", "write", "--reachable", "--split")

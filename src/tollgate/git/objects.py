@@ -1,0 +1,82 @@
+"""Reads and writes single objects in process, which is far cheaper than starting git."""
+
+import contextlib
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import pygit2
+from pygit2.enums import ObjectType, RepositoryOpenFlag
+
+from tollgate.config import Repo
+from tollgate.git.command import GitFailed
+
+
+class Objects:
+    def __init__(self, git_dir: Path, repo: Repo) -> None:
+        self._git_dir = git_dir
+        self._committer = repo.committer_name, repo.committer_email
+        self._opened: pygit2.Repository | None = None
+
+    def reopen(self) -> None:
+        """Lets go of packs that have been deleted."""
+        self._opened = None
+
+    def kind(self, oid: str) -> str | None:
+        """None if it is missing or unreadable."""
+        with contextlib.suppress(GitFailed), self._repository() as repository:
+            return repository.odb.read_header(oid)[0].name.lower()
+        return None
+
+    def ref(self, name: str) -> str | None:
+        with self._repository() as repository:
+            found = repository.references.get(name)
+            return str(found.target) if found else None
+
+    def commit(self, oid: str) -> pygit2.Commit:
+        with self._repository() as repository:
+            return repository[oid].peel(pygit2.Commit)
+
+    def tree_of(self, commit: str) -> str:
+        return str(self.commit(commit).tree_id)
+
+    def parents_of(self, commit: str) -> list[str]:
+        return [str(parent) for parent in self.commit(commit).parent_ids]
+
+    def message_of(self, commit: str) -> str:
+        return self.commit(commit).raw_message.decode(errors="replace")
+
+    def author_of(self, commit: str) -> tuple[str, str]:
+        author = self.commit(commit).author
+        return author.raw_name.decode(errors="replace"), author.raw_email.decode(errors="replace")
+
+    def write_commit(
+        self,
+        tree: str | None,
+        parents: Sequence[str],
+        message: str,
+        *,
+        author: pygit2.Signature | None = None,
+        at: int | None = None,
+    ) -> str:
+        """No `tree` means the empty one."""
+        with self._repository() as repository:
+            committer = pygit2.Signature(*self._committer, int(time.time()) if at is None else at, 0)
+            root = tree or repository.TreeBuilder().write()
+            unique = list(dict.fromkeys(parents))
+            return str(repository.create_commit(None, author or committer, committer, message, root, unique))
+
+    def write_tag(self, name: str, commit: str, message: str) -> str:
+        tagger = "{} <{}> {} +0000".format(*self._committer, int(time.time()))
+        with self._repository() as repository:
+            tag = f"object {commit}\ntype commit\ntag {name}\ntagger {tagger}\n\n{message}\n"
+            return str(repository.odb.write(ObjectType.TAG, tag.encode()))
+
+    @contextlib.contextmanager
+    def _repository(self) -> Iterator[pygit2.Repository]:
+        try:
+            if self._opened is None:
+                self._opened = pygit2.Repository(self._git_dir, RepositoryOpenFlag.NO_SEARCH)
+            yield self._opened
+        except (pygit2.GitError, OSError, KeyError, ValueError) as error:
+            raise GitFailed(f"the mirror can't read or write an object: {error}") from None

@@ -1,0 +1,321 @@
+"""Everything that the gate writes to the origin.
+
+The fence is a ref that every landing, and every deletion of pins, replaces in the same atomic push, on the
+condition that it is still what this leader last wrote. Git skips that condition for a ref that does not
+change, so each fence is a new commit. Once a later leader has moved it, nothing sent earlier can succeed.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Iterable, Mapping, Sequence, Set
+from typing import Literal
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from tollgate.core.model import Approval
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.git import history
+from tollgate.git.command import GitFailed
+from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge, write_squash
+from tollgate.git.mirror import FENCE, PINS, Main, Mirror, OriginDown
+
+__all__ = [
+    "Fence",
+    "Fenced",
+    "Landed",
+    "LandingStep",
+    "MainMoved",
+    "Mark",
+    "Origin",
+    "OriginDown",
+    "Pin",
+    "PushRefused",
+    "pin_ref",
+]
+
+log = structlog.get_logger()
+
+MOST_REFS_A_PUSH = 500
+FENCE_TRIES = 5
+
+
+class PushRefused(Unavailable):
+    """The push certainly did not happen. The text has the host's own message."""
+
+    # What became of the refs, in git's words.
+    states: Set[str] = frozenset()
+
+
+class MainMoved(PushRefused):
+    """Main is no longer the landing's base."""
+
+
+class Fenced(Unavailable):
+    """A later leader has moved the fence."""
+
+
+class Mark(Struct, frozen=True):
+    """How far the record had got. A gate restored from a backup continues above it."""
+
+    epoch: int
+    index: int
+    next_change: int
+    next_build: int
+
+
+class Fence(Struct, frozen=True):
+    """An origin that the gate has never written to has a mark of zeros."""
+
+    mark: Mark = Mark(0, 0, 0, 0)
+    # The last landing that was pushed, and the commits that it put on main.
+    landing: str | None = None
+    commits: tuple[str, ...] = ()
+    version: Literal[1] = 1
+
+
+class Pin(Struct, frozen=True):
+    ref: str
+    epoch: int
+    index: int
+    approval: Approval
+    version: Literal[1] = 1
+
+
+class _Seen(Struct, frozen=True):
+    """The fence as last read or written, with its commit and the squash history that hangs from it."""
+
+    fence: Fence
+    commit: str | None = None
+    history: str | None = None
+
+
+def pin_ref(change: int, epoch: int) -> str:
+    return f"{PINS}{change}-{epoch}"
+
+
+class Origin:
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror = mirror
+        self._objects = mirror.objects
+        # Reads take it too, so that none returns an older main than a landing has.
+        self._turn = asyncio.Lock()
+        # None whenever a push may have changed the fence unseen.
+        self._seen: _Seen | None = None
+        self._main: Main | None = None
+
+    async def read_main(self) -> Main:
+        async with self._turn:
+            return (await self._read())[0]
+
+    async def read_fence(self) -> Fence:
+        async with self._turn:
+            return (await self._read())[1].fence
+
+    async def move_fence(self, mark: Mark) -> Fence:
+        """Returns the fence as it was. From then on, no push sent earlier can happen."""
+        async with self._turn:
+            return await self._move_fence(mark, ())
+
+    async def land(
+        self, mark: Mark, landing_id: str, base: str, steps: Sequence[LandingStep], unpin: Sequence[str] = ()
+    ) -> tuple[tuple[str, ...], Main]:
+        """Moves main from `base` through one commit for each step, or not at all.
+
+        After any error, `move_fence` tells whether it happened. Pins that the host won't delete are left.
+        """
+        await self._mirror.require(change.commit for step in steps for change in step.changes)
+        async with self._turn:
+            main, seen = self._main, self._seen
+            if not (main and seen and main.commit == base and self._mirror.has(main.history)):
+                main, seen = await self._read()
+            for deleted in (unpin[:MOST_REFS_A_PUSH], ()):
+                self._require_leading(mark, seen)
+                if seen.fence.landing == landing_id:
+                    return seen.fence.commits, main
+                if main.commit != base:
+                    raise MainMoved(f"someone else has moved {self._mirror.repo.branch} to {main.commit}")
+                commits, landed = await self._write_landing(main, steps)
+                kept = landed.history if landed.history != landed.commit else seen.history
+                fence = Fence(mark, landing_id, commits)
+                try:
+                    await self._push_fenced(seen, fence, kept, deleted, (base, landed.commit))
+                except PushRefused as error:
+                    refusal, before = error, seen
+                    main, seen = await self._read()
+                    if not deleted and seen == before and main.commit == base:
+                        break
+                else:
+                    self._main = landed
+                    return commits, landed
+            raise refusal
+
+    async def pin(self, epoch: int, index: int, approvals: Sequence[Approval]) -> list[str]:
+        """Keeps each commit on the origin whatever becomes of its branch. Returns the refs."""
+        await self._mirror.require(approval.commit for approval in approvals)
+        tags = {}
+        for approval in approvals:
+            facts = Approval(**{name: getattr(approval, name) for name in Approval.__struct_fields__})
+            pin = Pin(pin_ref(approval.id, epoch), epoch, index, facts)
+            message = msgspec.json.encode(pin).decode()
+            tags[pin.ref] = self._objects.write_tag(pin.ref.removeprefix("refs/"), approval.commit, message)
+        # An id whose approval was never stored is given out again, so its pin may be overwritten.
+        for batch in _batches([f"+{tag}:{ref}" for ref, tag in tags.items()]):
+            await self._push(batch)
+        return list(tags)
+
+    async def unpin(self, mark: Mark, refs: Sequence[str]) -> None:
+        for batch in _batches(refs):
+            async with self._turn:
+                await self._move_fence(mark, batch)
+
+    async def read_pins(self) -> list[Pin]:
+        """In order of id, then of epoch."""
+        await self._mirror.refresh()
+        fields = (await self._mirror.pins()).split(b"\0")
+        pins = []
+        for ref, message in zip(fields[::2], fields[1::2], strict=False):
+            name = ref.decode(errors="replace").strip()
+            try:
+                pins.append(msgspec.structs.replace(msgspec.json.decode(message, type=Pin), ref=name))
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                log.warning("ignoring a ref that is not a pin", ref=name, error=str(error))
+        return sorted(pins, key=lambda pin: (pin.approval.id, pin.epoch))
+
+    async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
+        """The gate's commits on main's first-parent line after `base`, oldest first. All, if `base` is gone."""
+        span = f"{base}..{main.commit}" if base and self._mirror.has(base) else main.commit
+        options = ("--first-parent", "--reverse", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
+        entries = (await self._mirror.git("log", *options, span)).decode(errors="replace").split("\0")[:-1]
+        return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
+
+    async def check(self) -> None:
+        """Raises PushRefused unless the host takes custom refs, pushes atomically, and lets the gate move main.
+
+        Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
+        then fails as a whole.
+        """
+        main = await self.read_main()
+        name = f"refs/tollgate/check/{secrets.token_hex(8)}"
+        probe = self._objects.write_commit(None, [], "Tollgate's check of the host\n")
+        clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
+        try:
+            await self._push([f"{probe}:{name}"])
+            await self._push([f":{name}"])
+        except PushRefused as error:
+            raise PushRefused(f"the gate needs atomic pushes to refs/tollgate/*, but {error}") from None
+        refusal = await self._doomed_push([f"{probe}:{name}", *clash], {})
+        if refusal is None or "ok" in refusal.states:
+            with contextlib.suppress(PushRefused):
+                await self._push([f":{name}", f":{name}-b"])
+            raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
+        if not self._mirror.repo.dry_run:
+            branch = self._mirror.branch
+            child = self._objects.write_commit(main.tree, [main.commit], "Tollgate's check of the host\n")
+            second = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
+            if second and second.states - refusal.states - {"[rejected] (stale info)"}:
+                raise PushRefused(f"the gate may not push to {self._mirror.repo.branch}: {second}")
+
+    async def _read(self) -> tuple[Main, _Seen]:
+        main = await self._mirror.refresh(pins=False)
+        seen = _Seen(Fence())
+        if commit := self._mirror.ref(FENCE):
+            try:
+                fence = msgspec.json.decode(
+                    self._objects.message_of(commit).rpartition("\n\n")[2], type=Fence
+                )
+            except msgspec.DecodeError as error:
+                raise OriginDown(
+                    f"the origin's {FENCE} is not one that this version can read: {error}"
+                ) from None
+            seen = _Seen(fence, commit, history.recorded(self._objects, commit))
+        self._main, self._seen = main, seen
+        return main, seen
+
+    def _require_leading(self, mark: Mark, seen: _Seen) -> None:
+        if seen.fence.mark.epoch > mark.epoch:
+            raise Fenced(f"the origin's fence has epoch {seen.fence.mark.epoch}, above {mark.epoch}")
+
+    async def _move_fence(self, mark: Mark, unpin: Sequence[str]) -> Fence:
+        seen = self._seen or (await self._read())[1]
+        for _ in range(FENCE_TRIES):
+            self._require_leading(mark, seen)
+            try:
+                await self._push_fenced(
+                    seen, msgspec.structs.replace(seen.fence, mark=mark), seen.history, unpin
+                )
+            except PushRefused:
+                before, seen = seen, (await self._read())[1]
+                if seen == before:
+                    raise
+            else:
+                return seen.fence
+        raise PushRefused("the origin's fence keeps moving: does another gate use this repository?")
+
+    async def _write_landing(self, main: Main, steps: Sequence[LandingStep]) -> tuple[tuple[str, ...], Main]:
+        commits = []
+        for step in steps:
+            if self._mirror.repo.merge_method == "merge":
+                commit = against = write_merge(self._objects, main.commit, step)
+            elif len(step.changes) == 1:
+                approved = step.changes[0].commit
+                commit = write_squash(
+                    self._objects, main.commit, step, await self._mirror.covers(main, approved)
+                )
+                against = history.extend(self._objects, main.history, commit, approved)
+            else:
+                raise TollgateError("a squashed commit holds one change")
+            commits.append(commit)
+            main = Main(commit, step.tree, against)
+        return tuple(commits), main
+
+    async def _push_fenced(
+        self,
+        seen: _Seen,
+        fence: Fence,
+        kept: str | None,
+        unpin: Iterable[str],
+        move: tuple[str, str] | None = None,
+    ) -> None:
+        message = f"Tollgate's fence {secrets.token_hex(8)}\n\n{msgspec.json.encode(fence).decode()}\n"
+        commit = self._objects.write_commit(None, [kept] if kept else [], message)
+        refspecs, leases = [f"{commit}:{FENCE}"], {FENCE: seen.commit or ""}
+        if move:
+            leases[self._mirror.branch] = move[0]
+            refspecs.insert(0, f"{move[1]}:{self._mirror.branch}")
+        refspecs += [f":{ref}" for ref in dict.fromkeys(unpin) if ref.startswith(PINS)]
+        self._seen = None
+        await self._push(refspecs, leases)
+        self._seen = _Seen(fence, commit, kept)
+
+    async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
+        conditions = [f"--force-with-lease={ref}:{expected}" for ref, expected in (leases or {}).items()]
+        try:
+            await self._mirror.push("--atomic", *conditions, "origin", *refspecs)
+        except GitFailed as error:
+            raise _explain(error) from None
+
+    async def _doomed_push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> PushRefused | None:
+        try:
+            await self._push(refspecs, leases)
+        except PushRefused as refusal:
+            return refusal
+        return None
+
+
+def _explain(error: GitFailed) -> Unavailable:
+    # `FLAG<tab>FROM:TO<tab>SUMMARY` for each ref. A "remote failure" is a reply that never came.
+    rows = [line.split("\t") for line in error.output.splitlines() if line.count("\t") == 2]
+    states = {summary if flag == "!" else "ok" for flag, _, summary in rows}
+    if any("rejected]" in state for state in states) or "does not support --atomic" in str(error):
+        said = [part for part in str(error).split("; ") if not part.startswith("error: failed to push")]
+        refusal = PushRefused("the origin refused the push: " + "; ".join([*said, *sorted(states - {"ok"})]))
+        refusal.states = states
+        return refusal
+    return OriginDown(f"can't push to the origin: {error}")
+
+
+def _batches(items: Sequence[str]) -> list[Sequence[str]]:
+    return [items[first : first + MOST_REFS_A_PUSH] for first in range(0, len(items), MOST_REFS_A_PUSH)]

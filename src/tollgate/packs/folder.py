@@ -1,0 +1,107 @@
+"""The pack files of a machine's cache. Git and other workers read them while they change."""
+
+import asyncio
+import hashlib
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from aiohttp import StreamReader
+
+from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join
+
+# A pack below this size is held in memory, and joined with others.
+SMALL_BYTES = 2**20
+JOINED_BYTES = 4 * SMALL_BYTES
+# Every reader opens every index, so small packs must not pile up.
+MOST_SMALL_PACKS = 24
+
+
+class PackFolder:
+    """Files are named `GROUP.DIGEST.pack`. The packs of a group are joined, and deleted, together."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    async def receive(self, group: str, frames: StreamReader, size: int) -> None:
+        held: list[Pack] = []
+        held_bytes = 0
+        while size > 0:
+            version, idx_size, pack_size = FRAME.unpack(await frames.readexactly(FRAME.size))
+            size -= FRAME.size + idx_size + pack_size
+            if version != VERSION or size < 0 or min(idx_size, pack_size) < DIGEST_BYTES:
+                raise Damaged("a pack's frame is damaged, or from a newer version of Tollgate")
+            if idx_size + pack_size >= SMALL_BYTES:
+                await self._spool(frames, idx_size, "idx")
+                self._install(group, await self._spool(frames, pack_size, "pack"))
+            else:
+                idx = check(await frames.readexactly(idx_size))
+                held.append(Pack(idx, check(await frames.readexactly(pack_size))))
+                held_bytes += idx_size + pack_size
+            if held and (held_bytes >= JOINED_BYTES or not size):
+                self._write(group, join(held))
+                held, held_bytes = [], 0
+        self._join_small(group)
+
+    def keep_only(self, groups: Iterable[str]) -> None:
+        kept = set(groups)
+        for path in self._path.iterdir():
+            if path.name.partition(".")[0] not in kept:
+                path.unlink(missing_ok=True)
+
+    def intact(self) -> bool:
+        """Reads every byte, so call it in a thread."""
+        return all(_sealed(path) for path in self._path.iterdir() if path.suffix in (".pack", ".idx"))
+
+    async def _spool(self, frames: StreamReader, size: int, kind: str) -> bytes:
+        digest = hashlib.sha1()
+        with self._scratch(kind).open("wb") as file:
+            for left in range(size - DIGEST_BYTES, 0, -(2**18)):
+                chunk = await frames.readexactly(min(left, 2**18))
+                digest.update(chunk)
+                file.write(chunk)
+                # A fast sender never makes the read wait, and heartbeats share this loop.
+                await asyncio.sleep(0)
+            if await frames.readexactly(DIGEST_BYTES) != digest.digest():
+                raise Damaged("a pack's checksum is wrong")
+            file.write(digest.digest())
+        return digest.digest()
+
+    def _write(self, group: str, pack: Pack) -> None:
+        self._scratch("idx").write_bytes(pack.idx)
+        self._scratch("pack").write_bytes(pack.data)
+        self._install(group, pack.data[-DIGEST_BYTES:])
+
+    def _install(self, group: str, digest: bytes) -> None:
+        # Readers find a pack by its index, so that comes last.
+        for kind in ("pack", "idx"):
+            self._scratch(kind).replace(self._path / f"{group}.{digest.hex()}.{kind}")
+
+    def _scratch(self, kind: str) -> Path:
+        return self._path / f"incoming.{os.getpid()}-{kind}"
+
+    def _join_small(self, group: str) -> None:
+        with os.scandir(self._path) as listing:
+            own = [
+                entry for entry in listing if entry.name.startswith(group) and entry.name.endswith(".pack")
+            ]
+        if len(own) <= MOST_SMALL_PACKS:
+            return
+        small = [Path(entry) for entry in own if entry.stat().st_size < SMALL_BYTES]
+        if len(small) <= MOST_SMALL_PACKS:
+            return
+        packs = [
+            Pack(check(path.with_suffix(".idx").read_bytes()), check(path.read_bytes())) for path in small
+        ]
+        self._write(group, join(packs))
+        for path in small:
+            path.with_suffix(".idx").unlink()
+            path.unlink()
+
+
+def _sealed(path: Path) -> bool:
+    digest = hashlib.sha1()
+    with path.open("rb") as file:
+        for left in range(path.stat().st_size - DIGEST_BYTES, 0, -SMALL_BYTES):
+            digest.update(file.read(min(left, SMALL_BYTES)))
+        return file.read() == digest.digest()

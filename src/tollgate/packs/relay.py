@@ -1,0 +1,111 @@
+"""A cell's copy of the leader's packs, so that each crosses to the cell once."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from tollgate.errors import Unavailable
+from tollgate.packs.ticket import Ticket
+from tollgate.packs.transfer import (
+    CHUNK_BYTES,
+    KEPT_STREAMS,
+    Log,
+    Shelf,
+    TreeRequest,
+    download,
+    parse,
+    wants_fresh,
+)
+from tollgate.tokens import Tokens
+
+WATCH_SECONDS = 0.5
+
+
+class _Copy:
+    """As much of one stream as this cell has."""
+
+    def __init__(self, folder: Path) -> None:
+        self.log = Log(folder)
+        self.extending: asyncio.Task[None] | None = None
+
+
+class Relay:
+    def __init__(
+        self,
+        folder: Path,
+        session: aiohttp.ClientSession,
+        tokens: Tokens,
+        leader_url: Callable[[], str | None],
+    ) -> None:
+        self._folder = folder
+        self._session = session
+        self._tokens = tokens
+        self._leader_url = leader_url
+        self._streams: dict[str, _Copy] = {}
+        self._trees = Shelf(self._download_tree)
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        """Serves `/packs/{tail:.*}` to workers."""
+        self._tokens.require(request.headers.get("Authorization"), "worker")
+        wanted = parse(request)
+        try:
+            if isinstance(wanted, TreeRequest):
+                log, start = await self._trees.get(wanted, wants_fresh(request)), 0
+            else:
+                copy = self._copy(wanted.name)
+                while copy.log.length < wanted.need:
+                    await asyncio.shield(self._extend(wanted.name, copy, wanted.need))
+                log, start = copy.log, wanted.start
+        except OSError as error:
+            raise Unavailable(f"the cell can't store a pack: {error}") from None
+        return await log.send(request, start)
+
+    def prefetch(self, ticket: Ticket) -> None:
+        """Starts to copy what a build will need, so that it is here even if the leader then dies."""
+        with contextlib.suppress(OSError):
+            copy = self._copy(ticket.stream)
+            if copy.log.length < ticket.length:
+                self._extend(ticket.stream, copy, ticket.length)
+
+    def _copy(self, name: str) -> _Copy:
+        copy = self._streams[name] = self._streams.pop(name, None) or _Copy(self._folder)
+        if len(self._streams) > KEPT_STREAMS:
+            del self._streams[next(iter(self._streams))]
+        return copy
+
+    def _extend(self, name: str, copy: _Copy, need: int) -> asyncio.Task[None]:
+        if not copy.extending or copy.extending.done():
+            path = f"streams/{name}?start={copy.log.length}&need={need}"
+            copy.extending = asyncio.create_task(self._download(path, copy.log))
+            # A prefetch has nobody to tell. The worker's own request meets the same error.
+            copy.extending.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return copy.extending
+
+    async def _download_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
+        log = Log(self._folder)
+        await self._download(wanted.path, log, fresh)
+        return log
+
+    async def _download(self, path: str, log: Log, fresh: bool = False) -> None:
+        if not (leader := self._leader_url()):
+            raise Unavailable("this cell has no leader to fetch from")
+
+        async def copy() -> None:
+            url, headers = f"{leader}/internal/packs/{path}", self._tokens.header("cluster")
+            async with download(self._session, url, headers, fresh) as (frames, _):
+                await log.append(frames.iter_chunked(CHUNK_BYTES))
+
+        copying = asyncio.create_task(copy())
+        try:
+            # A frozen leader keeps the connection open long after it has been replaced.
+            while not copying.done():
+                if self._leader_url() not in (leader, None):
+                    raise Unavailable("the leader changed during a download")
+                await asyncio.wait([copying], timeout=WATCH_SECONDS)
+            await copying
+        finally:
+            copying.cancel()

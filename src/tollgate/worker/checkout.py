@@ -1,0 +1,134 @@
+"""Gives a job a clean checkout of its tree, reusing the files of the last one.
+
+The last job could write anything in the checkout, `.git` included. So `.git` is made anew each time,
+and the index that says which files are still good is kept outside it.
+"""
+
+import asyncio
+import contextlib
+import os
+import pwd
+import shutil
+import stat
+from functools import partial
+from pathlib import Path
+
+import pygit2
+
+from tollgate.git.command import GitFailed, environment, git, init_bare
+from tollgate.packs.cache import ObjectCache
+from tollgate.packs.ticket import FetchFailed
+
+_SETTINGS = {"core.fsync": "none", "checkout.workers": "4"}
+
+
+async def check_out(cache: ObjectCache, workdir: Path, tree: str, user: str | None = None) -> str:
+    """Returns the hash of the tree now in `workdir`. Raises FetchFailed, and empties a damaged cache.
+
+    With `user`, git runs as that account, which then owns the checkout.
+    """
+    checkout = _Checkout(workdir.absolute(), cache.git_dir, pwd.getpwnam(user) if user else None)
+    if checkout.index.exists():
+        with contextlib.suppress(GitFailed, OSError):
+            return await checkout.update(tree)
+    try:
+        await asyncio.to_thread(checkout.erase)
+        return await checkout.update(tree)
+    except (GitFailed, OSError) as error:
+        with contextlib.suppress(OSError):
+            # Half a checkout is of no use, and the disk may be full.
+            await asyncio.to_thread(checkout.erase)
+            if not await cache.intact(tree):
+                await cache.discard()
+        raise FetchFailed(f"can't check out tree {tree}: {error}") from None
+
+
+class _Checkout:
+    def __init__(self, workdir: Path, cache_dir: Path, account: pwd.struct_passwd | None) -> None:
+        self._workdir = workdir
+        self._cache_dir = cache_dir
+        self._account = account
+        # Filled out of the reach of jobs, and moved into the checkout last.
+        self._git_dir = workdir.with_name(f"{workdir.name}.git")
+        self.index = workdir.with_name(f"{workdir.name}.state") / "index"
+
+    def erase(self) -> None:
+        for folder in (self.index.parent, self._workdir):
+            _remove(folder)
+
+    async def update(self, tree: str) -> str:
+        if self._workdir.is_symlink():
+            self._workdir.unlink()
+        for folder in (self._workdir, self.index.parent):
+            folder.mkdir(parents=True, exist_ok=True)
+            self._hand_over(folder)
+        self.index.with_suffix(".lock").unlink(missing_ok=True)
+        self._init(tree)
+        places = {"GIT_INDEX_FILE": str(self.index), "GIT_WORK_TREE": str(self._workdir)}
+        run = partial(git, self._git_dir, env=environment(_SETTINGS) | places, account=self._account)
+        await run("read-tree", "--reset", "-u", tree)
+        listing = await run("-C", str(self._workdir), "ls-files", "-z")
+        await asyncio.to_thread(_remove_strays, self._workdir, listing)
+        found = (await run("write-tree")).decode().strip()
+        if found != tree:
+            raise GitFailed(f"the checkout holds tree {found}")
+        for path in reversed([self._git_dir, *self._git_dir.rglob("*")]):
+            self._hand_over(path)
+        # Git replaces an index and never edits one, so the job's git leaves this copy alone.
+        os.link(self.index, self._git_dir / "index", follow_symlinks=False)
+        self._git_dir.rename(self._workdir / ".git")
+        return found
+
+    def _init(self, tree: str) -> None:
+        _remove(self._git_dir)
+        init_bare(self._git_dir, borrow_from=self._cache_dir)
+        (self._git_dir / "config").write_text("[core]\n\tbare = false\n")
+        signature = "Tollgate <tollgate@localhost> 0 +0000"
+        commit = f"tree {tree}\nauthor {signature}\ncommitter {signature}\n\nThe tree under test\n"
+        objects = pygit2.Odb()
+        objects.add_backend(pygit2.OdbBackendLoose(str(self._git_dir / "objects"), 1, False), 1)
+        try:
+            head = objects.write(pygit2.enums.ObjectType.COMMIT, commit)
+        except pygit2.GitError as error:
+            raise GitFailed(str(error)) from None
+        (self._git_dir / "HEAD").write_text(f"{head}\n")
+
+    def _hand_over(self, path: Path) -> None:
+        if self._account:
+            os.chown(path, self._account.pw_uid, self._account.pw_gid, follow_symlinks=False)
+
+
+def _remove_strays(workdir: Path, listing: bytes) -> None:
+    """`git clean` would leave a nested `.git`, and whatever is in a submodule's directory."""
+    wanted: dict[str, set[str]] = {}
+    for path in os.fsdecode(listing).split("\0")[:-1]:
+        while path:
+            path, _, name = path.rpartition("/")
+            known = path in wanted
+            wanted.setdefault(path, set()).add(name)
+            if known:
+                break
+    start = len(str(workdir)) + 1
+    # Going by descriptors, a link swapped in by a job can't lead the worker out of the checkout.
+    for folder, folders, files, descriptor in os.fwalk(workdir):
+        names = wanted.get(folder[start:], set())
+        for stray in {*folders, *files} - names:
+            _remove(Path(stray), descriptor)
+        folders[:] = names.intersection(folders)
+
+
+def _remove(path: Path, parent: int | None = None) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        if not stat.S_ISDIR(os.lstat(path, dir_fd=parent).st_mode):
+            os.unlink(path, dir_fd=parent)
+            return
+        try:
+            shutil.rmtree(path, dir_fd=parent)
+        except PermissionError:
+            # Some build tools leave read-only directories.
+            os.chmod(path, stat.S_IRWXU, dir_fd=parent)
+            for _, folders, _, descriptor in os.fwalk(path, dir_fd=parent):
+                for name in folders:
+                    if stat.S_ISDIR(os.lstat(name, dir_fd=descriptor).st_mode):
+                        os.chmod(name, stat.S_IRWXU, dir_fd=descriptor)
+            shutil.rmtree(path, dir_fd=parent)
