@@ -36,7 +36,7 @@ class Push(Struct, frozen=True):
 
 
 class ReadMain(Struct, frozen=True):
-    """A verdict is due. Read the origin's main, and answer with `main_read` or `main_moved`."""
+    """A verdict is due. Read the origin's main, and answer with `main_read` or `origin_failed`."""
 
 
 Effect = Assemble | Dispatch | Release | Push | ReadMain

@@ -52,6 +52,7 @@ class Change(Approval, kw_only=True):
     merged_as: str | None = None
     # How it ended, in words.
     note: str = ""
+    # The builds that have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)
 
@@ -68,8 +69,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     # Why it can't be assembled, with the paths that conflict.
     broken: Literal["conflict", "parent"] | None = None
     conflicts: tuple[str, ...] = ()
-    # It can no longer become main, or decide anything.
-    void: bool = False
+    # Why it can no longer become main, or decide anything. Empty while it can.
+    void: str = ""
     # By change id.
     children: dict[int, int] = field(default_factory=dict)
     builds: list[int] = field(default_factory=list)
@@ -107,6 +108,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     shards: int
     # Whether its first failed shard stops the others.
     fail_fast: bool = True
+    # A lower one is served first.
+    priority: int = 0
     why: str = ""
     planned_at: float
     state: BuildState = "waiting"

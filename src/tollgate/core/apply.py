@@ -1,0 +1,269 @@
+"""Every transition of the state. It decides nothing: replaying the record gives the same state."""
+
+from collections.abc import Iterable, Sequence
+from typing import assert_never
+
+import msgspec
+
+from tollgate.core import records as r
+from tollgate.core.model import Build, Candidate, Change, ChangeState
+from tollgate.core.state import State
+
+
+def apply(state: State, record: r.Record) -> None:
+    state.index += 1
+    match record:
+        case r.ShardEnded():
+            state.builds[record.build].results.append(record.result)
+        case r.Extended():
+            _extend(state, record)
+        case r.Assembled():
+            candidate = state.candidates[record.candidate]
+            candidate.tree = record.tree
+            for build in state.builds_of(candidate):
+                _count_attempt(state, build)
+        case r.Planned():
+            _plan(state, record)
+        case r.Started():
+            build = state.builds[record.build]
+            build.state, build.seats = "running", record.seats
+            build.started_at, build.started_index = record.at, state.index
+        case r.BuildEnded():
+            _end_build(state, record)
+        case r.Conflicted():
+            candidate = state.candidates[record.candidate]
+            candidate.broken, candidate.conflicts = "conflict", record.paths
+            _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
+        case r.Voided():
+            _void(state, [record.candidate], "the new leader's merge gave another tree")
+        case r.Approved():
+            _approve(state, record)
+        case r.KeyAdded():
+            state.changes[record.change].other_keys += (record.key,)
+            state.keys[record.key] = record.change
+        case r.Promoted():
+            _promote(state, record)
+        case r.Withdrawn():
+            _end_change(state, record.change, "withdrawn", record.at).note = record.note
+        case r.Rejected():
+            change = _end_change(state, record.change, "failed", record.at)
+            change.build, change.reason = record.build, state.builds[record.build].reason
+        case r.Arrived():
+            change = _end_change(state, record.change, "merged", record.at)
+            change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
+            _meet_needs(state, {change.id})
+        case r.LandingIntended():
+            state.landing = record.landing
+        case r.Landed():
+            _land(state, record)
+        case r.LandingCancelled():
+            state.landing = None
+        case r.MainMoved():
+            state.main = record.commit
+            _new_root(state, record.root, record.tree, f"main was moved to {record.commit[:12]} from outside")
+            for id, covers in record.covers.items():
+                _uncover(state, change := state.changes[id])
+                change.covers = covers
+                _cover(state, change)
+        case r.Configured():
+            state.job, state.merge_method = record.job, record.merge_method
+            tree = state.root.tree if state.main else None
+            _new_root(state, record.root, tree, "the job definitions or the merge method changed")
+        case r.Elected():
+            state.epoch = record.epoch
+        case r.Restored():
+            state.next_change = max(state.next_change, record.next_change)
+            state.next_build = max(state.next_build, record.next_build)
+        case r.Paused():
+            state.paused, state.paused_over = record.reason, record.change
+        case r.Resumed():
+            state.paused = state.paused_over = None
+        case r.PauseChanged():
+            state.shown_pause = record.reason
+        case r.Drained():
+            (state.drained.add if record.drained else state.drained.discard)(record.machine)
+        case r.Learned():
+            state.memories[record.policy] = record.memory
+        case r.Archived():
+            _evict(state, record)
+        case _:
+            assert_never(record)
+
+
+def _approve(state: State, record: r.Approved) -> None:
+    change = Change(
+        **msgspec.structs.asdict(record.approval), approved_at=record.at, place=record.approval.id
+    )
+    state.changes[change.id] = change
+    state.queue.insert(state.position(change), change.id)
+    state.keys[change.key] = change.id
+    state.next_change = max(state.next_change, change.id + 1)
+    _cover(state, change)
+
+
+def _cover(state: State, change: Change) -> None:
+    for commit in change.covers:
+        state.holders.setdefault(commit, []).append(change.id)
+
+
+def _uncover(state: State, change: Change) -> None:
+    for commit in change.covers:
+        state.holders[commit].remove(change.id)
+        if not state.holders[commit]:
+            del state.holders[commit]
+
+
+def _promote(state: State, record: r.Promoted) -> None:
+    count = len(record.changes)
+    for id in record.changes:
+        state.changes[id].urgent |= record.urgent
+    if tuple(state.queue[:count]) == record.changes:
+        return
+    first = min(0, state.changes[state.queue[0]].place) - count
+    for place, id in enumerate(record.changes, start=first):
+        state.changes[id].place = place
+    state.queue.sort(key=lambda id: state.changes[id].place)
+    _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
+
+
+def _follow(state: State, changes: Sequence[int], why: str) -> Candidate | None:
+    """Walks from the root through `changes`, and voids every branch off that path."""
+    candidate: Candidate | None = state.root
+    for change in changes:
+        if candidate is not None:
+            _void(state, [child for other, child in candidate.children.items() if other != change], why)
+            candidate = state.child(candidate, change)
+    return candidate
+
+
+def _void(state: State, tops: Iterable[int], why: str) -> None:
+    for top in tops:
+        if top in state.candidates:
+            for candidate in state.subtree(state.candidates[top]):
+                candidate.void = why
+
+
+def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change:
+    change = state.changes[id]
+    del state.queue[state.position(change)]
+    change.state, change.ended_at = ending, at
+    _uncover(state, change)
+    if ending != "merged":
+        _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
+    if state.paused_over == id:
+        state.paused = state.paused_over = None
+    return change
+
+
+def _meet_needs(state: State, merged: set[int]) -> None:
+    for change in map(state.changes.__getitem__, state.queue):
+        if change.needs:
+            change.needs = tuple(need for need in change.needs if need not in merged)
+
+
+def _land(state: State, record: r.Landed) -> None:
+    assert state.landing is not None
+    for step, commit in zip(state.landing.steps, record.commits, strict=True):
+        old_root = state.root
+        new_root = _follow(state, step.changes, f"change {step.changes[-1]} landed, and was not in it")
+        assert new_root is not None
+        for passed in (*state.lineage(new_root, old_root.depth), old_root):
+            if passed is not new_root:
+                passed.void = "it has landed"
+        state.root_id, state.main = new_root.id, commit
+        for id in step.changes:
+            change = _end_change(state, id, "merged", record.at)
+            change.merged_as, change.build = commit, step.build
+            if id != step.changes[-1]:
+                change.note = f"carried by the pass of change {step.changes[-1]}"
+        _main_passed(state, state.builds[step.build])
+    _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
+    state.landing = None
+
+
+def _main_passed(state: State, build: Build) -> None:
+    if state.main_failures:
+        state.blame_from = max(state.blame_from, build.started_index)
+    state.main_passed, state.main_failures = True, 0
+
+
+def _new_root(state: State, id: int, tree: str | None, why: str) -> None:
+    _void(state, [state.root_id], why)
+    state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
+    state.root_id, state.next_candidate = id, id + 1
+    state.main_passed, state.main_failures, state.blame_from = False, 0, state.index
+
+
+def _extend(state: State, record: r.Extended) -> None:
+    parent, id = state.candidates[record.parent], record.candidate
+    state.candidates[id] = Candidate(id=id, parent=parent.id, change=record.change, depth=parent.depth + 1)
+    state.candidates[id].broken = "parent" if record.lacks_parent else None
+    parent.children[record.change] = id
+    state.changes[record.change].candidates.append(id)
+    state.next_candidate = id + 1
+
+
+def _plan(state: State, record: r.Planned) -> None:
+    candidate = state.candidates[record.candidate]
+    build = state.builds[record.build] = Build(
+        id=record.build,
+        kind=record.kind,
+        candidate=candidate.id,
+        change=None if record.kind == "main" else candidate.change,
+        base=record.base,
+        base_depth=state.root.depth,
+        job=record.job,
+        shards=record.shards,
+        fail_fast=record.fail_fast,
+        priority=record.priority,
+        why=record.why,
+        planned_at=record.at,
+    )
+    candidate.builds.append(build.id)
+    if build.change is not None:
+        state.changes[build.change].builds.append(build.id)
+    state.live_builds.add(build.id)
+    state.next_build = build.id + 1
+    _count_attempt(state, build)
+
+
+def _count_attempt(state: State, build: Build) -> None:
+    if build.live and (tree := state.candidates[build.candidate].tree):
+        build.attempt = state.attempts[tree] = state.attempts.get(tree, 0) + 1
+
+
+def _end_build(state: State, record: r.BuildEnded) -> None:
+    build = state.builds[record.build]
+    build.state, build.reason, build.note = record.state, record.reason, record.note
+    build.ended_at, build.lost_machine = record.at, record.lost_machine
+    state.live_builds.discard(build.id)
+    if build.state == "passed":
+        state.control_index = max(state.control_index, build.started_index)
+    if build.kind == "main" and build.candidate == state.root_id:
+        if build.state == "passed":
+            _main_passed(state, build)
+        elif build.state == "failed":
+            state.main_failures += 1
+
+
+def _evict(state: State, record: r.Archived) -> None:
+    for id in record.builds:
+        del state.builds[id]
+    for id in record.changes:
+        change = state.changes.pop(id)
+        for key in (change.key, *change.other_keys):
+            state.keys.pop(key, None)
+    kept: set[int] = set()
+    # Oldest base first, so that a walk can stop at the first candidate that is already kept.
+    for build in sorted(state.builds.values(), key=lambda build: build.base_depth):
+        candidate = state.candidates[build.candidate]
+        while candidate.id not in kept:
+            kept.add(candidate.id)
+            if candidate.depth > build.base_depth and candidate.parent is not None:
+                candidate = state.candidates[candidate.parent]
+    state.candidates = {id: each for id, each in state.candidates.items() if id in kept or not each.void}
+    for each in state.candidates.values():
+        each.children = {change: id for change, id in each.children.items() if id in state.candidates}
+    state.root.builds = [id for id in state.root.builds if id in state.builds]
+    trees = {each.tree for each in state.candidates.values()}
+    state.attempts = {tree: count for tree, count in state.attempts.items() if tree in trees}

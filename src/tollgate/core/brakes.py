@@ -1,0 +1,57 @@
+"""Every reason for merging to pause. But for an admin's, a new leader finds them out again."""
+
+from tollgate.config import Config
+from tollgate.core.state import State
+
+MAX_BACKOFF_SECONDS = 30.0
+
+
+class Brakes:
+    def __init__(self, config: Config, state: State) -> None:
+        self._config, self._state = config, state
+        self.min_workers = max(config.queue.min_workers or 0, config.shards)
+        self.workers = 0
+        self.machines = 0
+        # Until the origin was read in this term, main may not be what the state says.
+        self.origin_down: str | None = "the origin has not been read yet"
+        self.refusal: str | None = None
+        self.retry_at = 0.0
+        self._refusals = 0
+        self._refused_head = 0
+
+    def push_refused(self, now: float, message: str) -> None:
+        self.refusal, self._refused_head = message, self._state.queue[0]
+        self.retry_at = now + min(2.0 ** min(self._refusals, 10), MAX_BACKOFF_SECONDS)
+        self._refusals += 1
+
+    def forget_stale_refusal(self) -> None:
+        """The refused change has landed, or is no longer first, or main is another."""
+        state = self._state
+        refused = state.child(state.root, self._refused_head) if self.refusal else None
+        if not (refused and state.queue[0] == self._refused_head and state.passed(refused)):
+            self.refusal, self._refusals, self.retry_at = None, 0, 0.0
+
+    @property
+    def may_build(self) -> bool:
+        return self.workers >= self.min_workers and self._state.paused_over is None
+
+    def may_decide(self, *, urgent: bool) -> bool:
+        held = self._state.paused is not None and not urgent
+        return self.may_build and not (held or self.origin_down or self._config.repo.dry_run)
+
+    @property
+    def reason(self) -> str | None:
+        state = self._state
+        if state.paused is not None:
+            return state.paused
+        if self.origin_down:
+            return self.origin_down
+        if self.workers < self.min_workers:
+            return f"too few workers: {self.workers} live, {self.min_workers} needed"
+        if self.refusal:
+            return f"the origin refused to take change {self._refused_head}: {self.refusal}"
+        if state.health == "red":
+            return "main itself fails its tests: promote a fix, or push one"
+        if self._config.repo.dry_run:
+            return "dry run: changes are built, and none is landed or failed"
+        return None

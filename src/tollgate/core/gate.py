@@ -1,0 +1,311 @@
+"""The gate: events in, records and effects out, with time passed in.
+
+Tell it what happened through the methods below, then call `step`. Store the step's records before
+acting on its effects or answering anyone. If they can't be stored, throw the gate away.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from tollgate.config import Config
+from tollgate.core import main_health, rules
+from tollgate.core import records as r
+from tollgate.core.brakes import Brakes
+from tollgate.core.effects import Effect
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import Build, Seat, ShardResult
+from tollgate.core.planner import Planner
+from tollgate.core.requests import Requests
+from tollgate.core.state import State
+from tollgate.policy.base import MakePolicy
+
+RECORDS_BETWEEN_MEMORIES = 500
+# So many deaths under one candidate's builds are no accident.
+DEADLY_LOSSES = 5
+# The last builds of bare main stay at hand, to say why it is red.
+RED_EVIDENCE = 4
+# After these the policy is made anew.
+_UPHEAVALS = (r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Arrived)
+
+
+class Ready(Struct):
+    records: list[r.Record]
+    effects: list[Effect]
+    # When to call `step` again even if nothing happens. It may be now.
+    wake_at: float | None
+    # What the policy raised, for the log. It has been made anew.
+    policy_error: Exception | None = None
+
+
+class Gate:
+    """Lasts for one term. It begins by adopting what `state` says is under way.
+
+    If `state.landing` is set, find out first whether that push happened. Then report main.
+    """
+
+    def __init__(
+        self, config: Config, state: State, make_policy: MakePolicy, now: float, epoch: int, leader: str
+    ) -> None:
+        self.state = state
+        self.brakes = Brakes(config, state)
+        self._config, self._make_policy = config, make_policy
+        self._ledger = Ledger(state)
+        self.requests = Requests(self._ledger)
+        self.planner = Planner(config, self._ledger, self.brakes)
+        self._at(now).write(r.Elected(now, epoch, leader))
+        self._adopt_builds()
+        self.policy = make_policy(config, state, state.memories.get(config.queue.policy, {}))
+        self._policy_is_stale = True
+        self._unobserved: list[r.Record] = []
+        self._noted = 0
+        self._remembered = (state.index, self.policy.window)
+        self._main_is_fresh = False
+        self._archived: r.Archived | None = None
+
+    def _at(self, now: float) -> Ledger:
+        self._ledger.now = now
+        return self._ledger
+
+    def _is_configured(self) -> bool:
+        config = self._config
+        return (self.state.job, self.state.merge_method) == (config.job_digest, config.repo.merge_method)
+
+    def _adopt_builds(self) -> None:
+        state, ledger = self.state, self._ledger
+        configured = self._is_configured()
+        for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+            if not configured:
+                ledger.cancel(build, "the job definitions or the merge method changed")
+            elif build.state == "running":
+                # The last leader may have stored a result, and not what follows from it.
+                self._settle(build)
+            elif build.kind == "scout":
+                ledger.cancel(build, "the leader changed before it started")
+            elif broken := state.candidates[build.candidate].broken:
+                ledger.fail(build, broken)
+        ledger.cancel_void()
+        for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+            if build.state == "waiting" and build.attempt:
+                ledger.dispatch(build)
+            elif build.state == "waiting":
+                self.planner.assemble(state.candidates[build.candidate])
+
+    # The origin.
+
+    def main_read(
+        self,
+        now: float,
+        commit: str,
+        tree: str,
+        arrived: Sequence[int] = (),
+        covers: Mapping[int, tuple[str, ...]] | None = None,
+    ) -> None:
+        """The origin's main, read just now with no landing in flight. Call `step` at once.
+
+        If it has moved: `arrived` are the queued changes that it holds, and `covers` what the others
+        cover now.
+        """
+        state, ledger = self.state, self._at(now)
+        if state.landing is not None:
+            # The intent came while main was being read. The push's own lease will tell.
+            return
+        if commit != state.main:
+            queued = set(state.queue)
+            covers = {id: commits for id, commits in (covers or {}).items() if id in queued}
+            # Arrivals go first: if only some of these records are stored, the move is found again.
+            for id in filter(queued.__contains__, arrived):
+                covers.pop(id, None)
+                ledger.write(r.Arrived(now, id, commit, "it reached main by a push from outside the gate"))
+            ledger.write(r.MainMoved(now, commit, tree, state.next_candidate, covers))
+            ledger.cancel_void(scouts_too=True)
+        if not self._is_configured():
+            job, method = self._config.job_digest, self._config.repo.merge_method
+            ledger.write(r.Configured(now, job, self._config.shards, method, state.next_candidate))
+        self.brakes.origin_down = None
+        self._main_is_fresh = True
+
+    def origin_failed(self, message: str) -> None:
+        """Pauses until the next `main_read`."""
+        self.brakes.origin_down = f"the origin does not answer: {message}"
+
+    def landed(self, now: float, commits: Sequence[str]) -> None:
+        assert self.state.landing is not None
+        self._at(now).write(r.Landed(now, self.state.landing.id, tuple(commits)))
+        self._ledger.cancel_void()
+
+    def not_landed(self, now: float, why: str, *, refused: bool = False) -> None:
+        """The push did not happen, and the fence has moved so that it never can."""
+        assert self.state.landing is not None
+        self._at(now).write(r.LandingCancelled(now, self.state.landing.id, why))
+        if refused:
+            self.brakes.push_refused(now, why)
+
+    # Merges.
+
+    def assembled(self, now: float, candidate_id: int, tree: str) -> None:
+        """A new leader merges again what its predecessor had merged, and reports that too."""
+        candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
+        if candidate is None or candidate.broken or candidate.tree == tree:
+            return
+        if candidate.tree is not None:
+            self._disown(candidate_id)
+            return
+        ledger.write(r.Assembled(now, candidate_id, tree))
+        for build in self.state.builds_of(candidate):
+            if build.live:
+                ledger.dispatch(build)
+
+    def conflicted(self, now: float, candidate_id: int, paths: Sequence[str]) -> None:
+        candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
+        if candidate is None or candidate.broken:
+            return
+        if candidate.tree is not None:
+            self._disown(candidate_id)
+            return
+        ledger.write(r.Conflicted(now, candidate_id, tuple(paths)))
+        for build in self.state.builds_of(candidate):
+            if build.live:
+                ledger.fail(build, "conflict")
+        ledger.cancel_void()
+
+    def _disown(self, candidate_id: int) -> None:
+        if self.state.landing is None and candidate_id != self.state.root_id:
+            self._ledger.write(r.Voided(self._ledger.now, candidate_id))
+            self._ledger.cancel_void()
+
+    # The pool.
+
+    def pool_changed(self, live_workers: int, machines: int) -> None:
+        self.brakes.workers, self.brakes.machines = live_workers, machines
+
+    def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
+        """Whether these seats are the build's. The first placement that is reported wins."""
+        build = self.state.builds.get(build_id)
+        if build is None or not build.live or not build.attempt:
+            return False
+        if build.state == "waiting" and len({seat.worker for seat in seats}) == len(seats) == build.shards:
+            self._at(now).write(r.Started(now, build_id, tuple(seats)))
+        return build.seats == tuple(seats)
+
+    def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
+        build = self.state.builds.get(build_id)
+        if build is not None and rules.result_counts(self.state, build, result):
+            self._at(now).write(r.ShardEnded(now, build_id, result))
+            self._settle(build)
+
+    def _settle(self, build: Build) -> None:
+        failure = build.failure
+        if rules.has_passed(build):
+            self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
+        elif failure and (build.fail_fast or len(build.results) == build.shards):
+            self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
+
+    def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:
+        state, build = self.state, self.state.builds.get(build_id)
+        if build is None or not build.live:
+            return
+        self._at(now).end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
+        candidate = state.candidates[build.candidate]
+        if machine and build.kind == "chain" and state.paused is None and candidate.parent is not None:
+            deaths = self._deaths(candidate.id)
+            on_others = len(set(deaths)) >= min(3, self.brakes.machines)
+            first_of_its_line = candidate.parent == state.root_id or len(self._deaths(candidate.parent)) < 2
+            if len(deaths) % DEADLY_LOSSES == 0 and on_others and first_of_its_line:
+                reason = (
+                    f"the builds of change {build.change} keep taking workers down: withdraw it, or resume"
+                )
+                self._ledger.write(r.Paused(now, reason, build.change))
+
+    def _deaths(self, candidate_id: int) -> list[str]:
+        builds = self.state.builds_of(self.state.candidates[candidate_id])
+        return [build.lost_machine for build in builds if build.lost_machine]
+
+    # Deciding.
+
+    def step(self, now: float) -> Ready:
+        state, ledger, brakes = self.state, self._at(now), self.brakes
+        self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
+        self._main_is_fresh = False
+        self._note_records()
+        wakes, error = [ledger.dispatch_due()], None
+        if state.main and self._is_configured():
+            brakes.forget_stale_refusal()
+            try:
+                wakes += self._plan()
+            except Exception as raised:
+                error, self._policy_is_stale = raised, True
+                wakes.append(now + 1)
+            wakes += [ledger.dispatch_due(), brakes.retry_at if brakes.retry_at > now else None]
+        if brakes.reason != state.shown_pause:
+            ledger.write(r.PauseChanged(now, brakes.reason))
+        self._note_records()
+        ready = Ready(ledger.records, ledger.effects, min(filter(None, wakes), default=None), error)
+        if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
+            ready.wake_at = now
+        ledger.records, ledger.effects, self._noted = [], [], 0
+        return ready
+
+    def _note_records(self) -> None:
+        fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
+        self._unobserved += fresh
+        self._policy_is_stale |= any(isinstance(record, _UPHEAVALS) for record in fresh)
+
+    def _plan(self) -> list[float | None]:
+        state, planner = self.state, self.planner
+        unobserved, self._unobserved = self._unobserved, []
+        if state.health == "red":
+            self._policy_is_stale = True
+        elif self._policy_is_stale:
+            main_health.end_search(planner)
+            self._note_records()
+            self._unobserved.clear()
+            self.policy = self._make_policy(self._config, state, self.policy.memory)
+            self._policy_is_stale = False
+        else:
+            for record in unobserved:
+                self.policy.observe(record)
+            self._remember()
+        if self._archived:
+            self._ledger.write(self._archived)
+            self._archived = None
+        if not self.brakes.may_build:
+            return []
+        retest_at = main_health.watch_main(planner, self.brakes)
+        if state.health == "red":
+            main_health.search_fix(planner)
+            return [retest_at]
+        return [self.policy.plan(planner)]
+
+    def _remember(self) -> None:
+        index, window = self._remembered
+        if window != self.policy.window or self.state.index - index >= RECORDS_BETWEEN_MEMORIES:
+            self._ledger.write(r.Learned(self._ledger.now, self._config.queue.policy, self.policy.memory))
+            self._remembered = (self.state.index, self.policy.window)
+
+    # Housekeeping.
+
+    def archivable(self, limit: int) -> r.Archived:
+        """Ended changes and builds that nothing depends on any more, and that never change again."""
+        state = self.state
+        changes = [
+            change
+            for change in state.changes.values()
+            if change.state != "queued" and not any(build.live for build in state.builds_of(change))
+        ][:limit]
+        builds = [build.id for change in changes for build in state.builds_of(change)]
+        of_main = [build.id for build in state.builds.values() if build.kind == "main" and not build.live]
+        builds += of_main[:-RED_EVIDENCE]
+        return r.Archived(self._ledger.now, tuple(change.id for change in changes), tuple(builds))
+
+    def archived(self, batch: r.Archived) -> None:
+        """The archive holds them. They leave at the next step, once the policy has seen their end."""
+        self._archived = batch
+
+    def write(self, record: r.Restored | r.Arrived) -> None:
+        """Records what was found on the origin after a restore."""
+        self._at(record.at).write(record)
+
+
+def _needs_another_pass(record: r.Record) -> bool:
+    return isinstance(record, r.Rejected) or (isinstance(record, r.BuildEnded) and record.state == "failed")

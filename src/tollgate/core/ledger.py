@@ -1,0 +1,77 @@
+"""The only way to change the state: write a record. It also gathers the effects that follow from one."""
+
+import heapq
+
+from tollgate.core import records as r
+from tollgate.core.apply import apply
+from tollgate.core.effects import Dispatch, Effect, Release
+from tollgate.core.model import Build, Reason
+from tollgate.core.rules import hung_machine
+from tollgate.core.state import State
+
+# A build that is lost this often is retried ever more slowly.
+PROMPT_RETRIES = 3
+MAX_RETRY_SECONDS = 30.0
+
+
+class Ledger:
+    def __init__(self, state: State) -> None:
+        self.state = state
+        self.now = 0.0
+        self.records: list[r.Record] = []
+        self.effects: list[Effect] = []
+        self._delayed: list[tuple[float, int]] = []
+
+    def write(self, record: r.Record) -> None:
+        apply(self.state, record)
+        self.records.append(record)
+
+    def cancel(self, build: Build, why: str) -> None:
+        self.end(r.BuildEnded(self.now, build.id, "cancelled", note=why))
+
+    def fail(self, build: Build, reason: Reason, note: str = "") -> None:
+        self.end(r.BuildEnded(self.now, build.id, "failed", reason, note))
+
+    def end(self, record: r.BuildEnded) -> None:
+        self.write(record)
+        if self.state.builds[record.build].attempt:
+            self.effects.append(Release(record.build))
+
+    def cancel_void(self, *, scouts_too: bool = False) -> None:
+        """A scout is only a hint, so it may outlive its candidate, unless that can't be assembled."""
+        state = self.state
+        for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+            candidate = state.candidates[build.candidate]
+            if candidate.id == state.root_id and build.kind != "main":
+                self.cancel(build, "it has landed")
+            elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
+                self.cancel(build, candidate.void)
+
+    def _is_stranded(self, build: Build) -> bool:
+        lineage = self.state.lineage(self.state.candidates[build.candidate], build.base_depth)
+        return not build.attempt and any(candidate.broken for candidate in lineage)
+
+    def dispatch(self, build: Build) -> None:
+        earlier = self.state.builds_of(self.state.candidates[build.candidate])
+        excess = sum(other.state == "lost" for other in earlier) - PROMPT_RETRIES
+        if excess > 0:
+            heapq.heappush(self._delayed, (self.now + min(excess, MAX_RETRY_SECONDS), build.id))
+        else:
+            self._dispatch_now(build)
+
+    def dispatch_due(self) -> float | None:
+        """Returns when the next delayed build is due."""
+        while self._delayed and self._delayed[0][0] <= self.now:
+            build = self.state.builds.get(heapq.heappop(self._delayed)[1])
+            if build and build.state == "waiting":
+                self._dispatch_now(build)
+        return self._delayed[0][0] if self._delayed else None
+
+    def _dispatch_now(self, build: Build) -> None:
+        candidate = self.state.candidates[build.candidate]
+        assert candidate.tree is not None
+        machines = (other.lost_machine or hung_machine(other) for other in self.state.builds_of(candidate))
+        avoid = tuple(sorted({machine for machine in machines if machine}))
+        self.effects.append(
+            Dispatch(build.id, candidate.tree, build.shards, build.attempt, build.priority, avoid)
+        )

@@ -1,0 +1,138 @@
+"""All that a policy can do. Each verb is checked by `rules`, and raises `Refused` if it is not allowed."""
+
+from collections.abc import Sequence
+
+from tollgate.config import Config
+from tollgate.core import records as r
+from tollgate.core import rules
+from tollgate.core.brakes import Brakes
+from tollgate.core.effects import Assemble, Push, ReadMain
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
+
+# One pass writes about this many records, so that it never holds up the leader's loop.
+RECORDS_PER_PASS = 1000
+MAX_STEPS_PER_PUSH = 64
+
+
+class Planner:
+    def __init__(self, config: Config, ledger: Ledger, brakes: Brakes) -> None:
+        self.state = ledger.state
+        self.shards = config.shards
+        # A squashed commit holds one change, so no pass can carry another.
+        self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
+        self._ledger, self._brakes = ledger, brakes
+        self._pass_began = 0
+        self._main_is_fresh = False
+        self._reading_main = False
+
+    def begin_pass(self, *, main_is_fresh: bool) -> None:
+        self._pass_began, self._main_is_fresh = self.state.index, main_is_fresh
+        if main_is_fresh or self._brakes.origin_down:
+            self._reading_main = False
+
+    @property
+    def now(self) -> float:
+        return self._ledger.now
+
+    @property
+    def spent(self) -> bool:
+        """Stop planning: another pass follows at once."""
+        return self.state.index - self._pass_began >= RECORDS_PER_PASS
+
+    @property
+    def capacity(self) -> int:
+        """How many builds the pool can run at once."""
+        return self._brakes.workers // self.shards
+
+    @property
+    def room(self) -> int:
+        """How many more builds would start without waiting for workers."""
+        return self.capacity - len(self.state.live_builds)
+
+    def failures(self, candidate: Candidate) -> list[Build]:
+        """The failed builds that could reject the candidate's change, oldest first."""
+        return rules.failures(self.state, candidate, self._brakes.machines)
+
+    def extend(self, parent: Candidate, change: Change) -> Candidate:
+        """`parent` plus `change`: the one that exists, or a new one. Nothing is merged until it is needed."""
+        state = self.state
+        rules.check_extension(state, parent, change)
+        if candidate := state.child(parent, change.id):
+            return candidate
+        id, lacks_parent = state.next_candidate, rules.lacks_parent(state, parent, change)
+        self._ledger.write(r.Extended(self.now, id, parent.id, change.id, lacks_parent))
+        return state.candidates[id]
+
+    def assemble(self, candidate: Candidate) -> None:
+        """Has the candidate merged, to learn of a conflict. `start` does so too."""
+        if not (candidate.tree or candidate.broken):
+            self._ledger.effects.append(Assemble(candidate.id))
+
+    def start(
+        self, candidate: Candidate, kind: BuildKind, priority: int, why: str, *, fail_fast: bool = True
+    ) -> Build:
+        """A lower `priority` gets workers first. On a broken candidate the build fails at once."""
+        state, id = self.state, self.state.next_build
+        rules.check_start(state, candidate, kind)
+        self._ledger.write(
+            r.Planned(
+                self.now, id, kind, candidate.id, state.main, state.job, self.shards, fail_fast, priority, why
+            )
+        )
+        build = state.builds[id]
+        if candidate.broken:
+            self._ledger.fail(build, candidate.broken)
+        elif candidate.tree:
+            self._ledger.dispatch(build)
+        else:
+            self.assemble(candidate)
+        return build
+
+    def cancel(self, build: Build, why: str) -> None:
+        if build.live:
+            self._ledger.cancel(build, why)
+
+    def cancel_above(self, candidate: Candidate, why: str) -> None:
+        """Cancels every chain build on top of `candidate`, but not its own."""
+        for above in self.state.subtree(candidate):
+            if above is not candidate:
+                for build in self.state.chain_builds(above):
+                    self.cancel(build, why)
+
+    def land(self, builds: Sequence[Build]) -> bool:
+        """Begins to land these passes, each on top of the last. False: not now, so propose it again."""
+        state, brakes = self.state, self._brakes
+        if state.landing is not None or self.now < brakes.retry_at:
+            return False
+        # After a refusal, go one by one to find the commit that the host objects to.
+        builds = builds[: 1 if brakes.refusal else MAX_STEPS_PER_PUSH]
+        steps = []
+        for step in rules.landing_steps(state, builds, self.max_carry):
+            if not brakes.may_decide(urgent=all(state.changes[id].urgent for id in step.changes)):
+                break
+            steps.append(step)
+        if steps:
+            landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, tuple(steps))
+            self._ledger.write(r.LandingIntended(self.now, landing))
+            self._ledger.effects.append(Push(landing))
+        return bool(steps)
+
+    def reject(self, build: Build) -> bool:
+        """Fails the head of the queue by this build. False: not now, so propose it again."""
+        state, brakes = self.state, self._brakes
+        if state.landing is not None:
+            return False
+        rules.check_rejection(state, build, brakes.machines)
+        change = state.changes[state.queue[0]]
+        cleared = rules.main_is_cleared(state, state.candidates[build.candidate], brakes.machines)
+        if not cleared or brakes.refusal or not brakes.may_decide(urgent=change.urgent):
+            return False
+        if not self._main_is_fresh:
+            if not self._reading_main:
+                self._reading_main = True
+                self._ledger.effects.append(ReadMain())
+            return False
+        self._ledger.write(r.Rejected(self.now, change.id, build.id, state.main))
+        self._ledger.cancel_void()
+        return True

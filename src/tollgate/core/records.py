@@ -1,0 +1,232 @@
+"""The record: every fact that changes the state, in the form that is stored and that /v1/events serves."""
+
+import re
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct
+
+from tollgate.core.model import Approval, BuildKind, Landing, Reason, Seat, ShardResult
+
+# Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
+FORMAT = 1
+
+
+def _snake_case(name: str) -> str:
+    return re.sub(r"(?<=.)([A-Z])", r"_\1", name).lower()
+
+
+class Fact(Struct, frozen=True, tag_field="type", tag=_snake_case, gc=False):
+    # The leader's wall clock. It is for people and estimates: no promise rests on it.
+    at: float
+
+
+class Elected(Fact, frozen=True):
+    epoch: int
+    leader: str
+    format: int = FORMAT
+
+
+class Configured(Fact, frozen=True):
+    """The job definitions or the merge method are new, so every build is void."""
+
+    job: str
+    shards: int
+    merge_method: str
+    # The candidate that stands for main from now on.
+    root: int
+
+
+class MainMoved(Fact, frozen=True):
+    """Main was first seen, or was moved by someone else. Every build is void."""
+
+    commit: str
+    tree: str
+    root: int
+    # What queued changes cover now, where that differs.
+    covers: dict[int, tuple[str, ...]] = {}
+
+
+class Restored(Fact, frozen=True):
+    """The store is older than the origin. Ids skip past any that the lost records used."""
+
+    next_change: int
+    next_build: int
+
+
+class Approved(Fact, frozen=True):
+    approval: Approval
+
+
+class KeyAdded(Fact, frozen=True):
+    """A queued commit was approved again under another key."""
+
+    change: int
+    key: str
+
+
+class Promoted(Fact, frozen=True):
+    """These go to the front, in this order."""
+
+    changes: tuple[int, ...]
+    urgent: bool
+
+
+class Withdrawn(Fact, frozen=True):
+    change: int
+    note: str
+
+
+class Arrived(Fact, frozen=True):
+    """A queued commit was found in main: pushed by someone else, or landed in records that were lost."""
+
+    change: int
+    merged_as: str
+    note: str
+    build: int | None = None
+
+
+class Rejected(Fact, frozen=True):
+    change: int
+    build: int
+    # The origin's main, read for this verdict.
+    main: str
+
+
+class Extended(Fact, frozen=True):
+    candidate: int
+    parent: int
+    change: int
+    # A change that it needs is not ahead of it there, so it is broken from the start.
+    lacks_parent: bool = False
+
+
+class Assembled(Fact, frozen=True):
+    candidate: int
+    tree: str
+
+
+class Conflicted(Fact, frozen=True):
+    """The candidate does not merge, so those on top of it are void."""
+
+    candidate: int
+    paths: tuple[str, ...]
+
+
+class Voided(Fact, frozen=True):
+    """A new leader's merge gave another tree than the one on record."""
+
+    candidate: int
+
+
+class Planned(Fact, frozen=True):
+    build: int
+    kind: BuildKind
+    candidate: int
+    base: str
+    job: str
+    shards: int
+    fail_fast: bool
+    priority: int
+    why: str
+
+
+class Started(Fact, frozen=True):
+    build: int
+    seats: tuple[Seat, ...]
+
+
+class ShardEnded(Fact, frozen=True):
+    build: int
+    result: ShardResult
+
+
+class BuildEnded(Fact, frozen=True):
+    build: int
+    state: Literal["passed", "failed", "cancelled", "lost"]
+    reason: Reason | None = None
+    note: str = ""
+    lost_machine: str | None = None
+
+
+class LandingIntended(Fact, frozen=True):
+    landing: Landing
+
+
+class Landed(Fact, frozen=True):
+    landing: str
+    # One for each step.
+    commits: tuple[str, ...]
+
+
+class LandingCancelled(Fact, frozen=True):
+    landing: str
+    why: str
+
+
+class Paused(Fact, frozen=True):
+    """Merging stops until an admin resumes it, or until `change`, if one is named, ends."""
+
+    reason: str
+    change: int | None = None
+
+
+class Resumed(Fact, frozen=True):
+    pass
+
+
+class PauseChanged(Fact, frozen=True):
+    """What `status` gives as the reason for a pause, whatever its cause."""
+
+    reason: str | None
+
+
+class Drained(Fact, frozen=True):
+    machine: str
+    drained: bool
+
+
+class Learned(Fact, frozen=True):
+    policy: str
+    memory: dict[str, Any]
+
+
+class Archived(Fact, frozen=True):
+    """These are in the archive now, and leave the state."""
+
+    changes: tuple[int, ...]
+    builds: tuple[int, ...]
+
+
+Record = (
+    Elected
+    | Configured
+    | MainMoved
+    | Restored
+    | Approved
+    | KeyAdded
+    | Promoted
+    | Withdrawn
+    | Arrived
+    | Rejected
+    | Extended
+    | Assembled
+    | Conflicted
+    | Voided
+    | Planned
+    | Started
+    | ShardEnded
+    | BuildEnded
+    | LandingIntended
+    | Landed
+    | LandingCancelled
+    | Paused
+    | Resumed
+    | PauseChanged
+    | Drained
+    | Learned
+    | Archived
+)
+
+encode_record = msgspec.json.Encoder().encode
+record_decoder: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)

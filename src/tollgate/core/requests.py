@@ -1,0 +1,93 @@
+"""What people ask of the gate. A request that is refused raises, and changes nothing."""
+
+import msgspec
+
+from tollgate.core import records as r
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import Approval, Change
+from tollgate.errors import Conflict
+
+
+class LandingUnderWay(Conflict):
+    """The request must wait until the outcome of the push under way is known."""
+
+
+class Requests:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger, self._state = ledger, ledger.state
+
+    def _write(self, record: r.Record) -> None:
+        self._ledger.now = record.at
+        self._ledger.write(record)
+
+    def repeat(self, now: float, commit: str, key: str) -> Change | None:
+        """The change that this approval repeats, if any. Archived keys are the caller's to look up."""
+        state = self._state
+        if key in state.keys:
+            return same_approval(state.changes[state.keys[key]], commit)
+        holders = [state.changes[id] for id in state.holders.get(commit, ())]
+        for change in holders:
+            if change.commit == commit:
+                self._write(r.KeyAdded(now, change.id, key))
+                return change
+        if holders:
+            raise Conflict(f"commit {commit} is already inside queued change {holders[0].id}")
+        return None
+
+    def needs(self, approval: Approval) -> tuple[int, ...]:
+        """Its own `needs` and `after`, unless they have merged, and the queued changes that it contains.
+
+        For an `after` that is archived, the caller puts it in `needs` if it did not merge.
+        """
+        changes, needs = self._state.changes, set(approval.needs)
+        if approval.after is not None and approval.after in changes:
+            needs.add(approval.after)
+        for commit in approval.covers:
+            needs.update(id for id in self._state.holders.get(commit, ()) if changes[id].commit == commit)
+        return tuple(sorted(id for id in needs if id not in changes or changes[id].state != "merged"))
+
+    def approve(self, now: float, approval: Approval) -> Change:
+        """`repeat` must have found nothing."""
+        self._write(r.Approved(now, msgspec.structs.replace(approval, needs=self.needs(approval))))
+        return self._state.changes[approval.id]
+
+    def withdraw(self, now: float, change: Change, note: str = "withdrawn on request") -> None:
+        if change.state == "withdrawn":
+            return
+        _require_queued(change)
+        landing = self._state.landing
+        if landing and any(change.id in step.changes for step in landing.steps):
+            raise LandingUnderWay(
+                f"change {change.id} is being pushed to main: it is too late, unless that push fails"
+            )
+        self._write(r.Withdrawn(now, change.id, note))
+        self._ledger.cancel_void()
+
+    def promote(self, now: float, change: Change, *, urgent: bool = False) -> None:
+        _require_queued(change)
+        if self._state.landing:
+            raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
+        self._write(r.Promoted(now, tuple(member.id for member in self._state.with_parents(change)), urgent))
+        self._ledger.cancel_void()
+
+    def pause(self, now: float, reason: str) -> None:
+        self._write(r.Paused(now, reason))
+
+    def resume(self, now: float) -> None:
+        if self._state.paused is not None:
+            self._write(r.Resumed(now))
+
+    def drain(self, now: float, machine: str, *, drained: bool) -> None:
+        if drained != (machine in self._state.drained):
+            self._write(r.Drained(now, machine, drained))
+
+
+def same_approval(change: Change, commit: str) -> Change:
+    if change.commit != commit:
+        raise Conflict(f"that key belongs to change {change.id}, of another commit: use a new key")
+    return change
+
+
+def _require_queued(change: Change) -> None:
+    if change.state != "queued":
+        raise Conflict(f"change {change.id} has already ended: it is {change.state}")

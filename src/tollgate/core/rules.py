@@ -1,0 +1,107 @@
+"""The few checks on which the promises rest. Every proposal and every result passes through here.
+
+A policy can't get round them, so a wrong policy wastes time and breaks nothing.
+"""
+
+from collections.abc import Sequence
+
+from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
+from tollgate.core.state import State
+
+
+class Refused(Exception):
+    """The proposal would break a promise, or makes no sense. Nothing was changed."""
+
+
+def require(condition: object, otherwise: str) -> None:
+    if not condition:
+        raise Refused(otherwise)
+
+
+def check_extension(state: State, parent: Candidate, change: Change) -> None:
+    require(not parent.void and not parent.broken, "nothing can be built on that candidate")
+    require(change.state == "queued", "the change is not queued")
+    if parent is not state.root and parent.change is not None:
+        require(state.changes[parent.change].place < change.place, "a candidate keeps the queue's order")
+
+
+def lacks_parent(state: State, parent: Candidate, change: Change) -> bool:
+    if not change.needs:
+        return False
+    return not {ahead.change for ahead in state.lineage(parent, state.root.depth)}.issuperset(change.needs)
+
+
+def check_start(state: State, candidate: Candidate, kind: BuildKind) -> None:
+    require(not candidate.void, "a void candidate can't be built")
+    require((kind == "main") == (candidate is state.root), "only a build of bare main has the kind `main`")
+
+
+def result_counts(state: State, build: Build, result: ShardResult) -> bool:
+    """Whether this is the first word from the worker that was given that shard, on that very tree."""
+    return (
+        build.state == "running"
+        and 0 <= result.shard < build.shards
+        and build.seats[result.shard].worker == result.worker
+        and result.tree == state.candidates[build.candidate].tree
+        and all(earlier.shard != result.shard for earlier in build.results)
+    )
+
+
+def has_passed(build: Build) -> bool:
+    return len(build.results) == build.shards and build.failure is None
+
+
+def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tuple[Step, ...]:
+    """The commits that these passes would put on main, one for each."""
+    require(state.landing is None, "another landing is under way")
+    require(builds, "a landing needs a build")
+    steps, onto, landed = [], state.root, 0
+    for build in builds:
+        require(build.kind == "chain", "only a chain build lands anything")
+        require(build.state == "passed", "the build has not passed")
+        candidate = state.candidates[build.candidate]
+        require(not candidate.void, "the build is void")
+        path = list(state.lineage(candidate, onto.depth))[::-1]
+        require(path and path[0].parent == onto.id, "the build is not on top of what lands before it")
+        changes = state.queue[landed : landed + len(path)]
+        require([each.change for each in path] == changes, "a landing may not pass a queued change")
+        require(len(changes) <= max_carry, "too many changes for one commit")
+        assert candidate.tree is not None
+        steps.append(Step(build.id, candidate.tree, tuple(changes)))
+        onto, landed = candidate, landed + len(path)
+    return tuple(steps)
+
+
+def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
+    """The candidate's failed chain builds that are not excused by a failing main or by one slow machine."""
+    failed = [
+        build
+        for build in state.chain_builds(candidate)
+        if build.state == "failed" and (candidate.broken or build.started_index >= state.blame_from)
+    ]
+    hung_on = [machine for build in failed if (machine := hung_machine(build))]
+    if len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines):
+        return failed
+    return [build for build in failed if build.reason != "timeout"]
+
+
+def hung_machine(build: Build) -> str | None:
+    failure = build.failure
+    return build.seats[failure.shard].machine if failure and failure.outcome == "timeout" else None
+
+
+def check_rejection(state: State, build: Build, machines: int) -> None:
+    candidate = state.candidates[build.candidate]
+    require(state.landing is None, "a landing is under way")
+    require(state.queue and candidate.change == state.queue[0], "an earlier change has not ended")
+    require(candidate.parent == state.root_id, "the build's prefix is not what has landed")
+    require(not candidate.void, "the build is void")
+    require(any(build is failure for failure in failures(state, candidate, machines)), "it blames nobody")
+
+
+def main_is_cleared(state: State, candidate: Candidate, machines: int) -> bool:
+    """Whether main and the test system are known to have worked when this candidate failed."""
+    if candidate.broken:
+        return True
+    first_failure = min(build.started_index for build in failures(state, candidate, machines))
+    return state.health == "green" and state.control_index >= first_failure

@@ -1,0 +1,121 @@
+"""All that the record adds up to, and the questions that can be asked of it. Only `apply` changes it."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from typing import Any, Literal
+
+from msgspec import Struct, field
+
+from tollgate.core.model import Build, Candidate, Change, Landing
+from tollgate.core.records import FORMAT
+
+# One failure of bare main may be a flake.
+RED_AFTER_FAILURES = 2
+
+
+class State(Struct, kw_only=True):
+    format: int = FORMAT
+    # Of the last record applied.
+    index: int = 0
+    epoch: int = 0
+    next_change: int = 1
+    next_candidate: int = 1
+    next_build: int = 1
+
+    # Empty until the origin was first read.
+    main: str = ""
+    root_id: int = 0
+    job: str = ""
+    merge_method: str = ""
+    landing: Landing | None = None
+
+    # The ids of the queued changes, in order.
+    queue: list[int] = field(default_factory=list)
+    # These three also hold what has ended, until it is archived.
+    changes: dict[int, Change] = field(default_factory=dict)
+    candidates: dict[int, Candidate] = field(default_factory=dict)
+    builds: dict[int, Build] = field(default_factory=dict)
+    live_builds: set[int] = field(default_factory=set)
+    keys: dict[str, int] = field(default_factory=dict)
+    # For a commit, the queued changes that cover it.
+    holders: dict[str, list[int]] = field(default_factory=dict)
+    # For a tree, how many builds have tried it.
+    attempts: dict[str, int] = field(default_factory=dict)
+
+    # Whether main's tree has passed, and how often it has failed since.
+    main_passed: bool = False
+    main_failures: int = 0
+    # Builds that started before this index may have failed because main did. They blame nobody.
+    blame_from: int = 0
+    # The latest start of a build that passed: the test system itself worked then.
+    control_index: int = 0
+
+    paused: str | None = None
+    # The change whose builds keep taking machines down, if that is why.
+    paused_over: int | None = None
+    shown_pause: str | None = None
+    drained: set[str] = field(default_factory=set)
+    # By policy name.
+    memories: dict[str, dict[str, Any]] = field(default_factory=dict)
+
+    @property
+    def root(self) -> Candidate:
+        return self.candidates[self.root_id]
+
+    @property
+    def head(self) -> Change | None:
+        return self.changes[self.queue[0]] if self.queue else None
+
+    @property
+    def health(self) -> Literal["green", "unknown", "red"]:
+        if self.main_failures >= RED_AFTER_FAILURES:
+            return "red"
+        return "green" if self.main_passed and not self.main_failures else "unknown"
+
+    def position(self, change: Change) -> int:
+        """Of a queued change, from 0."""
+        return bisect_left(self.queue, change.place, key=lambda other: self.changes[other].place)
+
+    def child(self, parent: Candidate, change: int) -> Candidate | None:
+        """The candidate that adds `change` to `parent`, if there is one that is not void."""
+        child = self.candidates.get(parent.children.get(change, 0))
+        return child if child and not child.void else None
+
+    def lineage(self, candidate: Candidate, above_depth: int) -> Iterator[Candidate]:
+        """`candidate`, its parent, and so on, while they are deeper than `above_depth`."""
+        while candidate.depth > above_depth and candidate.parent is not None:
+            yield candidate
+            candidate = self.candidates[candidate.parent]
+
+    def members(self, build: Build) -> list[int]:
+        """The changes that a build adds to its base, in order. The last is its own."""
+        lineage = self.lineage(self.candidates[build.candidate], build.base_depth)
+        return [candidate.change for candidate in lineage if candidate.change is not None][::-1]
+
+    def subtree(self, candidate: Candidate) -> Iterator[Candidate]:
+        """`candidate` and all on top of it, parents first, but for branches that are already void."""
+        stack = [candidate]
+        while stack:
+            if not (top := stack.pop()).void:
+                stack += (self.candidates[child] for child in top.children.values())
+                yield top
+
+    def builds_of(self, owner: Candidate | Change) -> list[Build]:
+        return [self.builds[build] for build in owner.builds if build in self.builds]
+
+    def chain_builds(self, candidate: Candidate) -> list[Build]:
+        return [build for build in self.builds_of(candidate) if build.kind == "chain"]
+
+    def passed(self, candidate: Candidate) -> Build | None:
+        return next((build for build in self.chain_builds(candidate) if build.state == "passed"), None)
+
+    def with_parents(self, change: Change) -> list[Change]:
+        """A queued change and all the queued ones that it needs, in queue order."""
+        found, stack = {change.id: change}, [change]
+        while stack:
+            for need in stack.pop().needs:
+                parent = self.changes.get(need)
+                if parent and parent.state == "queued" and need not in found:
+                    found[need] = parent
+                    stack.append(parent)
+        return sorted(found.values(), key=lambda member: member.place)
