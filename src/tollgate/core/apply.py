@@ -59,6 +59,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.LandingCancelled():
             state.landing = None
         case r.MainMoved():
+            state.outside_push = (record.commit, record.at) if state.main else None
             state.main = record.commit
             _new_root(state, record.root, record.tree, f"main was moved to {record.commit[:12]} from outside")
             for id, covers in record.covers.items():
@@ -148,6 +149,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     change.state, change.ended_at = ending, at
     _uncover(state, change)
+    if ending != "withdrawn":
+        state.trend.add_verdict(change, at)
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     if state.paused_over == id:
@@ -237,6 +240,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build.state, build.reason, build.note = record.state, record.reason, record.note
     build.ended_at, build.lost_machine = record.at, record.lost_machine
     state.live_builds.discard(build.id)
+    state.trend.add_build(build, record.at)
     if build.state == "passed":
         state.control_index = max(state.control_index, build.started_index)
     if build.kind == "main" and build.candidate == state.root_id:

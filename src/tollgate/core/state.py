@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from tollgate.core.model import Build, Candidate, Change, Landing
 from tollgate.core.records import FORMAT
+from tollgate.core.trend import Trend
 
 # One failure of bare main may be a flake.
 RED_AFTER_FAILURES = 2
@@ -55,6 +56,9 @@ class State(Struct, kw_only=True):
     paused_over: int | None = None
     shown_pause: str | None = None
     drained: set[str] = field(default_factory=set)
+    # The last push to main from outside, as its commit and time.
+    outside_push: tuple[str, float] | None = None
+    trend: Trend = field(default_factory=Trend)
     # By policy name.
     memories: dict[str, dict[str, Any]] = field(default_factory=dict)
 

@@ -1,0 +1,155 @@
+"""The bodies of the API's requests and replies. Times are Unix seconds."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Reason
+from tollgate.core.trend import Period
+
+Text = Annotated[str, Meta(max_length=1000)]
+
+
+class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class ApprovalRequest(Request, frozen=True):
+    commit: Annotated[str, Meta(max_length=64, description="The full id of a commit that is on the origin.")]
+    key: Annotated[str, Meta(min_length=1, max_length=256, description="Makes the request safe to repeat.")]
+    author: Annotated[str, Meta(max_length=256)] | None = None
+    title: Text | None = None
+    ref: (
+        Annotated[str, Meta(max_length=256, description="Where the commit came from. Only shown.")] | None
+    ) = None
+    after: Annotated[int, Meta(ge=1, lt=2**53, description="A change that must land first.")] | None = None
+
+
+class PromoteRequest(Request, frozen=True):
+    urgent: Annotated[bool, Meta(description="Let it land even while an admin has paused merging.")] = False
+
+
+class PauseRequest(Request, frozen=True):
+    reason: Text = ""
+
+
+class ChangeView(Struct, kw_only=True):
+    id: int
+    seq: int
+    commit: str
+    key: str
+    author: str
+    title: str
+    ref: str | None
+    after: int | None
+    covers: tuple[str, ...]
+    state: ChangeState
+    urgent: bool
+    approved_at: float
+    ended_at: float | None
+    # The deciding build.
+    build: int | None
+    reason: Reason | None
+    merged_as: str | None
+    # How it ended, in words.
+    note: str
+    # The rest is for a queued change. The front of the queue is position 1.
+    position: int | None = None
+    waiting_for: str | None = None
+    phase: Literal["waiting", "scouting", "building", "passed", "failing", "landing"] | None = None
+    # The latest chain build that could still decide it.
+    current_build: int | None = None
+    suspect: bool = False
+    expected_at: float | None = None
+
+
+class ShardView(Struct, kw_only=True):
+    shard: int
+    job: str
+    worker: str
+    machine: str
+    outcome: Outcome | None = None
+    seconds: float | None = None
+    test: str | None = None
+    excerpt: str = ""
+
+
+class BuildView(Struct, kw_only=True):
+    id: int
+    kind: BuildKind
+    base: str
+    ahead: list[int]
+    change: int | None
+    tree: str | None
+    state: BuildState
+    # The digest of the job definitions.
+    job: str
+    attempt: int
+    # Why it was started, and why it was cancelled or lost.
+    why: str
+    note: str
+    reason: Reason | None
+    # The first test that failed, if the job says.
+    test: str | None
+    conflicts: tuple[str, ...]
+    planned_at: float
+    started_at: float | None
+    ended_at: float | None
+    shards: list[ShardView]
+
+
+class Story(Struct, kw_only=True):
+    change: ChangeView
+    # Oldest first, with the deciding build even if it is a later change's.
+    builds: list[BuildView]
+    # Against a suspect, in sentences.
+    evidence: list[str]
+
+
+class ChangePage(Struct, kw_only=True):
+    changes: list[ChangeView]
+    total: int
+
+
+class Workers(Struct, kw_only=True):
+    live: int = 0
+    busy: int = 0
+
+
+class Status(Struct, kw_only=True):
+    """Without a leader, `paused` says why, and the figures are zero."""
+
+    leader: str | None
+    paused: str | None
+    window: int = 0
+    queued: int = 0
+    workers: Workers
+    epoch: int = 0
+    policy: str
+    branch: str
+    main: str | None = None
+    main_health: Literal["green", "unknown", "red"] = "unknown"
+    # While main is red: a change that passes on it, for an admin to promote.
+    likely_fix: int | None = None
+    builds_running: int = 0
+    builds_waiting: int = 0
+    # How long a passing build has taken lately.
+    run_seconds: float | None = None
+    # Things that an operator should know, such as a push to main from outside.
+    notices: list[str] = []
+
+
+class Trends(Struct, kw_only=True):
+    period_seconds: int
+    periods: list[Period]
+
+
+class EventPage(Struct, kw_only=True):
+    # Each has `index`, `type` and `at`, and the fields of its type.
+    events: list[dict[str, Any]]
+    # Pass it as `after` for the next page.
+    next: int
+
+
+class Error(Struct):
+    error: str
