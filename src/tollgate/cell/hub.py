@@ -93,7 +93,7 @@ class Hub:
         earlier = self._workers.get(query.worker)
         if earlier and earlier.boot != query.boot:
             raise Conflict(f"another process is attached as {query.worker}: worker names must be unique")
-        socket = web.WebSocketResponse(max_msg_size=MAX_REPORT_BYTES, compress=False)
+        socket = await _accept(request, MAX_REPORT_BYTES)
         worker = Attachment(Link(socket, self._lease), request.headers["Authorization"], query.boot)
         self._workers[query.worker] = worker
         if earlier:
@@ -106,7 +106,6 @@ class Hub:
             self._tell_leader(report)
 
         try:
-            await socket.prepare(request)
             await socket.send_bytes(msgspec.msgpack.encode(Welcome(lease_seconds=self._lease)))
             await worker.link.run(_reports, receive)
         except LINK_ERRORS as error:
@@ -124,7 +123,7 @@ class Hub:
         # An epoch is not honoured for ever: a gate that was set up afresh counts from the start again.
         if query.epoch < self.epoch and (self.led or time.monotonic() - self._leader_left_at < self._lease):
             raise Conflict(f"this cell obeys the leader of epoch {self.epoch}")
-        socket = web.WebSocketResponse(max_msg_size=MAX_BATCH_BYTES, compress=False)
+        socket = await _accept(request, MAX_BATCH_BYTES)
         leader = Attachment(Link(socket, self._lease), request.headers["Authorization"])
         if self._leader:
             self._leader.link.drop()
@@ -133,7 +132,6 @@ class Hub:
             leader.link.send(message)
         log.info("a leader connected", epoch=query.epoch, url=query.url)
         try:
-            await socket.prepare(request)
             await leader.link.run(_orders, self._forward)
         except LINK_ERRORS as error:
             log.warning("dropped the leader", error=describe(error))
@@ -151,3 +149,15 @@ class Hub:
         # If the worker has left, the leader is about to hear of it.
         if worker := self._workers.get(forward.worker):
             worker.link.send(forward.order)
+
+
+async def _accept(request: web.Request, max_bytes: int) -> web.WebSocketResponse:
+    socket = web.WebSocketResponse(max_msg_size=max_bytes, compress=False)
+    if not socket.can_prepare(request):
+        raise TollgateError(f"{request.path} takes only WebSockets")
+    try:
+        await socket.prepare(request)
+    except ConnectionError:
+        # A cell that was paused finds dials waiting that were given up long ago.
+        raise Unavailable("the caller has hung up") from None
+    return socket

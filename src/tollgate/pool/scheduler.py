@@ -120,7 +120,9 @@ class Scheduler:
             if request is None or request.dispatch.priority != priority:
                 heapq.heappop(self._order)
             elif workers := self.roster.take(len(self._jobs), request.dispatch.avoid):
-                self._offer(request, workers)
+                # Where a retry must use the same machines, each shard still moves to another of them.
+                turn = (request.dispatch.attempt - 1) % len(workers)
+                self._offer(request, workers[turn:] + workers[:turn])
             else:
                 return
 

@@ -10,7 +10,8 @@ import msgspec
 
 from tollgate.core.model import Outcome
 from tollgate.errors import TollgateError
-from tollgate.packs.cache import FetchFailed, ObjectCache
+from tollgate.packs.cache import ObjectCache
+from tollgate.packs.ticket import FetchFailed
 from tollgate.pool.link import jittered, race
 from tollgate.pool.protocol import LOG_PATH, Ending, Start
 from tollgate.tokens import Tokens

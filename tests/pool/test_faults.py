@@ -1,0 +1,180 @@
+"""Leaders, cells and workers die, freeze and are cut off under running builds."""
+
+import asyncio
+import contextlib
+
+import pytest
+from yarl import URL
+
+from tests.pool.listener import Recorder
+from tests.pool.rig import LEASE, alive, until
+from tollgate.local.ports import reserve_url
+from tollgate.pool.pool import Pool
+
+
+async def test_a_new_leader_adopts_recorded_builds_and_stops_the_others(rig):
+    await rig.up(each=4)
+    await rig.run(1, 2)
+    await rig.lead(1)
+    await until(lambda: not any(map(alive, rig.pids(2))))
+    assert all(map(alive, rig.pids(1)))
+    await rig.expect_pass(1)
+
+
+async def test_a_build_whose_start_was_never_stored_is_not_run_twice(rig):
+    await rig.up(each=4)
+    await rig.run(1)
+    rig.heard.started.clear()
+    await rig.lead(1)
+    await rig.run(1)
+    await rig.expect_pass(1)
+
+
+async def test_jobs_and_results_outlast_a_long_time_without_a_leader(rig):
+    await rig.up(cells=2)
+    await rig.run(1)
+    await rig.resign()
+    rig.end(1, 0)
+    await asyncio.sleep(2 * LEASE)
+    await rig.lead(1)
+    await rig.expect_pass(1)
+
+
+async def test_a_result_that_was_never_stored_reaches_the_next_leader(rig):
+    await rig.up()
+    await rig.run(1)
+    rig.heard.quorum.clear()
+    rig.end(1)
+    await until(lambda: len(rig.heard.results[1]) == 2)
+    await asyncio.sleep(0.5)
+    assert rig.pool.busy == 2
+    rig.heard.results.clear()
+    await rig.lead(1)
+    rig.heard.quorum.set()
+    await rig.expect_pass(1)
+
+
+async def test_a_woken_old_leader_stops_nothing_and_a_dead_epoch_is_not_obeyed_for_ever(rig):
+    await rig.up()
+    await rig.lead()
+    await rig.run(1)
+    old = Pool(rig.config, rig.tokens, rig.session, 1, rig.url, told := Recorder())
+    term = asyncio.create_task(old.run())
+    try:
+        await until(lambda: told.sizes)
+        assert told.sizes == [(0, 0)]
+        await rig.expect_pass(1)
+        await rig.resign()
+        await until(lambda: old.live == 2)
+    finally:
+        term.cancel()
+        await asyncio.wait([term])
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_losing_a_cell_loses_no_build_and_no_log(rig, fault):
+    await rig.up(cells=2, each=4)
+    await rig.run(1, 2)
+    cell = rig.cell_of(1)
+    getattr(rig, fault)(cell)
+    rig.end(2)
+    await until(lambda: rig.heard.outcomes(2) == ["passed", "passed"])
+    await asyncio.sleep(LEASE)
+    rig.resume(cell)
+    await asyncio.sleep(LEASE / 2)
+    await rig.expect_pass(1, 2)
+    assert (await rig.log(1)).text == "build 1 shard 0\nthe end\n"
+    assert rig.heard.sizes[-1] == (4, 1)
+
+
+async def test_a_fetch_that_was_caught_in_a_frozen_cell_goes_on_through_another(rig):
+    await rig.up(cells=2)
+    rig.packs_flow.clear()
+    rig.dispatch(1)
+    await until(lambda: rig.heard.started)
+    rig.pause(rig.cell_of(1))
+    rig.packs_flow.set()
+    await rig.run(1)
+    await rig.expect_pass(1)
+
+
+@contextlib.asynccontextmanager
+async def wire(target):
+    """A way to `target` that stays open but carries nothing once the event is cleared."""
+    url, flowing, tasks = reserve_url(), asyncio.Event(), []
+    flowing.set()
+
+    async def pump(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(65536):
+                await flowing.wait()
+                writer.write(data)
+
+    async def join(reader, writer):
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", URL(target).port)
+        tasks.extend(map(asyncio.create_task, (pump(reader, far_writer), pump(far_reader, writer))))
+
+    server = await asyncio.start_server(join, "127.0.0.1", URL(url).port)
+    try:
+        yield url, flowing
+    finally:
+        server.close()
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def test_a_cell_that_is_cut_off_from_the_leader_alone_sends_its_workers_away(rig):
+    await rig.up(cells=2)
+    await rig.run(1)
+    cell = rig.cell_of(1)
+    async with wire(rig.cells[cell]) as (url, flowing):
+        await rig.lead(1, cells={cell: url})
+        await until(lambda: rig.pool.live == 2)
+        flowing.clear()
+        await until(lambda: rig.heard.lost or rig.cell_of(1) not in (cell, None))
+        await rig.expect_pass(1)
+
+
+async def test_without_any_cell_a_job_ends_with_its_lease_and_the_pool_comes_back(rig):
+    await rig.up()
+    await rig.run(1)
+    rig.kill("cell0")
+    await until(lambda: not any(map(alive, rig.pids(1))))
+    await until(lambda: rig.heard.lost and rig.heard.sizes[-1] == (0, 0))
+    assert rig.heard.lost[1][1] is None
+    rig.pool.release(1)
+    rig.start("cell0")
+    await rig.run(2)
+    await rig.expect_pass(2)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_a_lost_worker_takes_its_job_along_and_loses_the_build(rig, fault):
+    await rig.up()
+    await rig.run(1)
+    worker = rig.worker(1)
+    getattr(rig, fault)(worker)
+    await until(lambda: not alive(*rig.pids(1, 0)))
+    await until(lambda: rig.heard.lost)
+    assert rig.heard.lost[1][1] == "m0"
+    rig.pool.release(1)
+    await until(lambda: rig.heard.sizes[-1] == (1, 1))
+    (rig.start if fault == "kill" else rig.resume)(worker)
+    await rig.run(2)
+    await rig.expect_pass(2)
+    assert rig.heard.outcomes(1) == []
+
+
+async def test_a_build_offered_to_a_frozen_worker_goes_elsewhere(rig):
+    await rig.up(each=3)
+    for frozen in range(2):
+        rig.pause(f"m0-{frozen}")
+    rig.dispatch(1)
+    await until(lambda: rig.pool.live == 1)
+    rig.resume("m0-0")
+    await until(lambda: rig.heard.started)
+    assert {seat.worker for seat in rig.heard.started[1]} == {"m0-0", "m0-2"}
+    rig.end(1)
+    await until(lambda: rig.heard.outcomes(1) == ["passed", "passed"])
+    assert not rig.heard.lost

@@ -1,0 +1,122 @@
+"""The shell runner with real processes. The checkout is a plain directory: its own tests cover it."""
+
+import asyncio
+import os
+import signal
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.pool.rig import alive, until
+from tollgate.config import Job
+from tollgate.errors import TollgateError
+from tollgate.worker.runner import Assignment, Verdict
+from tollgate.worker.shell import ShellRunner
+
+# A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
+BROOD = """
+sh -c 'trap "" TERM; echo $$ >> ../pids; exec sleep 600' &
+(setsid sh -c 'echo $$ >> ../pids; exec sleep 600' &)
+until [ "$(cat ../pids | wc -l)" = 2 ]; do sleep 0.02; done
+echo $PPID > ../keeper
+"""
+
+
+def start(folder, command, user=None, **job):
+    (folder / "checkout").mkdir()
+    job = Job(command=command, shards=3, **job)
+    assignment = Assignment(build=7, attempt=1, tree="abc", job=job, shard=2, lease_seconds=60)
+    output = bytearray()
+    return asyncio.create_task(ShellRunner(assignment, None, folder, user).run(output.extend)), output
+
+
+async def keeper_of(folder):
+    return int(await until(lambda: (folder / "keeper").exists() and (folder / "keeper").read_text()))
+
+
+def survivors(folder):
+    pids = list(map(int, (folder / "pids").read_text().split()))
+    assert len(pids) == 2
+    return list(filter(alive, pids))
+
+
+@pytest.mark.parametrize("command", ["exit 1", "exit 4", "no-such-command", "kill -9 $$", "kill 0"])
+async def test_any_ending_but_status_zero_is_a_failure(tmp_path, command):
+    assert await start(tmp_path, command)[0] == Verdict(False)
+
+
+async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, monkeypatch):
+    for name in ("TOLLGATE_TOKEN", "GIT_ASKPASS", "SSH_AUTH_SOCK"):
+        monkeypatch.setenv(name, "hush")
+    monkeypatch.setenv("TOOLCHAIN", "kept")
+    job, output = start(tmp_path, "cat; env >&2")
+    assert await job == Verdict(True)
+    wanted = {
+        "TOLLGATE_BUILD=7",
+        "TOLLGATE_TREE=abc",
+        "TOLLGATE_SHARD=2",
+        "TOLLGATE_SHARDS=3",
+        "TOOLCHAIN=kept",
+    }
+    assert wanted <= set(output.decode().splitlines())
+    assert b"hush" not in output
+
+
+async def test_a_job_that_passes_leaves_no_process_behind(tmp_path):
+    assert await start(tmp_path, BROOD)[0] == Verdict(True)
+    assert not survivors(tmp_path)
+
+
+async def test_a_cancelled_job_is_gone_by_the_time_the_runner_returns(tmp_path):
+    job, _ = start(tmp_path, BROOD + "sleep 600")
+    await keeper_of(tmp_path)
+    while not job.done():
+        job.cancel()
+        await asyncio.sleep(0)
+    assert job.cancelled()
+    assert not survivors(tmp_path)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
+async def test_a_job_whose_keeper_is_stopped_is_killed_and_has_no_verdict(tmp_path, number):
+    job, _ = start(tmp_path, BROOD + "sleep 600")
+    psutil.Process(await keeper_of(tmp_path)).send_signal(number)
+    if number == signal.SIGSTOP:
+        job.cancel()
+    with pytest.raises(asyncio.CancelledError if number == signal.SIGSTOP else TollgateError):
+        await job
+    assert not survivors(tmp_path)
+
+
+async def test_a_line_that_matches_the_pattern_fails_the_shard_at_once_and_names_the_test(tmp_path):
+    job, _ = start(tmp_path, BROOD + "echo FAILED a/b; sleep 600", failure_pattern=r"^FAILED (?P<test>\S+)")
+    assert await job == Verdict(False, "a/b")
+    assert not survivors(tmp_path)
+
+
+async def test_the_pattern_outranks_exit_status_zero(tmp_path):
+    assert await start(tmp_path, "printf FAILED", failure_pattern="FAILED")[0] == Verdict(False)
+
+
+async def test_a_junit_report_names_the_failed_test(tmp_path):
+    command = """echo '<testcase name="sum"><error/></testcase>' > report.xml; exit 1"""
+    assert await start(tmp_path, command, junit="**/*.xml")[0] == Verdict(False, "sum")
+
+
+async def test_all_of_a_large_output_is_read(tmp_path):
+    job, output = start(tmp_path, "head -c 20000000 /dev/zero", failure_pattern="FAILED")
+    assert await job == Verdict(True)
+    assert len(output) == 20_000_000
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+async def test_a_job_user_cannot_read_the_workers_files():
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        folder.chmod(0o755)
+        (folder / "token").touch(mode=0o600)
+        job, output = start(folder, "id -un; ! test -r ../token", user="nobody")
+        assert await job == Verdict(True)
+        assert output == b"nobody\n"
