@@ -1,0 +1,1 @@
+"""The dashboard: static pages that poll the API."""
