@@ -26,7 +26,7 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     pass
 
 
-class Repo(Section, kw_only=True):
+class Repo(Section, frozen=True, kw_only=True):
     url: Annotated[str, Meta(pattern=r"^[^-]")]
     branch: Annotated[str, Meta(pattern=r"^\w[\w./-]*\Z")] = "main"
     merge_method: Literal["merge", "squash"] = "merge"
@@ -37,7 +37,7 @@ class Repo(Section, kw_only=True):
     committer_email: str = "tollgate@localhost"
 
 
-class Job(Section, kw_only=True):
+class Job(Section, frozen=True, kw_only=True):
     name: Name = "test"
     command: Annotated[str, Meta(min_length=1)]
     shards: Annotated[int, Meta(ge=1, le=256)] = 1
@@ -55,7 +55,7 @@ class Job(Section, kw_only=True):
             raise ValueError(f"failure_pattern is not a regular expression: {error}") from None
 
 
-class Queue(Section, kw_only=True):
+class Queue(Section, frozen=True, kw_only=True):
     policy: Literal["classic", "wide", "scouted"] = "classic"
     max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
     # Unset: one build's worth.
@@ -75,7 +75,7 @@ class Queue(Section, kw_only=True):
             raise ValueError("window_ceiling is below window_floor or window_start")
 
 
-class Cluster(Section, kw_only=True):
+class Cluster(Section, frozen=True, kw_only=True):
     """Every long-lived process by name, with the address at which the others reach it."""
 
     coordinators: dict[Name, Url] = field(default_factory=dict)
@@ -103,7 +103,7 @@ class Cluster(Section, kw_only=True):
             raise ValueError("coordinators on several hosts can't share SQLite: list three stores")
 
 
-class Security(Section, kw_only=True):
+class Security(Section, frozen=True, kw_only=True):
     tokens_dir: str = "tokens"
     tls_ca: str | None = None
     tls_cert: str | None = None
@@ -113,7 +113,7 @@ class Security(Section, kw_only=True):
     job_user: str | None = None
 
 
-class Retention(Section, kw_only=True):
+class Retention(Section, frozen=True, kw_only=True):
     """Verdicts and their deciding builds are kept for good. These bound everything else."""
 
     records: Annotated[int, Meta(ge=10_000)] = 1_000_000
@@ -123,7 +123,7 @@ class Retention(Section, kw_only=True):
     log_bytes_per_cell: Count = 20 * 2**30
 
 
-class Gitea(Section, kw_only=True):
+class Gitea(Section, frozen=True, kw_only=True):
     url: Annotated[str, Meta(pattern=r"^https?://")]
     repo: Annotated[str, Meta(pattern=r"^[\w.-]+/[\w.-]+\Z")]
     # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
@@ -131,7 +131,7 @@ class Gitea(Section, kw_only=True):
     sync_seconds: Seconds = 30.0
 
 
-class Config(Section, kw_only=True):
+class Config(Section, frozen=True, kw_only=True):
     repo: Repo
     jobs: Annotated[tuple[Job, ...], Meta(min_length=1)]
     queue: Queue = Queue()

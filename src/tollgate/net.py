@@ -35,16 +35,33 @@ def listen_host(url: str, security: Security) -> str:
     return "0.0.0.0"
 
 
+def server_context(security: Security) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(str(security.tls_cert), security.tls_key)
+    except OSError as error:
+        raise TollgateError(
+            f"can't use {security.tls_cert} with the key {security.tls_key}: {error}"
+        ) from None
+    return context
+
+
+def client_context(tls_ca: str | None) -> ssl.SSLContext | bool:
+    """True stands for the system's CAs."""
+    try:
+        return ssl.create_default_context(cafile=tls_ca) if tls_ca else True
+    except OSError as error:
+        raise TollgateError(f"can't use {tls_ca} as a CA: {error}") from None
+
+
 @contextlib.asynccontextmanager
 async def serve(app: web.Application, url: str, security: Security) -> AsyncIterator[None]:
-    host, context = listen_host(url, security), None
+    host = listen_host(url, security)
+    context = server_context(security) if url.startswith("https") else None
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
         try:
-            if security.tls_cert and url.startswith("https"):
-                context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-                context.load_cert_chain(security.tls_cert, security.tls_key)
             await web.TCPSite(runner, host, URL(url).port, ssl_context=context, backlog=4096).start()
         except OSError as error:
             raise TollgateError(f"can't listen on {url}: {error}") from None
@@ -55,9 +72,8 @@ async def serve(app: web.Application, url: str, security: Security) -> AsyncIter
 
 def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:
     """A session with no overall deadline: each caller states its own."""
-    context = ssl.create_default_context(cafile=tls_ca) if tls_ca else True
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=0),
+        connector=aiohttp.TCPConnector(ssl=client_context(tls_ca), limit=0),
         timeout=aiohttp.ClientTimeout(total=None, sock_connect=3),
     )
 
@@ -72,7 +88,7 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
         return await handler(request)
     except TollgateError as error:
         return json_response({"error": str(error)}, error.status)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         return json_response({"error": f"bad request: {error}"}, 400)
     except web.HTTPClientError as error:
         return json_response({"error": error.text}, error.status)

@@ -13,8 +13,7 @@ import structlog
 import uvloop
 
 
-def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
-    """Runs `main` until it ends. SIGTERM and SIGINT cancel it."""
+def log_to_stderr(level: int = logging.INFO) -> None:
     structlog.configure(
         processors=[
             structlog.contextvars.merge_contextvars,
@@ -23,9 +22,14 @@ def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
             structlog.processors.format_exc_info,
             structlog.processors.JSONRenderer(),
         ],
-        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
+        wrapper_class=structlog.make_filtering_bound_logger(level),
         logger_factory=structlog.PrintLoggerFactory(sys.stderr),
     )
+
+
+def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
+    """Runs `main` until it ends. SIGTERM and SIGINT cancel it."""
+    log_to_stderr()
     structlog.contextvars.bind_contextvars(node=name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

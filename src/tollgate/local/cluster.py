@@ -108,7 +108,7 @@ class LocalCluster:
                 f"the data in {self.folder} is in {self.manifest.shape.store}: use a new --dir"
             )
         if config.repo.url != self.manifest.origin:
-            raise TollgateError(f"{self.folder} is the gate of {self.manifest.origin}: use a new --dir")
+            raise TollgateError(f"{self.folder} is the gate of another origin: use a new --dir")
         if not self.manifest.api[0].startswith(f"{_scheme(config)}:"):
             raise TollgateError(f"TLS can't be turned on or off in {self.folder}: use a new --dir")
         if shape != self.manifest.shape:

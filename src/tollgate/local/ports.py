@@ -1,6 +1,7 @@
 """Loopback ports that stay free while a node is down, though many clusters start at once."""
 
 import fcntl
+import itertools
 import os
 import random
 import socket
@@ -21,8 +22,8 @@ def reserve_ports(count: int = 1) -> int:
     path = Path(tempfile.gettempdir()) / f"tollgate-ports-{os.getuid()}"
     with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:
         fcntl.flock(cursor, fcntl.LOCK_EX)
-        start: int = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
-        for port in (*range(start, LAST), *range(FIRST, start)):
+        start = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
+        for port in itertools.chain(range(start, LAST), range(FIRST, start)):
             if all(map(_is_free, range(port, port + count))):
                 cursor.seek(0)
                 cursor.write((port + count).to_bytes(2))

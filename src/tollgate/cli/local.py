@@ -1,0 +1,177 @@
+"""`up` and `down`: a whole gate on this machine."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, get_args, get_type_hints
+
+import click
+import msgspec
+
+from tollgate import preflight
+from tollgate.cli.options import FOLDER, json_option
+from tollgate.cli.output import print_json, print_table, progress, say
+from tollgate.config import SQLITE_FILE, Config, Queue, load_config, parse_config
+from tollgate.errors import TollgateError
+from tollgate.git.command import redact
+from tollgate.local.cluster import LocalCluster, Report
+from tollgate.local.layout import CONFIG_FILE
+from tollgate.local.manifest import Shape
+from tollgate.local.starter import STARTER_JOB, make_starter_repository
+from tollgate.process import log_to_stderr
+from tollgate.store.guard.process import find_etcd
+
+dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
+COUNT = click.IntRange(1, 50_000)
+
+
+@click.command()
+@dir_option
+@click.option(
+    "--repo", help="A git URL, or the path of a bare repository.  [default: a new one, to try things]"
+)
+@click.option("--job", help="The shell command that tests a checkout. Exit status 0 is a pass.")
+@click.option("--workers", type=COUNT, help="Worker nodes.  [default: 4, or one build's worth if more]")
+@click.option("--shards", type=int, help="Workers that run the job side by side.  [default: 1]")
+@click.option("--coordinators", type=click.IntRange(1, 9), help="Coordinators.  [default: 1]")
+@click.option("--store", type=click.Choice(["sqlite", "etcd"]), help="The store.  [default: sqlite]")
+@click.option(
+    "--policy",
+    type=click.Choice(get_args(get_type_hints(Queue)["policy"])),
+    help=f"What to build, and when.  [default: {Queue().policy}]",
+)
+@click.option(
+    "--config", "config_file", type=click.Path(path_type=Path), help="Settings. Options override them."
+)
+@click.option(
+    "--workers-per-machine", type=COUNT, help="Workers that share a cache.  [default: a quarter, up to 12]"
+)
+@click.option("--nodes-per-process", type=COUNT, help="Raise it for thousands of workers.  [default: 1]")
+@json_option
+def up(
+    folder: Path,
+    repo: str | None,
+    job: str | None,
+    shards: int | None,
+    policy: str | None,
+    config_file: Path | None,
+    as_json: bool,
+    **sizes: Any,
+) -> None:
+    """Start every process of a gate in the background, and return when it is ready.
+
+    On a directory that has a gate, it starts whatever is not running, on the same data. If options or
+    DIR/tollgate.toml have changed, it restarts the nodes that they affect, one coordinator at a time.
+    """
+    exists = (folder / "cluster.json").exists()
+    if not exists and any((folder / name).exists() for name in ("nodes", SQLITE_FILE)):
+        raise TollgateError(f"{folder} holds another gate's files but no cluster.json: use a new --dir")
+    if not config_file and (folder / CONFIG_FILE).exists():
+        config_file = folder / CONFIG_FILE
+    starter = not exists and not repo and not config_file
+    if starter:
+        repo, job = str(folder / "origin.git"), STARTER_JOB if job is None else job
+    config = _configuration(config_file, repo, job, shards, policy)
+    shape = _shape(LocalCluster.open(folder).manifest.shape if exists else None, config, sizes)
+    if shape.store == "etcd":
+        find_etcd()
+    log_to_stderr(logging.ERROR)
+
+    async def bring_up(report: Report) -> LocalCluster:
+        await preflight.check_jobs(config)
+        await preflight.check_certificates(config)
+        if not exists and not starter:
+            report("checking what the origin allows")
+            await preflight.check_origin(config)
+        folder.mkdir(parents=True, exist_ok=True)
+        with _locked(folder):
+            if (folder / "cluster.json").exists():
+                cluster = LocalCluster.open(folder)
+                await cluster.configure(config, shape)
+            else:
+                served = make_starter_repository(Path(config.repo.url)) if starter else None
+                cluster = LocalCluster.create(folder, config, shape, served)
+            try:
+                await cluster.up(report)
+            except BaseException:
+                # A gate that was serving before stays up. A new one leaves no process behind.
+                if not exists:
+                    await cluster.down()
+                raise
+        return cluster
+
+    with progress() as report:
+        cluster = asyncio.run(bring_up(report))
+    _describe(cluster, as_json)
+
+
+@click.command()
+@dir_option
+@json_option
+def down(folder: Path, as_json: bool) -> None:
+    """Stop every process of the gate, and their jobs. `up --dir DIR` carries on from the same data."""
+    LocalCluster.open(folder)
+    with _locked(folder):
+        asyncio.run(LocalCluster.open(folder).down())
+    if as_json:
+        print_json({"stopped": str(folder)})
+    else:
+        say(f"Stopped. The data stays in {folder}.")
+
+
+def _configuration(
+    config_file: Path | None, repo: str | None, job: str | None, shards: int | None, policy: str | None
+) -> Config:
+    """The file's settings, with the options laid over them."""
+    options = {"repo": {"url": repo and preflight.resolve_repo(repo)}, "queue": {"policy": policy}}
+    overrides: dict[str, Any] = {name: _given(values) for name, values in options.items()}
+    overrides["jobs"] = _given({"command": job, "shards": shards})
+    if config_file:
+        return load_config(config_file, overrides)
+    if job is None:
+        raise TollgateError("which command tests a change? Give --job, or --config")
+    return parse_config("", "these options", overrides)
+
+
+def _shape(old: Shape | None, config: Config, sizes: dict[str, Any]) -> Shape:
+    needed = max(config.shards, config.queue.min_workers or 0)
+    if old is None:
+        workers = sizes["workers"] or max(4, needed)
+        # Several machines, since a timeout counts only once it has repeated on another.
+        old = Shape(workers=workers, workers_per_machine=min(max(1, workers // 4), 12))
+    shape = msgspec.structs.replace(old, **_given(sizes))
+    if shape.workers < needed:
+        raise TollgateError(f"nothing can merge with fewer than {needed} workers: raise --workers")
+    return shape
+
+
+def _given(values: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in values.items() if value is not None}
+
+
+@contextlib.contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    with (folder / ".lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise TollgateError(f"another `up` or `down` is at work in {folder}") from None
+        yield
+
+
+def _describe(cluster: LocalCluster, as_json: bool) -> None:
+    manifest = cluster.manifest
+    facts = {
+        "api": ",".join(manifest.api),
+        "dashboard": f"{manifest.api[0]}/#token={cluster.token('viewer')}",
+        "origin": redact(manifest.origin),
+        "logs": str(cluster.folder / "logs"),
+    }
+    if as_json:
+        print_json(facts | {"api": manifest.api})
+        return
+    say(f"The gate is ready. Approve a pushed commit with: tollgate approve REV --dir {cluster.folder}")
+    print_table([], facts.items())

@@ -1,0 +1,183 @@
+"""Preparing a deployment: `init` writes its files, and `check` tries them."""
+
+import asyncio
+import ipaddress
+import logging
+import subprocess
+import tempfile
+from collections.abc import Iterable
+from importlib.resources import files
+from pathlib import Path
+from typing import Any
+
+import click
+import tomlkit
+from yarl import URL
+
+from tollgate.cli.options import FOLDER, config_option, json_option
+from tollgate.cli.output import print_json, print_table, say
+from tollgate.config import Config, load_config, parse_config
+from tollgate.errors import TollgateError
+from tollgate.net import is_loopback
+from tollgate.preflight import check_all, resolve_repo
+from tollgate.process import log_to_stderr
+from tollgate.tokens import create_tokens
+
+PORTS = {"store": 7420, "cell": 7410, "coordinator": 7400}
+HOSTS = "HOST[:PORT],..."
+CERTIFICATE_DAYS = 3650
+
+
+@click.command()
+@click.option("--dir", "folder", required=True, type=FOLDER, help="Where to write, such as /etc/tollgate.")
+@click.option("--repo", required=True, help="The origin's git URL.")
+@click.option("--job", required=True, help="The shell command that tests a checkout.")
+@click.option("--shards", default=1, help="Workers that run the job side by side.")
+@click.option("--coordinators", default="127.0.0.1", metavar=HOSTS, help="Where coordinators will run.")
+@click.option(
+    "--cells", default="", metavar=HOSTS, help="Where cells will run. Unset: beside each coordinator."
+)
+@click.option("--stores", default="", metavar=HOSTS, help="Three hosts for etcd. Without them: SQLite.")
+@click.option(
+    "--tls/--plain",
+    default=None,
+    help="--plain sends tokens in clear.  [default: TLS, unless all is on loopback]",
+)
+def init(
+    folder: Path,
+    repo: str,
+    job: str,
+    shards: int,
+    coordinators: str,
+    cells: str,
+    stores: str,
+    tls: bool | None,
+) -> None:
+    """Write a commented tollgate.toml and new tokens, and print the command that starts each role.
+
+    For TLS, it also makes a private CA and a certificate for the hosts, with openssl.
+    """
+    path = folder / "tollgate.toml"
+    if path.exists():
+        raise TollgateError(f"{path} exists: edit it, or choose another --dir")
+    given = {"store": stores, "cell": cells, "coordinator": coordinators}
+    members = {role: _addresses(role, hosts) for role, hosts in given.items()}
+    if not members["coordinator"]:
+        raise TollgateError("--coordinators must name at least one host")
+    if not members["cell"]:
+        beside = dict.fromkeys(url.with_port(PORTS["cell"]) for url in members["coordinator"].values())
+        members["cell"] = {f"cell-{number}": url for number, url in enumerate(beside, 1)}
+    hosts = sorted({str(url.host) for urls in members.values() for url in urls.values()})
+    remote = not all(map(is_loopback, hosts))
+    tls = remote if tls is None else tls
+
+    document: Any = tomlkit.parse(files("tollgate.cli").joinpath("tollgate.toml").read_text())
+    document["repo"]["url"] = resolve_repo(repo)
+    document["jobs"][0].update(command=job, shards=shards)
+    document["security"]["allow_plain"] = remote and not tls
+    for role, urls in members.items():
+        table = document["cluster"][f"{role}s"]
+        table.update({name: str(url.with_scheme("https" if tls else "http")) for name, url in urls.items()})
+        for name in table.keys() - urls.keys():
+            del table[name]
+    for key in () if tls else ("tls_ca", "tls_cert", "tls_key"):
+        del document["security"][key]
+    parse_config(document.as_string(), "these options")
+
+    if tls:
+        _make_certificates(folder / "tls", hosts)
+    create_tokens(folder / "tokens")
+    # The URL of the origin may hold a password.
+    path.touch(mode=0o600)
+    path.write_text(document.as_string())
+    say(f"Wrote {path}, {folder / 'tokens'}{' and the certificates' if tls else ''}. Start these:")
+    print_table(["host", "command"], _start_commands(load_config(path), path))
+
+
+@click.command()
+@config_option
+@json_option
+def check(config_file: Path, as_json: bool) -> None:
+    """Check a configuration, its tokens and certificates, and what its git host allows. Main is not changed.
+
+    Exits 1 if anything fails.
+    """
+    log_to_stderr(logging.ERROR)
+    findings = asyncio.run(check_all(load_config(config_file)))
+    if as_json:
+        print_json(findings)
+    else:
+        print_table([], [("ok" if each.ok else "FAILED", each.name, each.detail) for each in findings])
+    if not all(each.ok for each in findings):
+        raise SystemExit(1)
+
+
+def _addresses(role: str, hosts: str) -> dict[str, URL]:
+    addresses = {}
+    for number, host in enumerate(hosts.replace(",", " ").split(), 1):
+        try:
+            url = URL(f"http://{host}")
+        except ValueError:
+            url = URL()
+        if not url.host or "/" in host:
+            raise TollgateError(f"--{role}s: {host} is not a host name, or HOST:PORT")
+        addresses[f"{role}-{number}"] = url.with_port(url.explicit_port or PORTS[role])
+    return addresses
+
+
+def _start_commands(config: Config, path: Path) -> Iterable[tuple[object, str]]:
+    cluster, security = config.cluster, config.security
+    for role, members in zip(PORTS, (cluster.stores, cluster.cells, cluster.coordinators), strict=True):
+        for name, url in members.items():
+            command = f"tollgate {role} --config {path} --name {name} --dir /var/lib/tollgate/{name}"
+            yield URL(url).host, command + (" --init" if role == "store" else "")
+    command = f"tollgate worker --cell {','.join(cluster.cells.values())} --tokens-dir {security.tokens_dir}"
+    trust = f" --tls-ca {security.tls_ca}" if security.tls_ca else ""
+    yield "each worker", f"{command}{trust} --dir /var/lib/tollgate/worker --count 4"
+
+
+def _make_certificates(folder: Path, hosts: Iterable[str]) -> None:
+    """The CA's key is thrown away, so nobody can add a certificate that the nodes would trust."""
+
+    def issue(name: str, key: Path, *options: str) -> None:
+        command = [
+            "openssl",
+            "req",
+            "-x509",
+            "-config",
+            "/dev/null",
+            "-nodes",
+            "-subj",
+            f"/CN=Tollgate {name}",
+        ]
+        command += [
+            "-newkey",
+            "ec",
+            "-pkeyopt",
+            "ec_paramgen_curve:prime256v1",
+            "-days",
+            str(CERTIFICATE_DAYS),
+        ]
+        command += ["-keyout", str(key), "-out", str(folder / f"{name}.pem"), *options]
+        if (done := subprocess.run(command, capture_output=True, text=True)).returncode:
+            raise TollgateError(f"can't make certificates, which needs OpenSSL 3: {done.stderr[-300:]}")
+
+    names = ",".join(f"{'IP' if _is_address(host) else 'DNS'}:{host}" for host in hosts)
+    folder.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        ca_key = Path(scratch) / "ca.key"
+        issue("ca", ca_key, "-addext", "basicConstraints=critical,CA:TRUE", "-addext", "keyUsage=keyCertSign")
+        issue(
+            "node",
+            folder / "node.key",
+            *("-CA", str(folder / "ca.pem"), "-CAkey", str(ca_key)),
+            *("-addext", f"subjectAltName={names}", "-addext", "extendedKeyUsage=serverAuth"),
+        )
+
+
+def _is_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True

@@ -1,0 +1,97 @@
+"""Finds what would keep a gate from working, before any process of it starts."""
+
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from msgspec import Struct
+
+from tollgate.config import Config
+from tollgate.errors import TollgateError
+from tollgate.git.command import redact
+from tollgate.git.mirror import Mirror
+from tollgate.git.origin import Origin
+from tollgate.net import client_context, listen_host, server_context
+from tollgate.tokens import Tokens
+from tollgate.worker.runner import runner_named
+
+
+class Finding(Struct):
+    name: str
+    ok: bool
+    detail: str
+
+
+def resolve_repo(repo: str) -> str:
+    """A path is made absolute, since the gate's processes run elsewhere. A URL stays as it is."""
+    is_url = ":" in repo.partition("/")[0]
+    return repo if is_url or repo.startswith("-") else str(Path(repo).expanduser().resolve())
+
+
+async def check_jobs(config: Config) -> str:
+    for job in config.jobs:
+        runner_named(job.runner)
+    return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
+
+
+async def check_nodes(config: Config) -> str:
+    cluster = config.cluster
+    if not (cluster.coordinators and cluster.cells):
+        raise TollgateError("list at least one node in each of cluster.coordinators and cluster.cells")
+    for nodes in (cluster.coordinators, cluster.cells, cluster.stores):
+        for url in nodes.values():
+            listen_host(url, config.security)
+    store = "etcd" if cluster.stores else "SQLite"
+    return f"{len(cluster.coordinators)} coordinator(s) and {len(cluster.cells)} cell(s), on {store}"
+
+
+async def check_tokens(config: Config) -> str:
+    tokens = Tokens(config.security.tokens_dir)
+    for right in ("cluster", "worker", "admin"):
+        tokens.own(right)
+    rights = ("cluster", "worker", "admin", "approver", "viewer")
+    every = [token for right in rights for token in set(tokens.lines(right))]
+    if len(set(every)) < len(every):
+        raise TollgateError(f"two files in {config.security.tokens_dir} hold the same token")
+    return f"in {config.security.tokens_dir}"
+
+
+async def check_certificates(config: Config) -> str:
+    security = config.security
+    client_context(security.tls_ca)
+    if not security.tls_cert:
+        return "not in use"
+    server_context(security)
+    return f"{security.tls_cert} matches its key"
+
+
+async def check_origin(config: Config) -> str:
+    repo = config.repo
+    if (Path(repo.url) / ".git").exists():
+        raise TollgateError(f"{repo.url} has a work tree: the origin must be bare (git clone --bare)")
+    with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
+        mirror = Mirror(Path(scratch), repo)
+        await mirror.open()
+        try:
+            await Origin(mirror).check()
+        finally:
+            await mirror.close()
+    to_branch = "" if repo.dry_run else f", and a push to {repo.branch}"
+    return f"{redact(repo.url)} takes atomic pushes and custom refs{to_branch}"
+
+
+async def check_all(config: Config) -> list[Finding]:
+    checks: dict[str, Callable[[Config], Awaitable[str]]] = {
+        "jobs": check_jobs,
+        "nodes": check_nodes,
+        "tokens": check_tokens,
+        "tls": check_certificates,
+        "origin": check_origin,
+    }
+    findings = []
+    for name, check in checks.items():
+        try:
+            findings.append(Finding(name, True, await check(config)))
+        except (TollgateError, OSError) as error:
+            findings.append(Finding(name, False, str(error)))
+    return findings

@@ -1,0 +1,30 @@
+"""The package works when installed as a user would, away from the checkout."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.harness import run
+
+ROOT = Path(__file__).parent.parent.parent
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_an_installed_package_plays_the_demo(tmp_path, source):
+    if source == "wheel":
+        run([sys.executable, "-m", "pip", "wheel", "--no-deps", "--wheel-dir", tmp_path, ROOT])
+        (package,) = tmp_path.glob("tollgate-*.whl")
+    else:
+        package = f"git+{ROOT.as_uri()}"
+    run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "venv"])
+    programs = tmp_path / "venv" / "bin"
+    pip = [sys.executable, "-m", "pip", "--python", programs / "python"]
+    run([*pip, "install", "--no-compile", "--constraint", ROOT / "constraints.txt", package])
+
+    demo = run([programs / "tollgate", "demo"], cwd=tmp_path)
+
+    assert "violations" in demo.stdout
+    run([programs / "tollgate", "init", "--dir", "etc", "--repo", "repo.git", "--job", "true"], cwd=tmp_path)
+    assert (tmp_path / "etc" / "tollgate.toml").exists()

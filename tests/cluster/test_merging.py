@@ -1,0 +1,152 @@
+"""From an approval to its verdict, with real jobs."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.harness import Gate, Project, until
+
+INVOICE = {
+    "README": "Invoices\n",
+    "shop/__init__.py": "",
+    "shop/prices.py": "def total(prices):\n    return sum(prices)\n",
+    "shop/test_prices.py": "from shop.prices import *\n\ndef test_total():\n    assert total([2, 3]) == 5\n",
+}
+RENAME = {
+    name: INVOICE[name].replace("total(", "subtotal(") for name in ("shop/prices.py", "shop/test_prices.py")
+}
+NEW_CALLER = {
+    "shop/receipt.py": "from shop import prices\n\ndef due(items):\n    return prices.total(items)\n",
+    "shop/test_receipt.py": "from shop.receipt import due\n\ndef test_due():\n    assert due([4]) == 4\n",
+}
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+def test_of_two_changes_that_pass_apart_and_fail_together_the_later_is_rejected(tmp_path, policy):
+    project = Project(tmp_path, INVOICE)
+    gate = Gate(tmp_path, project)
+    gate.job += f" && {sys.executable} -m pytest -q shop"
+    rename, caller = project.branch("rename", RENAME), project.branch("caller", NEW_CALLER)
+    try:
+        api = gate.up("--policy", policy, settings="[[jobs]]\nfailure_pattern = '^FAILED (?P<test>\\S+)'")
+        gate.hold()
+        first, second, third = (api.approve(commit) for commit in (rename, caller, project.branch("notes")))
+        gate.release()
+
+        assert api.endings(first, second, third) == ["merged", "failed", "merged"]
+        failed = api.change(second)
+        assert failed["reason"] == "tests"
+        assert api.get(f"/v1/builds/{failed['build']}")["state"] == "failed"
+        assert "has no attribute 'total'" in gate.cli("logs", second).stdout
+        assert "shop/test_receipt.py::test_due" in gate.cli("show", second).stdout
+        assert "shop/receipt.py" not in project.files()
+        deciding = api.get(f"/v1/builds/{api.change(third)['build']}")
+        assert deciding["tree"] == project.origin_git("rev-parse", "main^{tree}")
+        gate.check_promises()
+    finally:
+        gate.down()
+
+
+def test_a_conflict_names_its_paths_and_a_child_fails_with_its_parent(gate, project):
+    api = gate.up()
+    ours, theirs = (project.branch(name, {"same.txt": name}) for name in ("ours", "theirs"))
+    child = project.branch("child", on=theirs)
+    gate.hold()
+    changes = [api.approve(commit) for commit in (ours, theirs, child)]
+    gate.release()
+
+    assert [api.verdict(number)["reason"] for number in changes] == [None, "conflict", "parent"]
+    assert "same.txt" in gate.cli("show", changes[1]).stdout
+    assert project.files() == {"same.txt"}
+    gate.check_promises()
+
+
+def test_a_job_gets_its_shard_and_tree_and_no_secret(gate, project, tmp_path):
+    gate.job = "HEAD_TREE=$(git rev-parse 'HEAD^{tree}') env"
+    gate.job += f" >{tmp_path}/seen-$TOLLGATE_BUILD-$TOLLGATE_SHARD"
+    gate.cli(
+        "up", "--repo", project.origin, "--job", gate.job, "--shards", 2, TOLLGATE_TOKEN="the-operators-own"
+    )
+    build = gate.api.verdict(gate.api.approve(project.branch("a")))["build"]
+
+    tree = project.origin_git("rev-parse", "main^{tree}")
+    secrets = [path.read_text().strip() for path in (gate.folder / "tokens").iterdir()]
+    for shard in (0, 1):
+        seen = (tmp_path / f"seen-{build}-{shard}").read_text()
+        assert {f"TOLLGATE_TREE={tree}", f"HEAD_TREE={tree}", "TOLLGATE_SHARDS=2"} <= set(seen.splitlines())
+        assert not [secret for secret in (*secrets, "the-operators-own") if secret in seen]
+
+
+def test_squashing_keeps_history_linear_and_a_childs_undoing_of_its_parent(gate, project):
+    api = gate.up(settings='[repo]\nmerge_method = "squash"')
+    parent = project.branch("parent", {"README": "changed\n", "feature": "new\n"})
+    child = project.branch("child", {"README": "start\n"}, on=parent)
+
+    assert api.endings(api.approve(parent)) == ["merged"]
+    assert api.endings(api.approve(child), api.approve(project.branch("other"))) == ["merged"] * 2
+
+    assert project.origin_git("log", "--format=%an", f"{project.root}..main").split() == ["Author"] * 3
+    assert project.origin_git("rev-list", "--merges", "main") == ""
+    assert project.origin_git("show", "main:README") == "start"
+    assert project.files() == {"feature", "other"}
+    assert api.ask("POST", "/v1/changes", {"commit": parent, "key": "again"})[0] == 409
+    gate.check_promises()
+
+
+def test_a_dry_run_builds_and_never_moves_main(gate, project):
+    api = gate.up(settings="[repo]\ndry_run = true")
+    change = api.approve(project.branch("a"))
+
+    until(lambda: any(api.get(f"/v1/builds/{build}")["state"] == "passed" for build in gate.runs()))
+
+    assert "dry run" in gate.cli("status").stdout.lower()
+    assert api.change(change)["state"] != "merged"
+    gate.cli("down")
+    assert project.main == project.root
+
+
+def test_a_changed_job_voids_the_builds_of_the_old_one(gate, project):
+    api = gate.up("--policy", "classic")
+    gate.hold()
+    change = api.approve(project.branch("a"))
+    old_build = gate.chain_builds(1)[change]
+
+    gate.cli("up", "--job", "test ! -e a")
+    gate.release()
+
+    assert api.verdict(change)["state"] == "failed"
+    assert api.get(f"/v1/builds/{old_build}")["state"] == "cancelled"
+    assert project.main == project.root
+    gate.check_promises()
+
+
+def test_an_urgent_change_lands_while_paused_and_the_others_keep_their_order(gate, project):
+    api = gate.up()
+    gate.cli("pause", "--reason", "an incident")
+    *waiting, fix = (api.approve(project.branch(name)) for name in ("a", "b", "fix"))
+
+    gate.cli("promote", fix, "--urgent")
+
+    assert api.verdict(fix)["state"] == "merged"
+    assert "an incident" in api.status()["paused"]
+    assert project.files() == {"fix"}
+    assert api.change(waiting[0])["position"] < api.change(waiting[1])["position"]
+    gate.cli("resume")
+    assert api.endings(*waiting) == ["merged"] * 2
+    gate.check_promises()
+
+
+def test_up_without_a_repository_makes_one_to_try(gate, project):
+    origin = gate.json("up")["origin"]
+    manifest = json.loads((gate.folder / "cluster.json").read_text())
+    project.git("remote", "set-url", "origin", origin)
+    project.git("fetch", "origin")
+    project.branch("first", on="origin/main")
+
+    assert gate.json("approve", "first", "--wait")["state"] == "merged"
+    assert manifest["origin"] == origin
+    assert {node["role"] for node in manifest["nodes"]} == {"git", "cell", "coordinator", "worker"}
+    assert all(Path(node["dir"]).is_dir() for node in manifest["nodes"])
+    gate.check_promises()

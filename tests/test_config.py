@@ -1,0 +1,86 @@
+import re
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tollgate import config as sections
+from tollgate.config import Security, load_config, parse_config
+from tollgate.errors import TollgateError
+from tollgate.net import listen_host
+
+ROOT = Path(__file__).parent.parent
+EXAMPLE = ROOT / "deploy" / "tollgate.toml"
+LEAST = '[repo]\nurl = "/srv/repo.git"\n[[jobs]]\ncommand = "true"\n'
+SECTIONS = sections.Section.__subclasses__()
+KEYS = {
+    field.name
+    for section in SECTIONS
+    if section is not sections.Config
+    for field in msgspec.structs.fields(section)
+}
+
+
+def test_the_example_shows_the_real_defaults():
+    written = load_config(EXAMPLE)
+    uncommented = parse_config(re.sub(r"(?m)^# (\w+ = |\[gitea\])", r"\1", EXAMPLE.read_text()), "example")
+    for section in (
+        uncommented.repo,
+        *uncommented.jobs,
+        uncommented.queue,
+        uncommented.cluster,
+        uncommented.retention,
+    ):
+        for field in msgspec.structs.fields(section):
+            if field.default not in (None, (), msgspec.NODEFAULT):
+                assert getattr(section, field.name) == field.default, field.name
+    assert written.security.tokens_dir == str(EXAMPLE.resolve().parent / "tokens")
+
+
+@pytest.mark.parametrize("page", [EXAMPLE, ROOT / "docs" / "configuration.md"], ids=lambda page: page.name)
+def test_every_key_is_documented(page):
+    assert not KEYS - set(re.findall(r"\w+", page.read_text()))
+
+
+def test_a_file_saved_on_windows_reads_the_same(tmp_path):
+    (tmp_path / "unix").write_text(LEAST)
+    (tmp_path / "windows").write_bytes(LEAST.replace("\n", "\r\n").encode("utf-8-sig"))
+    assert load_config(tmp_path / "windows") == load_config(tmp_path / "unix")
+
+
+@pytest.mark.parametrize(
+    ("more", "words"),
+    [
+        ("shard = 2", "unknown field `shard`"),
+        ("shards = 0", "shards"),
+        ("timeout_seconds = inf", "timeout_seconds"),
+        ('[[jobs]]\ncommand = "false"', "same name"),
+        ("[queue]\nwindow_floor = 5\nwindow_ceiling = 4", "window_ceiling"),
+        ('[cluster.stores]\na = "http://localhost:1"', "three members"),
+        ('[cluster.cells]\na = "localhost:1"', "cells"),
+        ('[cluster.cells]\na = "http://localhost:99999"', "range"),
+        ('[cluster.cells]\na = "http://localhost:1"\nb = "http://localhost:1"', "same address"),
+        ('[cluster.coordinators]\na = "https://a:1"\nb = "https://b:1"', "can't share SQLite"),
+    ],
+)
+def test_a_mistake_is_named(more, words):
+    with pytest.raises(TollgateError, match=words):
+        parse_config(LEAST + more, "file")
+
+
+def test_options_override_the_file_unless_it_has_several_jobs():
+    config = parse_config(
+        LEAST + "shards = 2", "file", {"jobs": {"command": "make"}, "queue": {"policy": "wide"}}
+    )
+    assert (config.jobs[0].command, config.shards, config.queue.policy) == ("make", 2, "wide")
+    with pytest.raises(TollgateError, match="several jobs"):
+        parse_config(
+            LEAST + '[[jobs]]\nname = "lint"\ncommand = "true"', "file", {"jobs": {"command": "make"}}
+        )
+
+
+def test_no_plain_listener_goes_beyond_loopback_unless_asked_for():
+    assert listen_host("http://localhost:1", Security()) == "127.0.0.1"
+    assert listen_host("http://gate.example:1", Security(allow_plain=True)) == "0.0.0.0"
+    with pytest.raises(TollgateError, match="allow_plain"):
+        listen_host("http://gate.example:1", Security())
