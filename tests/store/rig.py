@@ -243,3 +243,6 @@ async def running(trio: Trio, start: bool = True) -> AsyncIterator[Trio]:
     finally:
         await trio.kill(*[name for name, guard in trio.guards.items() if guard.poll() is None])
         await trio.links.close()
+        # etcd reserves 128 MB for each member's log.
+        for data in trio.folder.glob("*/etcd*"):
+            shutil.rmtree(data)

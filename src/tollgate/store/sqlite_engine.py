@@ -4,16 +4,33 @@ It starts a transaction only with the whole request in hand, and ends it before 
 coordinator that is stopped at any moment holds no lock, and a standby can take over.
 """
 
+import contextlib
 import fcntl
 import os
 import sqlite3
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
+from tollgate.store.disk import sync
+
 APPLICATION_ID = int.from_bytes(b"Toll")
 BUSY_SECONDS = 3.0
+# The checkpoint syncs any commit that a killed process wrote and did not sync, before it can be read.
+SETTINGS = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA journal_size_limit = 67108864;
+PRAGMA wal_checkpoint(PASSIVE);
+"""
+SCHEMA = f"""
+BEGIN IMMEDIATE;
+PRAGMA application_id = {APPLICATION_ID};
+CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+COMMIT;
+"""
 
 
 class Get(msgspec.Struct, tag=True):
@@ -48,30 +65,28 @@ class Reply(msgspec.Struct):
     committed: bool = False
 
 
+@contextlib.contextmanager
+def turn_to_write(path: Path) -> Iterator[None]:
+    """SQLite's own locks are polled, do not cover a switch to WAL, and let a checkpoint overlap a write."""
+    with Path(f"{path}-lock").open("ab") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
 def connect(path: Path) -> sqlite3.Connection:
-    # Switching a new file to WAL does not wait for a busy lock, so processes take turns.
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        fcntl.flock(folder, fcntl.LOCK_EX)
+    with turn_to_write(path):
         db = sqlite3.connect(path, timeout=BUSY_SECONDS, isolation_level=None)
         [owner] = db.execute("PRAGMA application_id").fetchone()
         if owner != APPLICATION_ID and db.execute("SELECT 1 FROM sqlite_master").fetchone():
             raise sqlite3.DatabaseError("it is another program's database")
-        db.executescript(
-            "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA journal_size_limit=67108864"
-        )
+        db.executescript(SETTINGS)
         if owner != APPLICATION_ID:
-            db.executescript(
-                f"BEGIN IMMEDIATE; PRAGMA application_id={APPLICATION_ID};"
-                "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL); COMMIT"
-            )
-        os.fsync(folder)
+            db.executescript(SCHEMA)
+        sync(path.parent)
         return db
-    finally:
-        os.close(folder)
 
 
-def answer(db: sqlite3.Connection, number: int, request: Request) -> Reply:
+def answer(db: sqlite3.Connection, path: Path, number: int, request: Request) -> Reply:
     match request:
         case Get(keys):
             return Reply(number, values=_get(db, keys))
@@ -80,7 +95,7 @@ def answer(db: sqlite3.Connection, number: int, request: Request) -> Reply:
             query = f"SELECT key, {column} FROM rows WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
             return Reply(number, rows=db.execute(query, (start, end, limit)).fetchall())
         case Commit(expect, put, delete):
-            with db:
+            with turn_to_write(path), db:
                 db.execute("BEGIN IMMEDIATE")
                 if _get(db, [key for key, _ in expect]) != [value for _, value in expect]:
                     return Reply(number)
@@ -107,7 +122,7 @@ def serve(path: Path) -> None:
         number, request = decoder.decode(line)
         try:
             db = db or connect(path)
-            reply = answer(db, number, request)
+            reply = answer(db, path, number, request)
         except (sqlite3.Error, OSError) as error:
             reply = Reply(number, error=str(error))
         sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")

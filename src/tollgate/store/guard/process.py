@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
@@ -44,8 +45,17 @@ class Line(msgspec.Struct):
 def find_etcd() -> Path:
     wanted = os.environ.get("TOLLGATE_ETCD", "etcd")
     if not (found := shutil.which(wanted)):
+        raise TollgateError(f"can't find {wanted}: install etcd, or set TOLLGATE_ETCD to its path")
+    said = subprocess.run(
+        [found, "--version"], capture_output=True, text=True, errors="replace", timeout=60
+    ).stdout
+    if not (match := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)):
+        raise TollgateError(f"{found} is not etcd")
+    version = tuple(map(int, match.groups()))
+    # Early 3.5 releases can apply a write twice, or not at all, after a crash.
+    if version < (3, 4, 23) or (3, 5, 0) <= version < (3, 5, 6):
         raise TollgateError(
-            f"can't find {wanted}: install etcd 3.4 or later, or set TOLLGATE_ETCD to its path"
+            f"{found} is {match[0]}, and the store needs 3.4.23, 3.5.6 or a later release of either"
         )
     return Path(found).absolute()
 
