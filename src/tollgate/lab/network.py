@@ -8,7 +8,7 @@ import ipaddress
 import os
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from tollgate.errors import TollgateError
 
@@ -45,12 +45,12 @@ class Network:
         for node, host in self.hosts.items():
             _run([*self.launchers[node], "ip", "-batch", "-"], _bring_up("eth0", host))
 
-    def unplug(self, node: str) -> None:
+    def unplug(self, nodes: Iterable[str]) -> None:
         # The node's own link stays up, so that it sees silence and not an error.
-        _run(["ip", "link", "set", self._ports[node], "nomaster"])
+        _run(["ip", "-batch", "-"], [f"link set {self._ports[node]} nomaster" for node in nodes])
 
-    def plug(self, node: str) -> None:
-        _run(["ip", "link", "set", self._ports[node], "master", "hub"])
+    def plug(self, nodes: Iterable[str]) -> None:
+        _run(["ip", "-batch", "-"], [f"link set {self._ports[node]} master hub" for node in nodes])
 
 
 def _bring_up(device: str, host: str) -> list[str]:

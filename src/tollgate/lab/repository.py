@@ -25,7 +25,7 @@ class Repository:
 
     def __init__(self, folder: Path, workload: Workload) -> None:
         self.git = Git.create(folder)
-        self._workload = workload
+        self.workload = workload
         with self._importing() as stream:
             _write_first(stream, workload.header)
             _write_approvals(stream, workload)
@@ -53,7 +53,7 @@ class Repository:
         self.git.run("fetch", "--quiet", "--", origin, "+refs/heads/main:refs/bench/main")
         main = self.git.line("rev-parse", "refs/bench/main")
         files = _edited(push, lambda path: self.git.run("cat-file", "blob", f"{main}:{path}"))
-        removed = [marker_path(self._workload.commits[push.reverts])] if push.reverts else []
+        removed = [marker_path(self.workload.commits[push.reverts])] if push.reverts else []
         with self._importing() as stream:
             _write_commit(stream, "refs/bench/push", push.id, "outsider", push.at, main)
             stream.writelines(f"D {path}\n".encode() for path in removed)
@@ -118,7 +118,9 @@ def _write_approvals(stream: IO[bytes], workload: Workload) -> None:
         write(approval)
 
 
-def _write_commit(stream: IO[bytes], ref: str, title: str, author: str, at: float, parent: str | None) -> None:
+def _write_commit(
+    stream: IO[bytes], ref: str, title: str, author: str, at: float, parent: str | None
+) -> None:
     name = "".join(filter(str.isalnum, author)) or "author"
     stream.write(f"commit {ref}\ncommitter {name} <{name}@example.com> {EPOCH + int(at)} +0000\n".encode())
     stream.write(b"data %d\n%s\n" % (len(title.encode()), title.encode()))

@@ -1,0 +1,17 @@
+"""The whole audit."""
+
+from tollgate.audit.evidence import Evidence
+from tollgate.audit.findings import Findings
+from tollgate.audit.git_checks import GitChecks
+from tollgate.audit.history import History
+from tollgate.audit.record_checks import replay
+from tollgate.audit.witness_checks import check_clients, check_workers
+
+
+def audit(evidence: Evidence) -> tuple[History, Findings]:
+    findings = Findings()
+    history = replay(evidence.events, findings)
+    GitChecks(evidence, history, findings).run()
+    check_clients(evidence.clients, history, findings)
+    check_workers(evidence.ran, history, findings)
+    return history, findings

@@ -1,0 +1,129 @@
+"""What an audit reads: the gate's record, a copy of the origin, and what clients and workers wrote down."""
+
+import os
+from collections.abc import AsyncIterator, Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+
+from tollgate.audit.shell import Git
+from tollgate.client import Client
+from tollgate.errors import TollgateError
+
+# The files of a saved run.
+EVENTS, CLIENTS, ORIGIN, WORKERS = "events.jsonl", "clients.jsonl", "origin.bundle", "workers"
+PAGE = 5000
+
+Event = dict[str, Any]
+Line = TypeVar("Line")
+
+
+class Exchange(msgspec.Struct, kw_only=True):
+    """One attempt at a request, as its client saw it. Times are seconds on the client's own clock."""
+
+    v: Literal[1] = 1
+    action: Literal["approve", "withdraw", "promote", "read", "push"]
+    # The workload's name for the change, which is also the approval's key.
+    name: str
+    # When the first attempt at this request left.
+    sent_at: float
+    answered_at: float
+    request: dict[str, Any]
+    # 0: no answer came.
+    status: int
+    reply: dict[str, Any]
+
+    @property
+    def done(self) -> bool:
+        return self.status in (200, 201)
+
+
+class Ran(msgspec.Struct, frozen=True, gc=False):
+    """A line of a worker's own log."""
+
+    event: Literal["boot", "start", "end"]
+    worker: str
+    at: float
+    build: int = 0
+    shard: int = 0
+    tree: str = ""
+    outcome: str = ""
+
+
+@dataclass
+class Evidence:
+    events: list[Event]
+    # A copy of the origin that is at least as new as `events`.
+    git: Git
+    # Main in that copy.
+    main: str
+    # Main at some time before `events` was read. The record must explain it.
+    earlier_main: str
+    clients: list[Exchange] = field(default_factory=list)
+    ran: list[Ran] = field(default_factory=list)
+
+
+async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:
+    """All of the record that there is past index `after`, in pages."""
+    while page := (await client.get("/v1/events", after=after, limit=PAGE))["events"]:
+        yield page
+        after = page[-1]["index"]
+
+
+def copy_origin(origin: str, folder: Path) -> Git:
+    """`origin` is a URL, or the path of a repository or a bundle."""
+    origin = str(Path(origin).resolve()) if Path(origin).exists() else origin
+    Git.create(folder / "empty").run("clone", "--quiet", "--mirror", "--", origin, str(folder / "origin.git"))
+    return Git(folder / "origin.git")
+
+
+def tip(git: Git, branch: str) -> str:
+    found = git.attempt("rev-parse", "--verify", "--quiet", f"refs/heads/{branch}")
+    if found.returncode:
+        raise TollgateError(f"the origin has no branch {branch}: name the gate's with --branch")
+    return found.stdout.decode().strip()
+
+
+def load_saved(run: Path, scratch: Path, branch: str) -> Evidence:
+    for name in (EVENTS, CLIENTS, ORIGIN):
+        if not (run / name).is_file():
+            raise TollgateError(f"{run} has no {name}: give a folder that `tollgate bench --out` wrote")
+    git = copy_origin(str(run / ORIGIN), scratch)
+    main = tip(git, branch)
+    events, clients = read_lines(run / EVENTS, Event), read_lines(run / CLIENTS, Exchange)
+    return Evidence(events, git, main, main, clients, read_ran([run / WORKERS]))
+
+
+def read_lines(path: Path, kind: type[Line]) -> list[Line]:
+    try:
+        return msgspec.json.Decoder(kind).decode_lines(path.read_bytes())
+    except msgspec.DecodeError as error:
+        raise TollgateError(f"{path}: {error}") from None
+
+
+def write_lines(path: Path, lines: Iterable[object]) -> None:
+    path.write_bytes(msgspec.json.Encoder().encode_lines(list(lines)))
+
+
+def read_ran(folders: Iterable[Path]) -> list[Ran]:
+    """Every worker log under `folders`. Copies may overlap, and a power loss may have torn a line."""
+    decoder = msgspec.json.Decoder(Ran)
+    lines: dict[Ran, None] = {}
+    for path in (path for folder in folders for path in _worker_logs(folder)):
+        for line in path.read_bytes().splitlines():
+            try:
+                lines[decoder.decode(line.lstrip(b"\0"))] = None
+            except msgspec.DecodeError:
+                continue
+    return list(lines)
+
+
+def _worker_logs(folder: Path) -> Iterator[Path]:
+    for where, below, files in os.walk(folder):
+        # A rotated log, `.1`, is the older one.
+        logs = sorted((name for name in files if "ran.jsonl" in name), reverse=True)
+        yield from (Path(where, name) for name in logs)
+        if "ran.jsonl" in files or "HEAD" in files:
+            below.clear()  # A worker's checkout or a git cache: large, and with no logs in it.

@@ -1,0 +1,226 @@
+"""What the record says happened. It only keeps the books: the checks are elsewhere."""
+
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from typing import Literal
+
+from tollgate.audit.evidence import Event
+
+State = Literal["queued", "merged", "failed", "withdrawn"]
+
+
+@dataclass(slots=True)
+class Change:
+    id: int
+    # None if it was approved in a part of the record that was trimmed.
+    approval: Event | None = None
+    urgent: bool = False
+    state: State = "queued"
+    # The record that ended it.
+    ending: Event | None = None
+    build: int | None = None
+    merged_as: str | None = None
+
+
+@dataclass(slots=True)
+class Candidate:
+    parent: int | None = None
+    change: int | None = None
+    tree: str | None = None
+    broken: str | None = None
+    voided: bool = False
+
+
+@dataclass(slots=True)
+class Era:
+    """A time in which only the gate moved main, with one job definition."""
+
+    landed: list[int] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class Build:
+    planned: Event
+    candidate: Candidate | None
+    # Main when it was planned: the candidate that stood for it, its era, and how much had landed in that.
+    root: int | None
+    era: Era
+    landed_before: int
+    started: Event | None = None
+    # The `shard_ended` records between its start and its end.
+    results: list[Event] = field(default_factory=list)
+    endings: list[Event] = field(default_factory=list)
+
+    @property
+    def state(self) -> str:
+        return self.endings[0]["state"] if self.endings else "running" if self.started else "waiting"
+
+    @property
+    def tree(self) -> str | None:
+        return self.candidate.tree if self.candidate else None
+
+    @property
+    def change(self) -> int | None:
+        return self.candidate.change if self.candidate else None
+
+
+@dataclass(slots=True)
+class Merge:
+    """A commit that the record says the gate put on main."""
+
+    commit: str
+    onto: str
+    step: Event
+    squashed: bool | None
+    landed: Event
+
+
+class History:
+    def __init__(self, trimmed: bool) -> None:
+        self.trimmed = trimmed
+        self.changes: dict[int, Change] = {}
+        self.queue: OrderedDict[int, None] = OrderedDict()
+        self.candidates: dict[int, Candidate] = {}
+        self.builds: dict[int, Build] = {}
+        self.merges: list[Merge] = []
+        # Landings that were intended, and have no outcome yet.
+        self.intents: dict[str, Event] = {}
+        self.main: str | None = None
+        self.first_main: str | None = None
+        self.root: int | None = None
+        self.era = Era()
+        self.epoch = 0
+        self.configured: Event | None = None
+        self.paused: Event | None = None
+        # Each time that main was found moved: the record's index, and the commits before and after.
+        self.outside_moves: list[tuple[int, str | None, str]] = []
+        self.restores: list[Event] = []
+
+    def apply(self, event: Event) -> None:
+        if handler := getattr(self, f"_on_{event['type']}", None):
+            handler(event)
+
+    def commit_of(self, change: int) -> str | None:
+        approval = self.changes[change].approval if change in self.changes else None
+        return approval["commit"] if approval else None
+
+    def path(self, build: Build) -> list[Candidate] | None:
+        """From main as it was at the build's planning, down to the build. None if there is no such way."""
+        path: list[Candidate] = []
+        at = build.planned["candidate"]
+        while at != build.root or at is None:
+            if at not in self.candidates or len(path) > len(self.candidates):
+                return None
+            path.append(self.candidates[at])
+            at = path[-1].parent
+        return path[::-1]
+
+    def _on_elected(self, event: Event) -> None:
+        self.epoch = event["epoch"]
+
+    def _on_configured(self, event: Event) -> None:
+        tree = self.candidates[self.root].tree if self.root in self.candidates else None
+        self.configured = event
+        self._begin_era(event["root"], tree)
+
+    def _on_main_moved(self, event: Event) -> None:
+        self.outside_moves.append((event["index"], self.main, event["commit"]))
+        self._see_main(event["commit"])
+        self._begin_era(event["root"], event["tree"])
+
+    def _on_restored(self, event: Event) -> None:
+        self.restores.append(event)
+
+    def _on_approved(self, event: Event) -> None:
+        id = event["approval"]["id"]
+        self.changes[id] = Change(id, event["approval"])
+        self.queue[id] = None
+
+    def _on_promoted(self, event: Event) -> None:
+        for id in reversed(event["changes"]):
+            self.changes.setdefault(id, Change(id)).urgent |= event["urgent"]
+            self.queue[id] = None
+            self.queue.move_to_end(id, last=False)
+
+    def _on_withdrawn(self, event: Event) -> None:
+        self._end(event["change"], "withdrawn", event)
+
+    def _on_arrived(self, event: Event) -> None:
+        self._end(event["change"], "merged", event, event.get("build"), event["merged_as"])
+
+    def _on_rejected(self, event: Event) -> None:
+        self._end(event["change"], "failed", event, event["build"])
+
+    def _on_extended(self, event: Event) -> None:
+        self.candidates[event["candidate"]] = Candidate(event["parent"], event["change"])
+
+    def _on_assembled(self, event: Event) -> None:
+        if candidate := self.candidates.get(event["candidate"]):
+            candidate.voided |= candidate.tree not in (None, event["tree"])
+            candidate.tree = event["tree"]
+
+    def _on_broken(self, event: Event) -> None:
+        if candidate := self.candidates.get(event["candidate"]):
+            candidate.broken = event["reason"]
+
+    def _on_voided(self, event: Event) -> None:
+        if candidate := self.candidates.get(event["candidate"]):
+            candidate.voided = True
+
+    def _on_planned(self, event: Event) -> None:
+        candidate = self.candidates.get(event["candidate"])
+        self.builds[event["build"]] = Build(event, candidate, self.root, self.era, len(self.era.landed))
+
+    def _on_started(self, event: Event) -> None:
+        if (build := self.builds.get(event["build"])) and not build.endings:
+            build.started, build.results = event, []
+
+    def _on_shard_ended(self, event: Event) -> None:
+        if (build := self.builds.get(event["build"])) and build.state == "running":
+            build.results.append(event)
+
+    def _on_build_ended(self, event: Event) -> None:
+        if build := self.builds.get(event["build"]):
+            build.endings.append(event)
+
+    def _on_landing_intended(self, event: Event) -> None:
+        self.intents[event["landing"]["id"]] = event["landing"]
+        self.first_main = self.first_main or event["landing"]["base"]
+
+    def _on_landing_cancelled(self, event: Event) -> None:
+        self.intents.pop(event["landing"], None)
+
+    def _on_landed(self, event: Event) -> None:
+        if landing := self.intents.pop(event["landing"], None):
+            squashed = self.configured["merge_method"] == "squash" if self.configured else None
+            onto = landing["base"]
+            for step, commit in zip(landing["steps"], event["commits"], strict=False):
+                self.merges.append(Merge(commit, onto, step, squashed, event))
+                for id in step["changes"]:
+                    self._end(id, "merged", event, step["build"], commit)
+                self.era.landed += step["changes"]
+                build, onto = self.builds.get(step["build"]), commit
+                self.root = build.planned["candidate"] if build else None
+        self._see_main(event["commits"][-1])
+
+    def _on_paused(self, event: Event) -> None:
+        self.paused = event
+
+    def _on_resumed(self, event: Event) -> None:
+        self.paused = None
+
+    def _see_main(self, commit: str) -> None:
+        self.main, self.first_main = commit, self.first_main or commit
+
+    def _begin_era(self, root: int, tree: str | None) -> None:
+        self.root, self.era = root, Era()
+        self.candidates[root] = Candidate(tree=tree)
+
+    def _end(
+        self, id: int, state: State, event: Event, build: int | None = None, merged_as: str | None = None
+    ) -> None:
+        change = self.changes.setdefault(id, Change(id))
+        change.state, change.ending, change.build, change.merged_as = state, event, build, merged_as
+        self.queue.pop(id, None)
+        if self.paused and self.paused.get("change") == id:
+            self.paused = None

@@ -1,0 +1,80 @@
+"""Questions to the audit's copy of the origin."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from tollgate.audit.shell import Git
+
+_TRAILER = "%(trailers:key={},valueonly,unfold,separator=%x2C)"
+_FORMAT = "--format=" + "%x00".join(
+    ("%H %T %P", *map(_TRAILER.format, ("Tollgate-Change", "Tollgate-Build")))
+)
+
+
+class Commit(NamedTuple):
+    id: str
+    tree: str
+    parents: list[str]
+    # From its trailers: each change's id and commit, and the build's id.
+    changes: list[tuple[str, ...]]
+    build: str
+
+
+class Origin:
+    def __init__(self, git: Git) -> None:
+        self._git = git
+
+    def present(self, ids: Iterable[str]) -> set[str]:
+        answers = self._git.lines("cat-file", "--batch-check", feed=_lines(ids))
+        return {answer.split()[0] for answer in answers if answer.split()[1] == "commit"}
+
+    def commits(self, ids: Iterable[str]) -> dict[str, Commit]:
+        """Those of `ids` that the origin has."""
+        present = self.present(ids)
+        return self._log("--no-walk=unsorted", "--stdin", feed=_lines(present)) if present else {}
+
+    def line(self, tip: str, since: str | None) -> dict[str, Commit]:
+        """The first-parent line of `tip`, newest first, without what `since` holds."""
+        return self._log(
+            "--first-parent", tip, *([f"^{since}"] if since and self.present([since]) else []), "--"
+        )
+
+    def holds(self, tip: str, commit: str) -> bool:
+        return self._git.attempt("merge-base", "--is-ancestor", commit, tip).returncode == 0
+
+    def merge_each(self, pairs: Sequence[tuple[str, str]]) -> list[str | None]:
+        """The tree that each merge gives, or None for a conflict."""
+        feed = _lines(f"{ours} {theirs}" for ours, theirs in pairs)
+        options = ("--stdin", "--name-only", "--no-messages", "--allow-unrelated-histories")
+        output = self._git.run("merge-tree", *options, feed=feed) if pairs else b""
+        # Each answer is: 1 if clean, the tree, the conflicted paths, and an empty field.
+        answers = [answer.split(b"\0") for answer in output.split(b"\0\0")[:-1]]
+        return [answer[1].decode() if answer[0] == b"1" else None for answer in answers]
+
+    def merge_in_turn(self, onto: str, commits: Sequence[str], squashed: set[str]) -> str | None:
+        """As `merge_each`, for several commits. Those in `squashed` count as ancestors of `onto`."""
+        tree: str | None = self._git.line("rev-parse", f"{onto}^{{tree}}")
+        for commit in commits:
+            if hidden := squashed.intersection(self._git.lines("rev-list", f"{onto}..{commit}")) - {commit}:
+                onto = self._commit(str(tree), onto, *sorted(hidden))
+            if not (tree := self.merge_each([(onto, commit)])[0]):
+                return None
+            onto = self._commit(tree, onto, commit)
+        return tree
+
+    def _commit(self, tree: str, *parents: str) -> str:
+        options = [word for parent in parents for word in ("-p", parent)]
+        return self._git.line("commit-tree", "--no-gpg-sign", "-m", "audit", *options, tree)
+
+    def _log(self, *arguments: str, feed: bytes = b"") -> dict[str, Commit]:
+        commits = {}
+        for line in self._git.run("log", "--no-show-signature", _FORMAT, *arguments, feed=feed).splitlines():
+            head, changes, build = line.decode(errors="replace").split("\0")
+            id, tree, *parents = head.split()
+            named = [tuple(change.split()[:2]) for change in changes.split(",") if change]
+            commits[id] = Commit(id, tree, parents, named, build)
+        return commits
+
+
+def _lines(lines: Iterable[str]) -> bytes:
+    return "".join(f"{line}\n" for line in lines).encode()

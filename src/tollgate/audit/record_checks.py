@@ -1,0 +1,195 @@
+"""Checks of each decision in the record against what the record said before it."""
+
+from collections.abc import Sequence
+from itertools import islice
+
+from tollgate.audit.evidence import Event
+from tollgate.audit.findings import Findings
+from tollgate.audit.history import Build, History
+from tollgate.errors import TollgateError
+
+TRIMMED = "the record's start was trimmed"
+
+
+def replay(events: Sequence[Event], findings: Findings) -> History:
+    history = History(trimmed=bool(events) and events[0].get("index") != 1)
+    checker = _Checker(history, findings)
+    for event in events:
+        try:
+            checker.check(event)
+            history.apply(event)
+        except (KeyError, TypeError, IndexError) as error:
+            raise TollgateError(
+                f"record {event.get('index')} is malformed or of a newer format: {error!r}"
+            ) from None
+    return history
+
+
+class _Checker:
+    def __init__(self, history: History, findings: Findings) -> None:
+        self._history = history
+        self._require = findings.require
+        self._skip = findings.skip
+        self._index: int | None = None
+        self._keys: set[str] = set()
+        self._last_id = 0
+
+    def check(self, event: Event) -> None:
+        if self._index is not None:
+            follows = event["index"] == self._index + 1
+            self._require("record", follows, f"record {event['index']} comes after record {self._index}")
+        self._index = event["index"]
+        match event["type"]:
+            case "elected":
+                epoch, before = event["epoch"], self._history.epoch
+                self._require("epoch", epoch > before, f"epoch {epoch} began after epoch {before}")
+            case "approved":
+                self._approval(event["approval"])
+            case "withdrawn" | "arrived":
+                self._still_queued(event["change"])
+            case "planned" if self._history.main:
+                on_main = event["base"] == self._history.main
+                self._require("same-base", on_main, f"build {event['build']} names a base that was not main")
+            case "build_ended" if event["state"] == "passed":
+                self._pass(event["build"])
+            case "landing_intended":
+                self._intent(event["landing"])
+            case "landed":
+                self._landing(event)
+            case "rejected":
+                self._rejection(event)
+
+    def _approval(self, approval: Event) -> None:
+        id, key = approval["id"], approval["key"]
+        fresh = id not in self._history.changes and key not in self._keys
+        self._require("once", fresh, f"change {id} reuses an id, or the key {key!r}")
+        # A restore brings approvals back in the order of their places.
+        if not self._history.restores:
+            self._require(
+                "order", id > self._last_id, f"change {id} was approved after change {self._last_id}"
+            )
+        self._keys.add(key)
+        self._last_id = id
+
+    def _still_queued(self, id: int) -> None:
+        if change := self._history.changes.get(id):
+            self._require("once", change.state == "queued", f"change {id} ends again: it was {change.state}")
+        else:
+            self._unknown(f"change {id}")
+
+    def _at_the_front(self, ids: list[int]) -> None:
+        queue = self._history.queue
+        known = [id for id in ids if id in queue]
+        front = list(islice(queue, len(known)))
+        self._require("order", known == front, f"changes {known} got their verdict, but {front} were first")
+
+    def _pass(self, id: int) -> None:
+        if not (build := self._build(id)):
+            return
+        if not self._require("void", not build.endings, f"build {id} passed after it was {build.state}"):
+            return
+        results = self._own_results(build)
+        passed = {result["shard"] for result in results if result["outcome"] == "passed"}
+        missing = set(range(build.planned["shards"])) - passed
+        missing |= {result["shard"] for result in results if result["outcome"] != "passed"}
+        self._require("shards", not missing, f"build {id} passed without its shards {sorted(missing)}")
+
+    def _own_results(self, build: Build) -> list[Event]:
+        """Those that came from the shard's own seat, for the build's own tree."""
+        seats = dict(enumerate(seat["worker"] for seat in build.started["seats"])) if build.started else {}
+        return [
+            result
+            for result in (event["result"] for event in build.results)
+            if seats.get(result["shard"]) == result["worker"] and result["tree"] == build.tree
+        ]
+
+    def _intent(self, landing: Event) -> None:
+        history, name = self._history, f"landing {landing['id']}"
+        ids = [id for step in landing["steps"] for id in step["changes"]]
+        self._at_the_front(ids)
+        if history.main:
+            self._require("same-base", landing["base"] == history.main, f"{name} is not on top of main")
+        urgent = all(id not in history.changes or history.changes[id].urgent for id in ids)
+        self._require("paused", urgent or not history.paused, f"{name} began while an admin's pause held")
+
+    def _landing(self, event: Event) -> None:
+        history, name = self._history, f"landing {event['landing']}"
+        landing = history.intents.get(event["landing"])
+        if not landing and history.trimmed and not history.first_main:
+            self._skip(TRIMMED)
+            return
+        intended = landing and len(landing["steps"]) == len(event["commits"])
+        if (
+            not self._require("intent", intended, f"{name} was pushed with no intent on record")
+            or not landing
+        ):
+            return
+        earlier: list[int] = []
+        for step in landing["steps"]:
+            for id in step["changes"]:
+                self._still_queued(id)
+            earlier += step["changes"]
+            if build := self._build(step["build"]):
+                what = f"changes {step['changes']} landed on build {step['build']}"
+                passed = build.state == "passed" and build.planned["kind"] == "chain"
+                self._require(
+                    "passed", passed, f"{what}, a {build.planned['kind']} build that was {build.state}"
+                )
+                self._require("tree", step["tree"] == build.tree, f"{what}, which tested another tree")
+                self._exact("same-base", build, earlier, what)
+
+    def _rejection(self, event: Event) -> None:
+        history, id = self._history, event["change"]
+        what = f"change {id} was failed by build {event['build']}"
+        self._still_queued(id)
+        self._at_the_front([id])
+        if history.main:
+            self._require("prefix", event["main"] == history.main, f"{what} while main was another commit")
+        if not (build := self._build(event["build"])) or not build.candidate:
+            return
+        cause = build.candidate.broken or any(r["outcome"] != "passed" for r in self._own_results(build))
+        failed = build.state == "failed" and build.planned["kind"] == "chain" and cause
+        self._require("failed", failed, f"{what}, which is no chain build with a failure of its own")
+        self._exact("prefix", build, [id], what)
+        if build.candidate.broken == "parent":
+            self._lost_parent(id, what)
+
+    def _lost_parent(self, id: int, what: str) -> None:
+        changes = self._history.changes
+        approval = changes[id].approval if id in changes else None
+        parents = [*approval.get("needs", ()), *filter(None, [approval.get("after")])] if approval else []
+        lost = any(
+            parent in changes and changes[parent].state in ("failed", "withdrawn") for parent in parents
+        )
+        if not lost and (self._history.trimmed or self._history.restores):
+            self._skip(TRIMMED)
+        else:
+            self._require("parent", lost, f"{what} for a parent, but no parent of it failed or was withdrawn")
+
+    def _exact(self, check: str, build: Build, ending: list[int], what: str) -> None:
+        """The build must hold what has landed since it was planned, then `ending`, and nothing else."""
+        history = self._history
+        path = history.path(build)
+        ended_again = any(event["state"] in ("cancelled", "lost") for event in build.endings)
+        other_job = history.configured and history.configured["job"] != build.planned["job"]
+        void = ended_again or other_job or build.era is not history.era or any(c.voided for c in path or ())
+        self._require("void", not void, f"{what}, which was void")
+        if path is None and history.trimmed:
+            self._skip(TRIMMED)
+            return
+        held = [candidate.change for candidate in path or ()]
+        expected = build.era.landed[build.landed_before :] + ending
+        self._require(check, held == expected, f"{what}, which held {held[-8:]} and not {expected[-8:]}")
+
+    def _build(self, id: int) -> Build | None:
+        build = self._history.builds.get(id)
+        if build and build.candidate:
+            return build
+        self._unknown(f"build {id}")
+        return None
+
+    def _unknown(self, what: str) -> None:
+        if self._history.trimmed:
+            self._skip(TRIMMED)
+        else:
+            self._require("record", False, f"record {self._index} rests on {what}, which is not on record")

@@ -1,0 +1,99 @@
+"""`tollgate audit`."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+
+import click
+
+from tollgate.audit import checks, evidence
+from tollgate.audit.evidence import Evidence
+from tollgate.audit.findings import CHECKS, PROMISES, Findings
+from tollgate.cli.connection import Gate, find_gate
+from tollgate.cli.options import FOLDER, json_option
+from tollgate.cli.output import print_json, print_table, progress, say
+from tollgate.config import load_config
+from tollgate.errors import TollgateError
+from tollgate.local.layout import CONFIG_FILE
+
+MOST_SHOWN = 50
+
+
+@click.command()
+@click.option(
+    "--dir", "folder", type=FOLDER, help="A gate that `up` started. Otherwise TOLLGATE_URL names it."
+)
+@click.option("--repo", help="The origin's URL or path. Needed with TOLLGATE_URL.")
+@click.option("--branch", help="The gated branch.  [default: main, or the one that --dir has]")
+@click.option("--run", type=FOLDER, help="Audit what `tollgate bench --out` saved. No gate is needed.")
+@click.option(
+    "--worker-logs",
+    multiple=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A folder with workers' ran.jsonl files anywhere under it. May be repeated.",
+)
+@json_option
+def audit(
+    folder: Path | None,
+    repo: str | None,
+    branch: str | None,
+    run: Path | None,
+    worker_logs: tuple[Path, ...],
+    as_json: bool,
+) -> None:
+    """Check the five promises from the gate's record and from git itself. Exits 1 on a breach."""
+    if run and (folder or repo):
+        raise TollgateError("--run brings its own record and origin: leave out --dir and --repo")
+    with tempfile.TemporaryDirectory(prefix="tollgate-audit-") as scratch, progress() as show:
+        show("reading the record and the origin")
+        if run:
+            seen = evidence.load_saved(run, Path(scratch), branch or "main")
+        else:
+            seen = _read_live(find_gate(folder), repo, branch, Path(scratch))
+        logs = [*worker_logs, *([folder / "nodes"] if folder else [])]
+        seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
+        show(f"checking {len(seen.events)} records")
+        _, findings = checks.audit(seen)
+    if as_json:
+        counts = {"checked": dict(findings.checked), "unchecked": dict(findings.unchecked)}
+        print_json({"violations": len(findings.breaches), "breaches": findings.breaches, **counts})
+    else:
+        print_findings(findings)
+    if findings.breaches:
+        raise SystemExit(1)
+
+
+def print_findings(findings: Findings) -> None:
+    rows = []
+    for number, promise in PROMISES.items():
+        checked = sum(count for check, count in findings.checked.items() if CHECKS[check] == number)
+        broken = sum(breach.promise == number for breach in findings.breaches)
+        rows.append((f"{number}. {promise}", checked, f"BROKEN ({broken})" if broken else "kept"))
+    print_table(("promise", "checks", "result"), rows)
+    for why, count in findings.unchecked.items():
+        say(f"{count} checks could not be made: {why}")
+    for breach in findings.breaches[:MOST_SHOWN]:
+        say(str(breach))
+    if len(findings.breaches) > MOST_SHOWN:
+        say(f"and {len(findings.breaches) - MOST_SHOWN} more: --json lists them all")
+
+
+def _read_live(gate: Gate, repo: str | None, branch: str | None, scratch: Path) -> Evidence:
+    if gate.folder:
+        configured = load_config(gate.folder / CONFIG_FILE).repo
+        repo, branch = repo or configured.url, branch or configured.branch
+    if not repo:
+        raise TollgateError(
+            "which origin? Give --repo, so that the audit need not take the gate's word for it"
+        )
+
+    async def read_record() -> list[evidence.Event]:
+        async with gate.client() as client:
+            return [event async for page in evidence.read_events(client, 0) for event in page]
+
+    # The gate keeps working meanwhile, so the origin is read both before and after the record.
+    git = evidence.copy_origin(repo, scratch)
+    earlier_main = evidence.tip(git, branch or "main")
+    events = asyncio.run(read_record())
+    git.run("fetch", "--quiet", "origin")
+    return Evidence(events, git, evidence.tip(git, branch or "main"), earlier_main)

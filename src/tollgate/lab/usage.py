@@ -1,0 +1,99 @@
+"""The CPU and memory of each role of a local cluster. A process counts with all that it has started."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+
+import msgspec
+import psutil
+
+from tollgate.local.cluster import LocalCluster
+
+SAMPLE_SECONDS = 5.0
+
+
+class RoleUsage(msgspec.Struct, kw_only=True):
+    processes: int
+    # Averaged over the run: all processes together, and the busiest one.
+    cores: float
+    busiest_cores: float
+    # The most that one process used between two samples.
+    peak_cores: float
+    # The largest resident size of one process, shared pages included.
+    peak_mib: int
+
+
+@dataclass
+class _Account:
+    role: str
+    pid: int = 0
+    last_cpu: float = 0.0
+    cpu: float = 0.0
+    peak_cores: float = 0.0
+    peak_bytes: int = 0
+
+
+class UsageMeter:
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._hosts = [node for node in cluster.nodes() if node.name == node.host]
+        self._accounts = {node.name: _Account(node.role) for node in self._hosts}
+        self._began = self._sampled = time.monotonic()
+        self._sample()
+        for account in self._accounts.values():
+            account.cpu = account.peak_cores = 0.0
+
+    async def watch(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_SECONDS)
+            await asyncio.to_thread(self._sample)
+
+    def totals(self) -> dict[str, RoleUsage]:
+        self._sample()
+        seconds = self._sampled - self._began
+        by_role = defaultdict(list)
+        for account in self._accounts.values():
+            by_role[account.role].append(account)
+        return {
+            role: RoleUsage(
+                processes=len(accounts),
+                cores=round(sum(each.cpu for each in accounts) / seconds, 3),
+                busiest_cores=round(max(each.cpu for each in accounts) / seconds, 3),
+                peak_cores=round(max(each.peak_cores for each in accounts), 3),
+                peak_mib=max(each.peak_bytes for each in accounts) >> 20,
+            )
+            for role, accounts in by_role.items()
+        }
+
+    def _sample(self) -> None:
+        table = {process.pid: process for process in psutil.process_iter(["ppid"])}
+        children = defaultdict(list)
+        for process in table.values():
+            children[process.info["ppid"]].append(process)
+        since, self._sampled = self._sampled, time.monotonic()
+        for node in self._hosts:
+            if node.pid not in table:
+                continue
+            family = [table[node.pid]]
+            for process in family:
+                family.extend(children[process.pid])
+            cpu, size = _measure(family)
+            account = self._accounts[node.name]
+            if account.pid != node.pid:
+                account.pid, account.last_cpu = node.pid, 0.0
+            used = max(0.0, cpu - account.last_cpu)
+            account.last_cpu += used
+            account.cpu += used
+            account.peak_cores = max(account.peak_cores, used / max(self._sampled - since, SAMPLE_SECONDS))
+            account.peak_bytes = max(account.peak_bytes, size)
+
+
+def _measure(family: list[psutil.Process]) -> tuple[float, int]:
+    cpu, size = 0.0, 0
+    for process in family:
+        with contextlib.suppress(psutil.Error):
+            times = process.cpu_times()
+            cpu += times.user + times.system + times.children_user + times.children_system
+            size += process.memory_info().rss
+    return cpu, size
