@@ -1,8 +1,9 @@
 """How a client command finds the gate."""
 
+import asyncio
 import functools
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -12,6 +13,10 @@ from tollgate.cli.options import json_option
 from tollgate.client import Client
 from tollgate.errors import TollgateError
 from tollgate.tokens import Tokens
+
+POLL_SECONDS = 0.25
+
+change_argument = click.argument("change", metavar="ID", type=click.IntRange(min=1))
 
 
 class Gate(NamedTuple):
@@ -59,3 +64,13 @@ def gate_options(command: Callable[..., None]) -> Callable[..., None]:
         command(gate=find_gate(folder, as_json), **arguments)
 
     return connected
+
+
+def gate_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    """`gate_options` for a coroutine."""
+
+    @functools.wraps(command)
+    def run(**arguments: Any) -> None:
+        asyncio.run(command(**arguments))
+
+    return gate_options(run)

@@ -17,12 +17,12 @@ SECTIONS = {
     "Merge changes": {
         "approve": ("changes", "Queue a commit for main."),
         "withdraw": ("changes", "Take an approval back."),
-        "status": ("changes", "Show the gate and its queue."),
-        "show": ("changes", "Explain one change."),
-        "logs": ("changes", "Print the job output of a change."),
+        "status": ("queries", "Show the gate and its queue."),
+        "show": ("queries", "Explain one change."),
+        "logs": ("logs", "Print the job output of a change."),
     },
     "Run the gate": {
-        "promote": ("admin", "Move a change to the front."),
+        "promote": ("changes", "Move a change to the front."),
         "pause": ("admin", "Stop merging."),
         "resume": ("admin", "Merge again."),
         "machines": ("admin", "List the worker machines."),

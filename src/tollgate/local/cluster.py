@@ -225,7 +225,7 @@ class LocalCluster:
         reads: dict[Role, object] = {
             "coordinator": config,
             "cell": (config.cluster.cells, config.security, config.retention),
-            "store": (config.cluster.stores, config.security),
+            "store": (config.cluster.stores, config.cluster.store_quota_mib, config.security),
         }
         settings = (VERSION, layout.command(self.folder, config, hosted), reads.get(hosted[0].role))
         return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()[:16]

@@ -1,0 +1,118 @@
+"""Approving a change, and taking it back."""
+
+import asyncio
+import math
+import re
+import subprocess
+import time
+import uuid
+from typing import Any
+
+import click
+
+from tollgate.cli.connection import POLL_SECONDS, Gate, change_argument, gate_command
+from tollgate.cli.output import print_json, progress, say
+from tollgate.cli.wording import standing
+from tollgate.errors import TollgateError, Unavailable
+
+FULL_ID = re.compile(r"[0-9a-fA-F]{40}")
+
+
+@click.command()
+@click.argument("rev")
+@click.option("--wait", is_flag=True, help="Wait for the verdict. Exits 0 only if the change merged.")
+@click.option(
+    "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help="Stop waiting after this long."
+)
+@click.option("--after", type=int, metavar="ID", help="Land only if that change has landed.")
+@click.option("--key", help="The same key always gives the same change.  [default: a new one]")
+@click.option("--author", help="Shown in the queue.  [default: the commit's]")
+@click.option("--title", help="Shown in the queue.  [default: the commit's subject]")
+@gate_command
+async def approve(
+    gate: Gate, rev: str, wait: bool, timeout: float | None, key: str | None, **fields: Any
+) -> None:
+    """Queue the commit REV, with all the commits between main and it.
+
+    REV is a full commit id, or any name for one in the clone that you are in. Push it first. The approval is
+    of that one commit: whatever is pushed to its branch later is not approved.
+    """
+    commit, ref = resolve(rev)
+    key = uuid.uuid4().hex if key is None else key
+    body = {name: value for name, value in (fields | {"ref": ref}).items() if value is not None}
+    async with gate.client(patience=30) as client:
+        try:
+            change = await client.call("POST", "/v1/changes", body | {"commit": commit, "key": key})
+        except Unavailable as error:
+            raise Unavailable(f"{error}. It may have been queued: try again with --key {key}") from None
+    if not gate.as_json:
+        covers = len(change["covers"])
+        size = "" if covers == 1 else f" ({covers} commits)"
+        say(f"Approved {commit[:12]} as change {change['id']}{size}: {change['title']}")
+    if wait or timeout is not None:
+        change = await _verdict(gate, change, time.monotonic() + (math.inf if timeout is None else timeout))
+    _print_change(gate, change)
+    if (wait or timeout is not None) and change["state"] != "merged":
+        raise SystemExit(1)
+
+
+@click.command()
+@change_argument
+@gate_command
+async def withdraw(gate: Gate, change: int) -> None:
+    """Take the approval of change ID back. Once this succeeds, that approval can't land."""
+    async with gate.client() as client:
+        _print_change(gate, await client.call("DELETE", f"/v1/changes/{change}"))
+
+
+@click.command()
+@change_argument
+@click.option("--urgent", is_flag=True, help="Let it land even while an admin has paused merging.")
+@gate_command
+async def promote(gate: Gate, change: int, urgent: bool) -> None:
+    """Move change ID, and its queued parents, to the front. The changes that it passes are rebuilt."""
+    async with gate.client() as client:
+        _print_change(gate, await client.call("POST", f"/v1/changes/{change}/promote", {"urgent": urgent}))
+
+
+def resolve(rev: str) -> tuple[str, str | None]:
+    """The commit that `rev` names, and the ref if it is one."""
+    if FULL_ID.fullmatch(rev):
+        return rev.lower(), None
+
+    def parse(*arguments: str) -> subprocess.CompletedProcess[str]:
+        command = ["git", "rev-parse", "--quiet", "--verify", *arguments]
+        return subprocess.run(command, capture_output=True, text=True, errors="replace")
+
+    found = parse("--end-of-options", f"{rev}^{{commit}}")
+    if found.returncode:
+        why = found.stderr.partition("\n")[0].removeprefix("fatal: ") or "this clone has no such commit"
+        raise TollgateError(f"can't resolve {rev}: {why}. Fetch it, or give the full commit id")
+    return found.stdout.strip(), parse("--symbolic-full-name", "--end-of-options", rev).stdout.strip() or None
+
+
+async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[str, Any]:
+    """The change once it has ended, or as it is at the deadline. An outage of the gate is waited out."""
+    started = time.monotonic()
+    async with gate.client(patience=0) as client:
+        with progress() as report:
+            while change["state"] == "queued" and (now := time.monotonic()) < deadline:
+                # Quick at first, for short jobs, and gentle on a gate that hundreds wait on.
+                await asyncio.sleep(min(POLL_SECONDS + (now - started) / 50, 5, deadline - now))
+                try:
+                    change = await client.get(f"/v1/changes/{change['id']}")
+                except Unavailable as error:
+                    report(f"Still trying to reach the gate: {error}")
+                else:
+                    if change["state"] == "queued":
+                        report(standing(change))
+    return change
+
+
+def _print_change(gate: Gate, change: dict[str, Any]) -> None:
+    if gate.as_json:
+        print_json(change)
+        return
+    say(standing(change))
+    if change["state"] == "failed":
+        say(f"See `tollgate show {change['id']}` and `tollgate logs {change['id']}`.")

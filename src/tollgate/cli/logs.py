@@ -1,0 +1,122 @@
+"""`tollgate logs`: what a change's jobs printed."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from typing import Any, NamedTuple
+
+import click
+
+from tollgate.cli.connection import POLL_SECONDS, Gate, gate_command
+from tollgate.cli.output import harmless, print_json, say
+from tollgate.cli.wording import standing
+from tollgate.client import Client
+from tollgate.errors import TollgateError
+
+Build = dict[str, Any]
+
+
+class Piece(NamedTuple):
+    build: Build
+    shard: int
+    text: str
+
+
+@click.command()
+@click.argument("number", metavar="ID", type=click.IntRange(min=1))
+@click.option("--follow", "-f", is_flag=True, help="Print output as it comes, through rebuilds.")
+@click.option(
+    "--shard", type=click.IntRange(min=0), help="Only this shard.  [default: those that failed, else all]"
+)
+@click.option("--build", "of_build", is_flag=True, help="ID is a build's, as `show` lists them.")
+@gate_command
+async def logs(gate: Gate, number: int, follow: bool, shard: int | None, of_build: bool) -> None:
+    """Print the job output of change ID: from its deciding build, or else from its latest.
+
+    With --json it prints one object, or with --follow one for each piece of output.
+    """
+    async with gate.client(patience=60 if follow else 10) as client:
+        if of_build:
+            pieces = _of_build(client, await client.get(f"/v1/builds/{number}"), shard, follow)
+        else:
+            pieces = _of_change(client, number, shard, follow)
+        if not gate.as_json:
+            await _print_text(pieces)
+        elif follow:
+            async for piece in pieces:
+                print_json({"build": piece.build["id"], "shard": piece.shard, "text": piece.text})
+        else:
+            found = [piece async for piece in pieces]
+            shards = [
+                {"shard": each, "text": "".join(piece.text for piece in found if piece.shard == each)}
+                for each in sorted({piece.shard for piece in found})
+            ]
+            print_json({"build": found[0].build["id"] if found else None, "shards": shards})
+
+
+async def _of_change(client: Client, change: int, shard: int | None, follow: bool) -> AsyncIterator[Piece]:
+    shown: set[int] = set()
+    while True:
+        story = await client.get(f"/v1/changes/{change}/story")
+        view, build = story["change"], _most_telling(story)
+        if build and build["id"] not in shown:
+            shown.add(build["id"])
+            async for piece in _of_build(client, build, shard, follow):
+                yield piece
+            if follow:
+                continue
+        passed = build and build["kind"] == "chain" and view["phase"] in ("passed", "landing")
+        if not follow or view["state"] != "queued" or passed:
+            break
+        await asyncio.sleep(2 * POLL_SECONDS)
+    if not shown:
+        say(f"No job ran for this. {standing(view)}", err=True)
+    elif follow:
+        say(standing(view), err=True)
+
+
+def _most_telling(story: dict[str, Any]) -> Build | None:
+    view = story["change"]
+    started: dict[int, Build] = {build["id"]: build for build in story["builds"] if build["shards"]}
+    if view["build"]:
+        return started.get(view["build"])
+    return started.get(view["current_build"]) or next(reversed(started.values()), None)
+
+
+async def _of_build(client: Client, build: Build, shard: int | None, follow: bool) -> AsyncIterator[Piece]:
+    while follow and build["state"] == "waiting":
+        await asyncio.sleep(POLL_SECONDS)
+        build = await client.get(f"/v1/builds/{build['id']}")
+    if not (shards := build["shards"]):
+        raise TollgateError(f"no job has run for build {build['id']}: its state is {build['state']}")
+    if shard is not None and shard >= len(shards):
+        raise TollgateError(f"build {build['id']} has only shards 0 to {len(shards) - 1}")
+    failed = [each["shard"] for each in shards if each["outcome"] not in (None, "passed")]
+    offsets = dict.fromkeys([shard] if shard is not None else failed or range(len(shards)), 0)
+    while True:
+        # Read before the logs, so that the last round has all that was printed.
+        live = follow and (await client.get(f"/v1/builds/{build['id']}"))["state"] == "running"
+        for number in offsets:
+            while True:
+                chunk = await client.get(
+                    f"/v1/builds/{build['id']}/log", shard=number, offset=offsets[number]
+                )
+                offsets[number] = chunk["next"]
+                if not chunk["text"]:
+                    break
+                yield Piece(build, number, chunk["text"])
+        if not live:
+            return
+        await asyncio.sleep(POLL_SECONDS)
+
+
+async def _print_text(pieces: AsyncIterator[Piece]) -> None:
+    """Headings go to standard error, as `tail` would print them."""
+    source, line_open = None, False
+    async for build, shard, text in pieces:
+        if source != (build["id"], shard):
+            source, seat = (build["id"], shard), build["shards"][shard]
+            click.echo("\n" * line_open, nl=False)
+            say(f"==> build {build['id']}, shard {shard} ({seat['job']}, on {seat['worker']}) <==", err=True)
+        click.echo(harmless(text), nl=False)
+        line_open = not text.endswith("\n")
+    click.echo("\n" * line_open, nl=False)

@@ -1,0 +1,146 @@
+"""Looking at the gate: the queue, and one change's story."""
+
+import time
+from collections.abc import Mapping
+from typing import Any
+
+import click
+
+from tollgate.cli.connection import Gate, change_argument, gate_command
+from tollgate.cli.output import duration, harmless, print_json, print_table, say
+from tollgate.cli.wording import outcome, prefix, standing
+
+TITLE_WIDTH = 60
+
+
+@click.command()
+@click.option("--author", help="List only this author's changes.")
+@click.option("--limit", default=20, type=click.IntRange(1, 500), help="How many changes to list.")
+@click.option("--ended", is_flag=True, help="List the latest verdicts instead of the queue.")
+@gate_command
+async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> None:
+    """Show who leads, whether and why merging is paused, the pool, and the front of the queue."""
+    async with gate.client(patience=3) as client:
+        summary = await client.get("/v1/status")
+        page: dict[str, Any] = {"changes": [], "total": 0}
+        if summary["leader"]:
+            page = await client.get(
+                "/v1/changes", author=author, limit=limit, state="ended" if ended else None
+            )
+    if gate.as_json:
+        print_json(summary | {"changes": page["changes"]})
+        return
+    _print_summary(summary)
+    if not (changes := page["changes"]):
+        return
+    click.echo()
+    if ended:
+        print_table(["id", "verdict", "waited", "author", "title"], map(_ended_row, changes))
+    else:
+        print_table(["#", "id", "phase", "waited", "expected", "author", "title"], map(_queued_row, changes))
+    if more := page["total"] - len(changes):
+        say(f"... and {more:,} more: see --limit and --author.")
+
+
+@click.command()
+@change_argument
+@gate_command
+async def show(gate: Gate, change: int) -> None:
+    """Explain change ID: what it waits for, each build and why it ended, and the build that decided it."""
+    async with gate.client() as client:
+        story = await client.get(f"/v1/changes/{change}/story")
+    if gate.as_json:
+        print_json(story["change"] | {"builds": story["builds"], "evidence": story["evidence"]})
+        return
+    view, builds = story["change"], story["builds"]
+    say(standing(view))
+    click.echo()
+    print_table([], [(name, value) for name, value in _facts(view).items() if value])
+    if story["evidence"]:
+        click.echo("\nIt is likely to fail:")
+        print_table([], [("-", sentence) for sentence in story["evidence"]])
+    if builds:
+        click.echo()
+        heads = ["build", "kind", "state", "took", "built on", "started because", "outcome"]
+        print_table(heads, [_build_row(build, view) for build in builds])
+    for build in builds:
+        if build["id"] == view["build"]:
+            _print_decider(build)
+
+
+def _print_summary(summary: Mapping[str, Any]) -> None:
+    rows = [("merging", f"PAUSED: {summary['paused']}" if summary["paused"] else "yes")]
+    rows.append(("leader", summary["leader"] or "none"))
+    if summary["leader"]:
+        workers, builds = summary["workers"], summary["builds_running"]
+        rows += [
+            (summary["branch"], f"{(summary['main'] or '?')[:12]}, health {summary['main_health']}"),
+            (
+                "queue",
+                f"{summary['queued']:,} queued, window {summary['window']}, policy {summary['policy']}",
+            ),
+            ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
+            ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
+        ]
+    if fix := summary["likely_fix"]:
+        rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}"))
+    print_table([], rows + [("notice", notice) for notice in summary["notices"]])
+
+
+def _queued_row(change: Mapping[str, Any]) -> list[object]:
+    phase = f"{change['phase']}{', suspect' * change['suspect']}{', urgent' * change['urgent']}"
+    return [change["position"], change["id"], phase, _waited(change), _expected(change), *_names(change)]
+
+
+def _ended_row(change: Mapping[str, Any]) -> list[object]:
+    verdict = ": ".join(filter(None, [change["state"], change["reason"]]))
+    return [change["id"], verdict, _waited(change), *_names(change)]
+
+
+def _names(change: Mapping[str, Any]) -> list[str]:
+    texts = change["author"], change["title"]
+    return [text if len(text) <= TITLE_WIDTH else text[: TITLE_WIDTH - 3] + "..." for text in texts]
+
+
+def _waited(change: Mapping[str, Any]) -> str | None:
+    return duration((change["ended_at"] or time.time()) - change["approved_at"])
+
+
+def _expected(change: Mapping[str, Any]) -> str | None:
+    return f"in {duration(change['expected_at'] - time.time())}" if change["expected_at"] else None
+
+
+def _facts(change: Mapping[str, Any]) -> dict[str, object]:
+    covers = change["covers"]
+    more = f" and {len(covers) - 8} more" if len(covers) > 8 else ""
+    return {
+        "title": change["title"],
+        "author": change["author"],
+        "commit": change["commit"],
+        "ref": change["ref"],
+        "covers": len(covers) > 1 and " ".join(commit[:8] for commit in covers[:8]) + more,
+        "after": change["after"] and f"change {change['after']}",
+        "urgent": change["urgent"] and "yes",
+        "approved": time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(change["approved_at"])),
+        "waited": _waited(change),
+        "expected": _expected(change),
+    }
+
+
+def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[object]:
+    took = build["started_at"] and duration((build["ended_at"] or time.time()) - build["started_at"])
+    kind = build["kind"] + (f" of {build['change']}" if build["change"] not in (change["id"], None) else "")
+    return [build["id"], kind, build["state"], took, prefix(build), build["why"], outcome(build)]
+
+
+def _print_decider(build: Mapping[str, Any]) -> None:
+    click.echo()
+    tree = f", as tree {build['tree']}" if build["tree"] else ""
+    say(f"Build {build['id']} decided it, on {prefix(build)}{tree}.")
+    if build["conflicts"]:
+        print_table([], [("conflict", path) for path in build["conflicts"]])
+    for shard in build["shards"]:
+        if shard["outcome"] not in (None, "passed"):
+            say(f"Shard {shard['shard']} ({shard['job']}, on {shard['worker']}): {shard['outcome']}")
+            for line in harmless(shard["excerpt"]).splitlines():
+                click.echo(f"  | {line}")
