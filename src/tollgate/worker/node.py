@@ -28,7 +28,7 @@ class Node:
     def __init__(self, name: str, host: Host, cells: Sequence[str]) -> None:
         self._name = name
         self._host = host
-        self._uplink = Uplink(cells, host.session, host.tokens)
+        self._uplink = Uplink(self, cells, host.session, host.tokens)
         self._boot = secrets.token_hex(8)
         self._serial = 0
         self._held: Held | None = None
@@ -40,14 +40,14 @@ class Node:
     async def run(self) -> None:
         History(self._host.dir / self._name, self._name).note("boot")
         try:
-            await self._uplink.run(self._report, self._obey, self._interrupt)
+            await self._uplink.run()
         finally:
-            self._interrupt()
+            self.interrupt()
             for shipment in self._shipments:
                 shipment.cancel()
             await asyncio.gather(*filter(None, [self._work]), *self._shipments, return_exceptions=True)
 
-    def _report(self) -> Report:
+    def report(self) -> Report:
         self._serial += 1
         return Report(
             worker=self._name,
@@ -57,21 +57,25 @@ class Node:
             held=self._held,
         )
 
-    def _obey(self, order: Start | Stop) -> None:
+    def obey(self, order: Start | Stop) -> None:
         if isinstance(order, Start):
             if self._held is None:
                 self._held, self._stopped = order.held, False
                 self._work = asyncio.create_task(self._serve(order))
                 self._work.add_done_callback(self._work_ended)
-            self._uplink.send(self._report())
+            self._uplink.send(self.report())
         elif self._held and self._held.build == order.build:
             self._stopped = True
             if self._work:
-                self._interrupt()
+                self.interrupt()
             else:
                 self._hold(None)
 
-    def _interrupt(self) -> None:
+    def left(self, cell: str) -> None:
+        # A download from a frozen cell would keep this machine's other fetches waiting.
+        self._host.cache.abandon(cell)
+
+    def interrupt(self) -> None:
         """Kills the job, if one is running. Only once: a second cancellation would cut its clean-up short."""
         if self._work and not self._work.cancelling():
             self._work.cancel()
@@ -83,7 +87,7 @@ class Node:
 
     def _hold(self, held: Held | None) -> None:
         self._held = held
-        self._uplink.send(self._report())
+        self._uplink.send(self.report())
 
     async def _serve(self, order: Start) -> None:
         shard = Shard(order, self._host, self._name, self._uplink)

@@ -2,7 +2,8 @@
 
 import asyncio
 import hashlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from typing import Protocol
 
 import aiohttp
 import msgspec
@@ -37,8 +38,22 @@ def ranked(cells: Sequence[str], machine: str) -> list[str]:
     return sorted(set(cells), key=lambda cell: hashlib.sha256(f"{machine} {cell}".encode()).digest())
 
 
+class Owner(Protocol):
+    def report(self) -> Report: ...
+
+    def obey(self, order: Start | Stop) -> None: ...
+
+    def left(self, cell: str) -> None: ...
+
+    def interrupt(self) -> None:
+        """There has been no cell for a whole lease."""
+
+
 class Uplink:
-    def __init__(self, cells: Sequence[str], session: aiohttp.ClientSession, tokens: Tokens) -> None:
+    def __init__(
+        self, owner: Owner, cells: Sequence[str], session: aiohttp.ClientSession, tokens: Tokens
+    ) -> None:
+        self._owner = owner
         self.lease_seconds = FIRST_LEASE_SECONDS
         self._cells = cells
         self._session = session
@@ -60,12 +75,7 @@ class Uplink:
         if self._current:
             self._current[1].send(report)
 
-    async def run(
-        self,
-        report: Callable[[], Report],
-        obey: Callable[[Start | Stop], None],
-        lease_ended: Callable[[], None],
-    ) -> None:
+    async def run(self) -> None:
         share, turn = FIRST_WAIT_SHARE, 0
         try:
             while True:
@@ -73,8 +83,8 @@ class Uplink:
                 for _ in self._cells:
                     cell = self._cells[turn % len(self._cells)]
                     turn += 1
-                    if socket := await self._dial(cell, report()):
-                        await self._converse(cell, socket, report, obey, lease_ended)
+                    if socket := await self._dial(cell, self._owner.report()):
+                        await self._converse(cell, socket)
                         share = FIRST_WAIT_SHARE
                         break
                 else:
@@ -114,26 +124,21 @@ class Uplink:
             self._complaints[cell] = complaint
             log.warning("can't attach to a cell", worker=worker, cell=cell, error=complaint)
 
-    async def _converse(
-        self,
-        cell: str,
-        socket: aiohttp.ClientWebSocketResponse,
-        report: Callable[[], Report],
-        obey: Callable[[Start | Stop], None],
-        lease_ended: Callable[[], None],
-    ) -> None:
+    async def _converse(self, cell: str, socket: aiohttp.ClientWebSocketResponse) -> None:
         if self._lease_timer:
             self._lease_timer.cancel()
         link = Link(socket, self.lease_seconds)
         self._current = (cell, link)
         self._attached.set()
-        link.send(report())
+        link.send(self._owner.report())
         try:
-            await link.run(_orders, obey)
+            await link.run(_orders, self._owner.obey)
         except LINK_ERRORS as error:
             log.warning("dropped a cell", cell=cell, error=describe(error))
         finally:
             self._current = None
             self._attached.clear()
-            self._lease_timer = asyncio.get_running_loop().call_later(self.lease_seconds, lease_ended)
+            self._owner.left(cell)
+            loop = asyncio.get_running_loop()
+            self._lease_timer = loop.call_later(self.lease_seconds, self._owner.interrupt)
             await hang_up(socket)
