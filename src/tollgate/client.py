@@ -49,6 +49,10 @@ class Refused(TollgateError):
         self.status = reply.status
 
 
+class NoAnswer(Unavailable):
+    """No coordinator could be reached."""
+
+
 class Client:
     """Sends a request again, unchanged, after no answer or a 503, for up to `patience` seconds."""
 
@@ -106,7 +110,8 @@ class Client:
             if not partial_round:
                 if time.monotonic() >= deadline:
                     # A coordinator's own reason says more than a refused connection.
-                    raise Unavailable(max(failures[-len(self.urls) :], key=lambda each: each.status).error)
+                    best = max(failures[-len(self.urls) :], key=lambda each: each.status)
+                    raise (Unavailable if best.status else NoAnswer)(best.error)
                 await asyncio.sleep(min(0.05 * rounds, 0.5))
             url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
 

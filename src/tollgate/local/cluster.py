@@ -12,7 +12,7 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from tollgate.client import Client
+from tollgate.client import Client, NoAnswer
 from tollgate.config import SQLITE_FILE, Config, load_config
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.local import layout, processes
@@ -190,23 +190,22 @@ class LocalCluster:
             self.manifest.write(self.folder)
 
     async def _missing(self, workers: int) -> str | None:
-        for node in self.nodes("git") + self.nodes("store") + self.nodes("cell"):
-            async with Client([str(node.url)], "", self.manifest.tls_ca, patience=0) as client:
-                try:
-                    await client.request("GET", "/healthz")
-                except Unavailable as error:
-                    return f"{node.name}: {error}"
-        for node in self.nodes("coordinator"):
+        joined = 0
+        for node in filter(lambda node: node.url, self.manifest.nodes):
             async with Client(
                 [str(node.url)], self.manifest.token, self.manifest.tls_ca, patience=0
             ) as client:
                 try:
-                    status = await client.get("/v1/status")
-                    if not status["leader"]:
+                    if node.role != "coordinator":
+                        await client.request("GET", "/healthz")
+                    elif not (status := await client.get("/v1/status"))["leader"]:
                         return f"a leader: {status['paused']}"
+                    else:
+                        # Unlike the status, this counts the workers of drained machines.
+                        machines = (await client.get("/v1/machines"))["machines"]
+                        joined = sum(machine["workers"] for machine in machines if machine["cell"])
                 except Unavailable as error:
-                    return f"{node.name}: {error}"
-        joined = status["workers"]["live"]
+                    return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
         return f"workers: {joined} of {workers} have joined" if joined < workers else None
 
     def _hosts(self, nodes: Iterable[Node]) -> dict[str, list[Node]]:
