@@ -41,8 +41,8 @@ class Merger:
     async def merge(self, onto: str, commit: str, anchor: str | None = None) -> Merged | Conflicted:
         """Merges the approved `commit` into `onto`, which is `Main.history` or an earlier result.
 
-        `anchor` is the present `Main.history`. Everything in it must be in `onto`'s tree already. Making it an
-        ancestor gives the right merge base to a change that was written on top of a landing.
+        `anchor` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it
+        an ancestor gives the right merge base to a change that was written on top of a landing.
         """
         objects = self._mirror.objects
         await self._mirror.require([commit])

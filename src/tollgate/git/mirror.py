@@ -94,7 +94,7 @@ class Mirror:
     async def refresh(self, *, pins: bool = True) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
         # A pattern may match nothing, where a plain name must exist.
-        patterns = [f"{self.branch}*", f"{FENCE}*", *([f"{PINS}*"] if pins else [])]
+        patterns = [self.branch, f"{FENCE}*", *([f"{PINS}*"] if pins else [])]
         refspecs = [f"+{pattern}:{pattern}" for pattern in patterns]
         async with self._refs_turn:
             for lock in lock_files(self._fetched):
@@ -103,7 +103,10 @@ class Mirror:
             generation = self.generation
             try:
                 await self._fetch("--prune", "origin", *refspecs)
-            except OriginDown:
+            except OriginDown as error:
+                if "couldn't find remote ref" in str(error):
+                    missing = f"the origin has no branch {self.repo.branch}: push it, or set repo.branch"
+                    raise OriginDown(missing) from None
                 if generation == self.generation:
                     raise
                 await self._fetch("--prune", "origin", *refspecs)
@@ -121,7 +124,7 @@ class Mirror:
         return self.objects.kind(oid) == kind
 
     async def fetch(self, commits: Iterable[str]) -> dict[str, TollgateError]:
-        """Brings in those that never came from the origin. Returns why it gave some of them not."""
+        """Brings in those that never came from the origin. Returns what is wrong with any others."""
         problems: dict[str, TollgateError] = {}
         wanted = []
         for commit in dict.fromkeys(commits):
@@ -222,7 +225,7 @@ class Mirror:
     async def _current_main(self) -> Main:
         commit, fence = self.ref(self.branch), self.ref(FENCE)
         if not commit:
-            raise OriginDown(f"the origin has no branch {self.repo.branch}: push it, or set repo.branch")
+            raise GitFailed("the mirror is being rebuilt")
         key = (commit, fence, self.generation)
         if not self._main or self._main[0] != key:
             try:

@@ -185,14 +185,14 @@ class Origin:
         return sorted(pins, key=lambda pin: (pin.approval.id, pin.epoch))
 
     async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
-        """The gate's commits on main's first-parent line after `base`, oldest first. All, if `base` is gone."""
+        """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
         span = f"{base}..{main.commit}" if base and self._mirror.has(base) else main.commit
         options = ("--first-parent", "--reverse", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
         entries = (await self._mirror.git("log", *options, span)).decode(errors="replace").split("\0")[:-1]
         return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
 
     async def check(self) -> None:
-        """Raises PushRefused unless the host takes custom refs, pushes atomically, and lets the gate move main.
+        """Raises PushRefused unless the host takes custom refs, atomic pushes, and our push to main.
 
         Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
         then fails as a whole.

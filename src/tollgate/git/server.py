@@ -74,7 +74,7 @@ class _Server:
         async with self._slots:
             # In its own session, so that killing the server never stops git between two refs of one push.
             process = await asyncio.create_subprocess_exec(
-                *("git", service.removeprefix("git-"), "--stateless-rpc", *options, self._repo),
+                *("git", service.removeprefix("git-"), "--stateless-rpc", *options, str(self._repo)),
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
                 env=env,

@@ -55,7 +55,7 @@ class ObjectCache:
         self._session = session
         self._tokens = tokens
         self._turn = asyncio.Lock()
-        self._fetches: set[asyncio.Task[None]] = set()
+        self._fetches: dict[asyncio.Task[None], str] = {}
         self._generation: str | None = None
 
     async def ensure(self, cell_url: str, ticket: Ticket) -> None:
@@ -64,9 +64,18 @@ class ObjectCache:
             return
         # A cancelled build must not throw away a download that its neighbours are waiting for.
         fetch = asyncio.create_task(self._fetch_with_retries(cell_url, ticket))
-        self._fetches.add(fetch)
+        self._fetches[fetch] = cell_url
         fetch.add_done_callback(self._forget)
-        await asyncio.shield(fetch)
+        await asyncio.wait([fetch])
+        if fetch.cancelled():
+            raise FetchFailed(f"can't fetch tree {ticket.tree}: {cell_url} went silent")
+        fetch.result()
+
+    def abandon(self, cell_url: str) -> None:
+        """Fails this process's fetches from a silent cell, so that they don't hold up those from another."""
+        for fetch, source in self._fetches.items():
+            if source == cell_url:
+                fetch.cancel()
 
     async def discard(self) -> None:
         """Empties a cache found damaged, unless another worker has done so since the last `ensure`."""
@@ -86,7 +95,7 @@ class ObjectCache:
             return False
 
     def _forget(self, fetch: asyncio.Task[None]) -> None:
-        self._fetches.discard(fetch)
+        del self._fetches[fetch]
         if not fetch.cancelled():
             fetch.exception()
 

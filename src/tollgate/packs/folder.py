@@ -24,6 +24,13 @@ class PackFolder:
         self._path = path
 
     async def receive(self, group: str, frames: StreamReader, size: int) -> None:
+        try:
+            await self._receive(group, frames, size)
+        finally:
+            for kind in ("pack", "idx"):
+                self._scratch(kind).unlink(missing_ok=True)
+
+    async def _receive(self, group: str, frames: StreamReader, size: int) -> None:
         held: list[Pack] = []
         held_bytes = 0
         while size > 0:

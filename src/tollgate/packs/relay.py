@@ -1,7 +1,6 @@
 """A cell's copy of the leader's packs, so that each crosses to the cell once."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -9,7 +8,6 @@ import aiohttp
 from aiohttp import web
 
 from tollgate.errors import Unavailable
-from tollgate.packs.ticket import Ticket
 from tollgate.packs.transfer import (
     CHUNK_BYTES,
     KEPT_STREAMS,
@@ -64,15 +62,9 @@ class Relay:
             raise Unavailable(f"the cell can't store a pack: {error}") from None
         return await log.send(request, start)
 
-    def prefetch(self, ticket: Ticket) -> None:
-        """Starts to copy what a build will need, so that it is here even if the leader then dies."""
-        with contextlib.suppress(OSError):
-            copy = self._copy(ticket.stream)
-            if copy.log.length < ticket.length:
-                self._extend(ticket.stream, copy, ticket.length)
-
     def _copy(self, name: str) -> _Copy:
-        copy = self._streams[name] = self._streams.pop(name, None) or _Copy(self._folder)
+        copy = self._streams.pop(name) if name in self._streams else _Copy(self._folder)
+        self._streams[name] = copy
         if len(self._streams) > KEPT_STREAMS:
             del self._streams[next(iter(self._streams))]
         return copy
@@ -81,7 +73,7 @@ class Relay:
         if not copy.extending or copy.extending.done():
             path = f"streams/{name}?start={copy.log.length}&need={need}"
             copy.extending = asyncio.create_task(self._download(path, copy.log))
-            # A prefetch has nobody to tell. The worker's own request meets the same error.
+            # Those who asked may have left before it fails.
             copy.extending.add_done_callback(lambda task: task.cancelled() or task.exception())
         return copy.extending
 

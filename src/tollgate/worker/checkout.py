@@ -8,8 +8,11 @@ import asyncio
 import contextlib
 import os
 import pwd
+import re
 import shutil
 import stat
+from collections import defaultdict
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
@@ -66,9 +69,10 @@ class _Checkout:
         self._init(tree)
         places = {"GIT_INDEX_FILE": str(self.index), "GIT_WORK_TREE": str(self._workdir)}
         run = partial(git, self._git_dir, env=environment(_SETTINGS) | places, account=self._account)
-        await run("read-tree", "--reset", "-u", tree)
-        listing = await run("-C", str(self._workdir), "ls-files", "-z")
+        listing = await run("ls-tree", "-r", "-t", "-z", "--full-tree", tree)
         await asyncio.to_thread(_remove_strays, self._workdir, listing)
+        self._follow_attributes(listing)
+        await run("read-tree", "--reset", "-u", tree)
         found = (await run("write-tree")).decode().strip()
         if found != tree:
             raise GitFailed(f"the checkout holds tree {found}")
@@ -78,6 +82,15 @@ class _Checkout:
         os.link(self.index, self._git_dir / "index", follow_symlinks=False)
         self._git_dir.rename(self._workdir / ".git")
         return found
+
+    def _follow_attributes(self, listing: bytes) -> None:
+        """Attributes decide line endings, but git doesn't rewrite a file when only they change."""
+        ends = (match.end() for match in re.finditer(rb"\.gitattributes\0", listing))
+        attributes = b"".join(listing[listing.rfind(b"\0", 0, end - 1) + 1 : end] for end in ends)
+        last = self._workdir.with_name(f"{self._workdir.name}.attributes")
+        if not last.exists() or last.read_bytes() != attributes:
+            self.index.unlink(missing_ok=True)
+            last.write_bytes(attributes)
 
     def _init(self, tree: str) -> None:
         _remove(self._git_dir)
@@ -99,22 +112,32 @@ class _Checkout:
 
 
 def _remove_strays(workdir: Path, listing: bytes) -> None:
-    """`git clean` would leave a nested `.git`, and whatever is in a submodule's directory."""
-    wanted: dict[str, set[str]] = {}
-    for path in os.fsdecode(listing).split("\0")[:-1]:
-        while path:
-            path, _, name = path.rpartition("/")
-            known = path in wanted
-            wanted.setdefault(path, set()).add(name)
-            if known:
-                break
-    start = len(str(workdir)) + 1
+    """Removes all that the tree has no place for.
+
+    `git clean` would leave a nested `.git`, and whatever is in a submodule's directory. And git takes a link
+    to a directory for the directory itself, if the files behind it look unchanged.
+    """
+    # For each directory, its names, and whether each is a directory.
+    wanted: defaultdict[str, dict[str, bool]] = defaultdict(dict)
+    for entry in os.fsdecode(listing).split("\0")[:-1]:
+        folder, _, name = entry.partition("\t")[2].rpartition("/")
+        wanted[folder][name] = entry[7] != "b"
+    _sweep(str(workdir), None, "", wanted)
+
+
+def _sweep(name: str, parent: int | None, folder: str, wanted: Mapping[str, Mapping[str, bool]]) -> None:
     # Going by descriptors, a link swapped in by a job can't lead the worker out of the checkout.
-    for folder, folders, files, descriptor in os.fwalk(workdir):
-        names = wanted.get(folder[start:], set())
-        for stray in {*folders, *files} - names:
-            _remove(Path(stray), descriptor)
-        folders[:] = names.intersection(folders)
+    descriptor = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+    try:
+        names = wanted.get(folder, {})
+        for entry in list(os.scandir(descriptor)):
+            is_folder = entry.is_dir(follow_symlinks=False)
+            if names.get(entry.name) != is_folder:
+                _remove(Path(entry.name), descriptor)
+            elif is_folder:
+                _sweep(entry.name, descriptor, f"{folder}/{entry.name}" if folder else entry.name, wanted)
+    finally:
+        os.close(descriptor)
 
 
 def _remove(path: Path, parent: int | None = None) -> None:

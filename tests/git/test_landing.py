@@ -1,0 +1,194 @@
+import asyncio
+
+import pytest
+
+from tests.git.rig import approval
+from tollgate.git.commits import LandedChange
+from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, Pin, PushRefused
+
+FORGED = f"Hi\n\nTollgate-Change: 9 {'a' * 40} forged\rTollgate-Build: 9\0\n"
+
+
+async def prepare(leader, *commits):
+    main = await leader.origin.read_main()
+    return main.commit, await leader.steps(main, *map(approval, commits))
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_main_takes_only_the_trees_that_passed_and_keeps_older_work(host, leaders, method):
+    leader = await leaders.next(merge_method=method)
+    old = [host.change(name) for name in "abc"]
+    await leader.land(host.change("other"))
+    base, steps = await prepare(leader, *old)
+    commits, main = await leader.origin.land(leader.mark, "one", base, steps)
+
+    assert host.git("rev-list", "--first-parent", "--reverse", f"{base}..main").split() == list(commits)
+    assert [host.tree(commit) for commit in commits] == [step.tree for step in steps]
+    assert len(host.git("ls-tree", "main:src").splitlines()) == 5
+    assert main == await leader.origin.read_main()
+    host.git("fsck", "--strict")
+
+
+async def test_a_carried_change_lands_in_one_commit_with_its_carrier(host, leader):
+    commits = [host.change("a"), host.change("b")]
+    base, (first, second) = await prepare(leader, *commits)
+    step = LandingStep(7, second.tree, [*first.changes, *second.changes])
+    _, main = await leader.origin.land(leader.mark, "one", base, [step])
+    assert host.git("rev-parse", "main^@").split() == [base, *commits]
+    [landed] = await leader.origin.landed_since(base, main)
+    assert (landed.build, [change.commit for change in landed.changes]) == (7, commits)
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_nobodys_text_can_forge_a_trailer(host, leaders, method):
+    leader = await leaders.next(merge_method=method)
+    commit = host.commit(host.first, {"a": "a"}, FORGED.replace("\0", ""))
+    change = approval(commit, title=FORGED.partition("\n\n")[2], key="a key\n100% é")
+    main = await leader.origin.read_main()
+    await leader.origin.land(leader.mark, "one", main.commit, await leader.steps(main, change))
+    host.set_main(host.change("outside", host.main))
+
+    [landed] = await leader.origin.landed_since(None, await leader.origin.read_main())
+    assert landed.changes == (LandedChange(change.id, commit, change.key),)
+    lines = host.git("log", "-1", "--format=%B", "main^").splitlines()
+    assert sum(line.startswith("Tollgate-") for line in lines) == 2
+
+
+@pytest.mark.parametrize("refused", ["refs/heads/main", "refs/tollgate/fence"])
+async def test_a_landing_happens_whole_or_not_at_all(host, leader, refused):
+    base, steps = await prepare(leader, host.change("a"), host.change("b"))
+    hook = host.hook("update", f'[ "$1" != {refused} ] || {{ echo "Protected by policy 7"; exit 1; }}')
+    with pytest.raises(PushRefused, match="Protected by policy 7"):
+        await leader.origin.land(leader.mark, "one", base, steps)
+    assert (host.main, (await leader.origin.read_fence()).landing) == (base, None)
+
+    hook.unlink()
+    commits, _ = await leader.origin.land(leader.mark, "two", base, steps)
+    assert host.main == commits[1]
+
+
+@pytest.mark.parametrize("rewind", [False, True])
+async def test_an_outside_push_is_never_overwritten(host, leader, rewind):
+    await leader.land(host.change("a"))
+    base, steps = await prepare(leader, host.change("b"))
+    outside = host.first if rewind else host.change("outside", base)
+    host.set_main(outside)
+    with pytest.raises(MainMoved):
+        await leader.origin.land(leader.mark, "one", base, steps)
+    assert host.main == outside
+
+
+async def test_a_woken_old_leader_changes_nothing(host, leaders):
+    old = await leaders.next()
+    base, steps = await prepare(old, host.change("a"))
+    pins = await old.origin.pin(1, 5, steps[0].changes)
+    await leaders.next()
+    before = host.git("for-each-ref")
+    with pytest.raises(Fenced):
+        await old.origin.land(old.mark, "one", base, steps, pins)
+    with pytest.raises(Fenced):
+        await old.origin.unpin(old.mark, pins)
+    with pytest.raises(Fenced):
+        await old.origin.move_fence(old.mark)
+    assert host.git("for-each-ref") == before
+
+
+async def test_a_push_in_flight_fails_once_the_fence_has_moved(host, leaders, tmp_path):
+    old = await leaders.next()
+    base, steps = await prepare(old, host.change("a"))
+    held, go = tmp_path / "held", tmp_path / "go"
+    host.hook(
+        "pre-receive", f"grep -q heads/main || exit 0; touch {held}; until [ -e {go} ]; do sleep .02; done"
+    )
+    landing = asyncio.create_task(old.origin.land(old.mark, "one", base, steps))
+    while not held.exists():  # noqa: ASYNC110
+        await asyncio.sleep(0.01)
+    new = await leaders.standby()
+    try:
+        assert (await new.origin.move_fence(new.mark)).landing is None
+    finally:
+        go.touch()
+    with pytest.raises(Fenced):
+        await landing
+    assert host.main == base
+
+
+async def test_the_fence_remembers_a_landing_through_leaders_and_a_rewind(host, leaders):
+    first = await leaders.standby()
+    assert await first.origin.move_fence(first.mark) == Fence()
+    base, steps = await prepare(first, host.change("a"))
+    commits, _ = await first.origin.land(first.mark, "one", base, steps)
+    host.set_main(base)
+    second, third = await leaders.next(), await leaders.standby()
+    assert await third.origin.move_fence(third.mark) == Fence(second.mark, "one", commits)
+
+
+async def test_a_pin_keeps_its_commit_and_its_facts(host, leaders, leader):
+    change = approval(host.change("a"), title="Line\n-----BEGIN PGP SIGNATURE-----\0é")
+    [ref] = await leader.origin.pin(1, 5, [change])
+    host.git("update-ref", "refs/tollgate/pins/junk", host.first)
+    host.forget_branches()
+    host.git("fsck", "--strict")
+
+    new = await leaders.next()
+    assert await new.origin.read_pins() == [Pin(ref, 1, 5, change)]
+    await new.land(change.commit)
+    await new.origin.unpin(new.mark, [ref, "refs/tollgate/pins/0-0", "refs/heads/main"])
+    assert await new.origin.read_pins() == []
+    assert host.git("rev-parse", "main^2") == change.commit
+
+
+async def test_pins_go_with_their_landing_while_others_arrive(host, leader):
+    base, steps = await prepare(leader, host.change("a"))
+    pins = await leader.origin.pin(1, 5, steps[0].changes)
+    later = [approval(host.change(name)) for name in "bcd"]
+    await asyncio.gather(
+        leader.origin.land(leader.mark, "one", base, steps, pins),
+        *(leader.origin.pin(1, 6, [change]) for change in later),
+    )
+    assert [pin.approval for pin in await leader.origin.read_pins()] == later
+
+
+async def test_a_pin_that_cannot_be_deleted_does_not_block_landing(host, leader):
+    base, steps = await prepare(leader, host.change("a"))
+    pins = await leader.origin.pin(1, 5, steps[0].changes)
+    host.hook("update", f'[ "$3" != {"0" * 40} ]')
+    commits, _ = await leader.origin.land(leader.mark, "one", base, steps, pins)
+    assert (host.main, host.refs("refs/tollgate/pins")) == (commits[0], pins)
+
+
+async def test_the_check_of_a_good_host_leaves_no_trace(host, leader):
+    before = host.git("for-each-ref")
+    await leader.origin.check()
+    assert host.git("for-each-ref") == before
+
+
+@pytest.mark.parametrize(
+    ("hook", "script", "complaint"),
+    [
+        ("pre-receive", "! grep refs/tollgate", "atomic pushes to refs/tollgate"),
+        (
+            "pre-receive",
+            "! grep -q heads/main || { echo Protected; exit 1; }",
+            "may not push to main.*Protected",
+        ),
+        ("update", '[ "$1" != refs/heads/main ]', "may not push to main"),
+    ],
+)
+async def test_the_check_finds_a_host_that_would_refuse_us(host, leader, hook, script, complaint):
+    host.hook(hook, script)
+    with pytest.raises(PushRefused, match=complaint):
+        await leader.origin.check()
+    assert host.main == host.first
+
+
+async def test_the_check_finds_a_host_without_atomic_pushes(host, leader):
+    host.git("config", "receive.advertiseAtomic", "false")
+    with pytest.raises(PushRefused, match="does not support --atomic"):
+        await leader.origin.check()
+
+
+async def test_a_dry_run_needs_no_right_to_push_to_main(host, leaders):
+    host.hook("update", '[ "$1" != refs/heads/main ]')
+    await (await leaders.next(dry_run=True)).origin.check()
+    assert host.refs("refs/tollgate/check") == []

@@ -1,0 +1,76 @@
+import asyncio
+
+import psutil
+import pytest
+
+from tests.git.rig import LINES, approval
+from tollgate.git.command import GitFailed
+from tollgate.git.merger import Conflicted
+from tollgate.git.origin import LandingStep
+
+
+def edited(host, parent, text):
+    return host.commit(parent, {"src/lines.txt": text})
+
+
+async def test_a_merge_is_the_one_that_git_makes(host, leader):
+    renamed = host.commit(host.first, {"src/lines.txt": None, "lines.txt": LINES})
+    changed = edited(host, host.first, LINES.replace("line 3", "three"))
+    merged = await leader.merged((await leader.merged(host.first, renamed)).commit, changed)
+    assert merged.tree == host.git("merge-tree", renamed, changed)
+
+
+async def test_a_conflict_names_its_paths_and_the_next_merge_works(host, leader):
+    ours, theirs = (host.commit(host.first, {"README": text, "new é": text}) for text in ("a", "b"))
+    onto = (await leader.merged(host.first, ours)).commit
+    assert await leader.merger.merge(onto, theirs) == Conflicted(("README", "new é"))
+    assert (await leader.merged(host.first, theirs)).tree == host.tree(theirs)
+
+
+async def test_a_rewritten_main_conflicts_with_everything(host, leader):
+    commit = host.change("a")
+    host.set_main(host.commit(None, {"fresh": "start"}))
+    main = await leader.origin.read_main()
+    assert await leader.merger.merge(main.history, commit) == Conflicted(())
+
+
+async def test_merging_survives_the_death_of_its_git(host, leader):
+    commit = host.change("a")
+    before = await leader.merged(host.first, commit)
+    [process] = [
+        each for each in psutil.Process().children() if str(leader.folder) in " ".join(each.cmdline())
+    ]
+    process.kill()
+    assert (await leader.merged(host.first, commit)).tree == before.tree
+
+
+async def test_a_cancelled_merge_does_not_answer_the_next(host, leader):
+    first, second = host.change("a"), host.change("b")
+    await leader.merged(host.first, first)
+    await leader.merged(host.first, second)
+    merging = asyncio.create_task(leader.merger.merge(host.first, first))
+    await asyncio.sleep(0)
+    merging.cancel()
+    assert (await leader.merged(host.first, second)).tree == host.tree(second)
+
+
+async def test_a_lost_merge_is_an_error_and_not_a_conflict(host, leader):
+    with pytest.raises(GitFailed):
+        await leader.merger.merge("1" * 40, host.change("a"))
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_a_change_written_on_a_landing_merges_behind_the_old_chain(host, leaders, method):
+    leader = await leaders.next(merge_method=method)
+    text = LINES.replace("line 3", "three")
+    commits = [edited(host, host.first, text), host.change("b"), host.change("c")]
+    chain = [await leader.merged(host.first, commits[0], host.first)]
+    for commit in commits[1:]:
+        chain.append(await leader.merged(chain[-1].commit, commit, host.first))
+    changes = [approval(commit) for commit in commits[: 2 if method == "merge" else 1]]
+    step = LandingStep(1, chain[len(changes) - 1].tree, changes)
+    _, main = await leader.origin.land(leader.mark, "one", host.first, [step])
+
+    undo = edited(host, main.commit, LINES)
+    merged = await leader.merged(chain[-1].commit, undo, main.history)
+    assert (await leader.mirror.git("cat-file", "blob", f"{merged.tree}:src/lines.txt")).decode() == LINES

@@ -1,0 +1,172 @@
+import contextlib
+import shutil
+
+import pytest
+
+from tests.git.rig import damage
+from tollgate.errors import Conflict, TollgateError
+from tollgate.git import mirror as mirror_module
+from tollgate.git.command import GitFailed, summarize
+from tollgate.git.inspection import Inspected
+from tollgate.git.mirror import OriginDown
+from tollgate.local.ports import reserve_ports
+
+
+async def inspect(leader, *commits):
+    return await leader.mirror.inspect(commits, await leader.origin.read_main())
+
+
+async def test_a_commit_covers_what_lies_between_main_and_it(host, leader):
+    parent = host.change("a")
+    child = host.commit(parent, {"docs/é b.txt": "b", "README": None}, "Title\n\nBody", author="Bo")
+    empty = host.commit(host.first, {}, "")
+    host.set_main(host.change("elsewhere"))
+    assert await inspect(leader, child, parent, empty) == [
+        Inspected(child, (child, parent), ("README", "docs/é b.txt", "src/a.txt"), "Bo", "Title"),
+        Inspected(parent, (parent,), ("src/a.txt",), "Ada", "Add a"),
+        Inspected(empty, (empty,), (), "Ada", ""),
+    ]
+
+
+async def test_what_a_change_merged_from_main_is_not_its_own(host, leader):
+    own, theirs = host.change("own"), host.change("theirs")
+    host.set_main(theirs)
+    merge = host.commit(own, {"src/theirs.txt": "theirs\n"}, extra=f"merge {theirs}\n")
+    [found] = await inspect(leader, merge)
+    assert (found.covers, found.paths) == ((merge, own), ("src/own.txt",))
+
+
+async def test_each_bad_commit_gets_its_own_reason_and_spoils_no_other(host, leader):
+    good = host.change("good")
+    blob = host.git("hash-object", "-w", "--stdin", stdin="new")
+    hidden = host.git("mktree", stdin=f"100644 blob {blob}\t.git\n")
+    host.git("tag", "-m", "A tag", "v1", good)
+    reasons = {
+        "1" * 40: "not on the origin",
+        "0" * 40: "full id",
+        "--upload-pack=id": "full id",
+        good[:12]: "full id",
+        blob: "not a commit",
+        host.tree(host.first): "not a commit",
+        host.git("rev-parse", "v1"): "not a commit",
+        host.commit(None, {"other": "x"}): "no history in common",
+        host.git("commit-tree", hidden, "-p", host.first, "-m", "x"): "'.git'",
+        host.first: "already in main",
+    }
+    *errors, found = await inspect(leader, *reasons, good)
+    assert found.covers == (good,)
+    for error, reason in zip(errors, reasons.values(), strict=True):
+        assert isinstance(error, TollgateError) and reason in str(error)
+    assert [error.status for error in errors] == [400] * 9 + [409]
+
+
+async def test_a_speculative_merge_cannot_be_approved(host, leader):
+    merged = await leader.merged(host.first, host.change("a"))
+    [error] = await inspect(leader, merged.commit)
+    assert "not on the origin" in str(error)
+
+
+async def test_at_most_a_thousand_commits_are_covered(host, leader):
+    entry = "commit refs/heads/long\ncommitter A <a@example.com> 1100000000 +0000\ndata 0\n"
+    host.git("fast-import", "--quiet", stdin=f"{entry}from {host.first}\n" + entry * 1499)
+    tips = [host.git("rev-parse", f"long~{back}") for back in (0, 499, 500)]
+    far, over, most, short = await inspect(leader, *tips, host.change("a"))
+    assert "over 1000 commits" in str(far) and "over 1000 commits" in str(over)
+    assert (len(most.covers), len(short.covers)) == (1000, 1)
+
+
+async def test_paths_are_sampled_across_directories(host, leader):
+    files = {f"a/{number}": "x" for number in range(500)} | {"m/one": "x", "z/two": "x"}
+    [found] = await inspect(leader, host.commit(host.first, files))
+    assert len(found.paths) == 100 and {"m/one", "z/two"} <= set(found.paths)
+
+
+async def test_landed_commits_are_in_main(host, leader):
+    landed, other = host.change("a"), host.change("b")
+    main = await leader.land(landed)
+    assert await leader.mirror.covers(main, other) == (other,)
+    assert [await leader.mirror.contains(main, each) for each in (landed, other, "1" * 40)] == [
+        True,
+        False,
+        False,
+    ]
+    assert isinstance((await inspect(leader, landed))[0], Conflict)
+
+
+async def test_an_origin_that_is_down_is_not_the_authors_fault(host, leader):
+    main, commit = await leader.origin.read_main(), host.change("a")
+    host.path.rename(host.path.with_name("away"))
+    with pytest.raises(OriginDown):
+        await leader.mirror.inspect([commit], main)
+    assert leader.mirror.generation == 0
+
+
+async def test_a_missing_branch_is_named(leaders):
+    with pytest.raises(OriginDown, match="no branch trunk"):
+        await (await leaders.standby(branch="trunk")).mirror.refresh()
+
+
+async def test_a_password_reaches_no_error_and_no_file(leaders):
+    leader = await leaders.standby(url=f"http://gate:s3cret@127.0.0.1:{reserve_ports()}/repo.git")
+    with pytest.raises(OriginDown) as caught:
+        await leader.mirror.refresh()
+    assert "s3cret" not in str(caught.value)
+    assert not any(b"s3cret" in path.read_bytes() for path in leader.folder.rglob("*") if path.is_file())
+    assert (
+        summarize(b"fatal: can't reach 'https://me:p@ss@host/x'\n") == "fatal: can't reach 'https://host/x'"
+    )
+
+
+async def test_a_lock_left_by_a_killed_fetch_is_cleared(host, leader):
+    (leader.folder / "fetched.git/refs/heads/main.lock").touch()
+    host.set_main(host.change("a"))
+    assert (await leader.origin.read_main()).commit == host.main
+
+
+def _damage_packs(folder):
+    for pack in folder.glob("fetched.git/objects/pack/*.pack"):
+        damage(pack)
+
+
+def _delete_packs(folder):
+    for pack in folder.glob("fetched.git/objects/pack/*"):
+        pack.unlink()
+
+
+def _empty_loose_objects(folder):
+    for loose in folder.glob("work.git/objects/??/*"):
+        loose.unlink()
+        loose.touch()
+
+
+def _garble_ref(folder):
+    (folder / "fetched.git/refs/heads/main").write_bytes(b"\0" * 41)
+
+
+@pytest.mark.parametrize(
+    "harm", [_damage_packs, _delete_packs, _empty_loose_objects, _garble_ref, shutil.rmtree]
+)
+async def test_a_damaged_mirror_rebuilds_itself(host, leader, harm):
+    await leader.land(host.change("a"))
+    commit = host.change("b")
+    await leader.merged(host.main, commit)
+    await leader.merger.close()
+    harm(leader.folder)
+    with contextlib.suppress(GitFailed, OriginDown):
+        await leader.land(commit)
+    await leader.origin.move_fence(leader.mark)
+    await leader.land(host.change("c", commit))
+    assert host.git("ls-tree", "--name-only", "main:src").split() == ["a.txt", "b.txt", "c.txt", "lines.txt"]
+
+
+async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch):
+    monkeypatch.setattr(mirror_module, "MOST_PACKS", 2)
+    monkeypatch.setattr(mirror_module, "MOST_LOOSE", -1)
+    onto = host.first
+    for name in "abcdef":
+        onto = (await leader.merged(onto, host.change(name))).commit
+    await leader.mirror.tidy()
+    assert len(list(leader.folder.glob("fetched.git/objects/pack/*.pack"))) <= 2
+    assert not list(leader.folder.glob("work.git/objects/??/*"))
+    merged = await leader.merged(onto, host.change("g"))
+    assert len((await leader.mirror.git("ls-tree", f"{merged.tree}:src")).splitlines()) == 8

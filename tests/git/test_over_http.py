@@ -1,0 +1,93 @@
+"""The origin server, and what only a network can do to a push."""
+
+import asyncio
+import contextlib
+import os
+
+import pytest
+
+from tests.git.rig import approval
+from tollgate.config import Security
+from tollgate.errors import TollgateError
+from tollgate.git.origin import OriginDown, PushRefused
+from tollgate.git.server import serve_origin
+from tollgate.local.ports import reserve_ports
+
+
+@contextlib.asynccontextmanager
+async def serving(host):
+    port = reserve_ports()
+    server = asyncio.create_task(serve_origin(host.path, f"http://127.0.0.1:{port}", Security()))
+    while not server.done():
+        with contextlib.suppress(OSError):
+            (await asyncio.open_connection("127.0.0.1", port))[1].close()
+            break
+        await asyncio.sleep(0.01)
+    try:
+        yield f"http://127.0.0.1:{port}/repo.git"
+    finally:
+        server.cancel()
+        await asyncio.wait([server])
+
+
+@pytest.fixture
+async def url(host):
+    async with serving(host) as url:
+        yield url
+
+
+async def test_large_requests_and_unknown_commits_over_http(host, leaders, url):
+    leader = await leaders.next(url=url)
+    await leader.origin.check()
+    commits = [host.change(f"c{number}") for number in range(30)]
+    main = await leader.origin.read_main()
+    *found, unknown = await leader.mirror.inspect([*commits, "1" * 40], main)
+    assert [each.commit for each in found] == commits and "not on the origin" in str(unknown)
+    # Git sends a push of over 1 MiB in chunks.
+    await leader.origin.pin(1, 1, [approval(commit, title=os.urandom(50_000).hex()) for commit in commits])
+    assert len(host.refs("refs/tollgate/pins")) == 30
+
+
+async def test_a_hosts_refusal_comes_with_its_message(host, leaders, url):
+    leader = await leaders.next(url=url)
+    host.hook("pre-receive", "echo Frozen for the release; exit 1")
+    with pytest.raises(PushRefused, match="Frozen for the release"):
+        await leader.land(host.change("a"))
+
+
+@pytest.mark.parametrize("served", [True, False])
+async def test_the_fence_tells_of_a_push_whose_reply_was_dropped(host, leaders, url, served):
+    leader = await leaders.next(**({"url": url} if served else {}))
+    main = await leader.origin.read_main()
+    steps = await leader.steps(main, approval(host.change("a")))
+    hook = host.hook("reference-transaction", '[ "$1" != committed ] || kill -9 $PPID')
+    with pytest.raises(OriginDown):
+        await leader.origin.land(leader.mark, "one", main.commit, steps)
+    hook.unlink()
+
+    fence = await leader.origin.move_fence(leader.mark)
+    assert (fence.landing, fence.commits) == ("one", (host.main,))
+    assert (await leader.origin.land(leader.mark, "one", main.commit, steps))[0] == fence.commits
+
+
+async def test_a_silent_origin_is_given_up_on(leaders):
+    accepted = []
+    port = reserve_ports()
+    async with await asyncio.start_server(lambda _, writer: accepted.append(writer), "127.0.0.1", port):
+        leader = await leaders.standby(url=f"http://127.0.0.1:{port}", timeout_seconds=0.3)
+        with pytest.raises(OriginDown, match="no answer"):
+            await leader.origin.read_main()
+        for writer in accepted:
+            writer.close()
+
+
+async def test_the_server_clears_locks_that_a_power_loss_left(host, leaders):
+    (host.path / "refs/heads/main.lock").touch()
+    async with serving(host) as url:
+        main = await (await leaders.next(url=url)).land(host.change("a"))
+    assert host.main == main.commit
+
+
+async def test_the_server_refuses_a_folder_that_is_no_repository(tmp_path):
+    with pytest.raises(TollgateError, match="not a bare git repository"):
+        await serve_origin(tmp_path, f"http://127.0.0.1:{reserve_ports()}", Security())

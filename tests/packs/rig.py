@@ -1,0 +1,112 @@
+"""A leader, a cell and machines, with a record of what crossed between them."""
+
+import contextlib
+import resource
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from tests.git.rig import Host, Leaders, open_leaders, run_git
+from tollgate.config import Security
+from tollgate.local.ports import reserve_url
+from tollgate.net import client_session, json_errors, serve
+from tollgate.packs.cache import ObjectCache
+from tollgate.packs.publisher import Publisher
+from tollgate.packs.relay import Relay
+from tollgate.packs.ticket import Ticket
+from tollgate.tokens import Tokens
+
+
+class Network:
+    def __init__(self, folder: Path, host: Host, leaders: Leaders, session: aiohttp.ClientSession) -> None:
+        self.folder, self.host, self.session = folder, host, session
+        self._leaders = leaders
+        for right in ("worker", "cluster"):
+            (folder / right).write_text(f"the-{right}-token")
+        self.tokens = Tokens(folder)
+        self.leader_url, self.cell_url = reserve_url(), reserve_url()
+        self.has_leader = True
+        self.restart_cell()
+        # (path, bytes) of each answer.
+        self.to_cell: list[tuple[str, int]] = []
+        self.to_machines: list[tuple[str, int]] = []
+
+    def restart_cell(self) -> None:
+        self.relay = Relay(
+            self.folder / "cell",
+            self.session,
+            self.tokens,
+            lambda: self.leader_url if self.has_leader else None,
+        )
+
+    async def elect(self) -> None:
+        self.leader = await self._leaders.next()
+        self.publisher = Publisher(
+            self.leader.mirror, self.folder / "packs", self.tokens, self.leader.mark.epoch
+        )
+
+    def machine(self, name: str = "machine") -> ObjectCache:
+        return ObjectCache(self.folder / name, self.session, self.tokens)
+
+    async def chain(self, *commits: str) -> list[Ticket]:
+        main = await self.leader.origin.read_main()
+        trees = [main.tree]
+        onto = main.history
+        for commit in commits:
+            merged = await self.leader.merged(onto, commit)
+            onto = merged.commit
+            trees.append(merged.tree)
+        await self.publisher.publish(main, list(zip(trees, trees[1:], strict=False)))  # noqa: RUF007
+        return [await self.publisher.ticket(main, tree) for tree in trees[1:]]
+
+    async def deliver(self, cache: ObjectCache, commit: str) -> str:
+        """Merges `commit` into main and brings the tree to `cache`."""
+        [ticket] = await self.chain(commit)
+        await cache.ensure(self.cell_url, ticket)
+        return ticket.tree
+
+
+def files_of(cache: ObjectCache, tree: str) -> list[str]:
+    """Fails unless git finds every pack sound and the tree complete."""
+    run_git(cache.git_dir, "verify-pack", *map(str, cache.git_dir.glob("objects/pack/*.idx")))
+    run_git(cache.git_dir, "rev-list", "--objects", "--quiet", tree)
+    return run_git(cache.git_dir, "ls-tree", "-r", "--name-only", tree).splitlines()
+
+
+@contextlib.contextmanager
+def full_disk() -> Iterator[None]:
+    """No file of this process or its children can grow past 512 KiB."""
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2**19, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+def _app(route: str, owner, record: list[tuple[str, int]]) -> web.Application:
+    async def note(request: web.Request, response: web.StreamResponse) -> None:
+        if response.status == 200:
+            record.append((request.match_info["tail"], response.content_length))
+
+    async def handle(request: web.Request) -> web.StreamResponse:
+        return await owner().handle(request)
+
+    app = web.Application(middlewares=[json_errors])
+    app.router.add_get(route, handle)
+    app.on_response_prepare.append(note)
+    return app
+
+
+@contextlib.asynccontextmanager
+async def open_network(folder: Path) -> AsyncIterator[Network]:
+    host = Host(folder / "origin.git")
+    async with open_leaders(folder, host) as leaders, client_session() as session:
+        network = Network(folder, host, leaders, session)
+        await network.elect()
+        leader = _app("/internal/packs/{tail:.*}", lambda: network.publisher, network.to_cell)
+        cell = _app("/packs/{tail:.*}", lambda: network.relay, network.to_machines)
+        async with serve(leader, network.leader_url, Security()), serve(cell, network.cell_url, Security()):
+            yield network

@@ -1,0 +1,183 @@
+import asyncio
+import fcntl
+import os
+from collections import Counter
+
+import pytest
+
+from tests.git.rig import LINES, run_git
+from tests.packs.rig import files_of, full_disk
+from tollgate.local.ports import reserve_ports
+from tollgate.packs import cache as cache_module
+from tollgate.packs import folder, lock, publisher
+from tollgate.packs.ticket import FetchFailed
+
+
+def noise(size: int) -> str:
+    return os.urandom(size).hex()
+
+
+def total(transfers) -> int:
+    return sum(size for _, size in transfers)
+
+
+async def test_each_object_crosses_to_a_cell_once_and_to_a_machine_once(network, host):
+    commits = [host.change(name) for name in "abcde"]
+    # Two objects on one folder stand for two processes of one machine.
+    caches = [network.machine(f"machine-{number % 3}") for number in range(6)]
+    for chain in (commits, commits[1:]):
+        tickets = await network.chain(*chain)
+        await asyncio.gather(*(cache.ensure(network.cell_url, each) for cache in caches for each in tickets))
+        assert [len(files_of(caches[0], ticket.tree)) for ticket in tickets] == list(range(3, len(chain) + 3))
+
+    assert len(network.to_cell) == 3
+    assert Counter(network.to_machines) == dict.fromkeys(network.to_cell, 3)
+    indexes = map(str, caches[0].git_dir.glob("objects/pack/*.idx"))
+    rows = [line.split() for line in run_git(caches[0].git_dir, "verify-pack", "-v", *indexes).splitlines()]
+    objects = [(row[0], row[1]) for row in rows if len(row[0]) == 40]
+    assert len(objects) == len(set(objects)) and {kind for _, kind in objects} == {"tree", "blob"}
+
+
+async def test_an_idle_machine_catches_up_in_one_request_and_packs_do_not_pile_up(network, host, monkeypatch):
+    monkeypatch.setattr(folder, "MOST_SMALL_PACKS", 4)
+    idle, busy = network.machine("idle"), network.machine("busy")
+    await network.deliver(idle, host.change("first"))
+    trees = []
+    for number in range(12):
+        texts = {f"f{each}": f"{LINES}{number} {each}" for each in range(3)}
+        trees.append(await network.deliver(busy, host.commit(host.first, texts)))
+    network.to_machines.clear()
+    await network.deliver(idle, host.change("last"))
+    assert len(network.to_machines) == 1
+    assert all(len(files_of(cache, tree)) == 5 for cache in (idle, busy) for tree in trees)
+    assert len(list(busy.git_dir.glob("objects/pack/*.pack"))) <= 5
+
+
+async def test_a_failover_does_not_send_the_repository_again(network, host):
+    host.set_main(host.commit(host.first, {"large": noise(2**21)}))
+    cache = network.machine()
+    await network.deliver(cache, host.change("a"))
+    await network.leader.land(host.change("landed"))
+    await network.elect()
+    network.restart_cell()
+    network.to_cell.clear()
+    assert "src/landed.txt" in files_of(cache, await network.deliver(cache, host.change("b")))
+    assert total(network.to_cell) < 10_000
+
+
+async def test_a_ticket_outlives_its_leader(network, host):
+    commit = host.change("a")
+    [ticket] = await network.chain(commit)
+    network.has_leader = False
+    cache = network.machine()
+    fetch = asyncio.create_task(cache.ensure(network.cell_url, ticket))
+    await network.elect()
+    network.has_leader = True
+    await network.chain(commit)
+    await fetch
+    assert "src/a.txt" in files_of(cache, ticket.tree)
+
+
+async def test_trees_stay_complete_across_streams_and_old_packs_go(network, host, monkeypatch):
+    monkeypatch.setattr(publisher, "STREAM_BYTES", 1)
+    monkeypatch.setattr(cache_module, "KEPT_STREAMS", 2)
+    cache, queued = network.machine(), [host.change(name) for name in "abcdef"]
+    for number in range(5):
+        queued.append(host.change(f"late-{number}"))
+        for ticket in await network.chain(*queued):
+            await cache.ensure(network.cell_url, ticket)
+            assert files_of(cache, ticket.tree)
+        await network.leader.land(queued.pop(0))
+    groups = {path.name.partition(".")[0] for path in cache.git_dir.glob("objects/pack/*")}
+    assert len(groups) == 3
+
+
+async def test_main_itself_and_a_rewritten_main_have_tickets(network, host):
+    cache = network.machine()
+    for commit in (host.first, host.change("a"), host.commit(None, {"only": "this"})):
+        host.set_main(commit)
+        main = await network.leader.origin.read_main()
+        await cache.ensure(network.cell_url, await network.publisher.ticket(main, main.tree))
+        assert files_of(cache, main.tree) == host.git("ls-tree", "-r", "--name-only", commit).splitlines()
+    await network.elect()
+    assert files_of(cache, await network.deliver(cache, host.commit(commit, {"only": None}))) == []
+
+
+async def test_a_file_that_becomes_a_directory_arrives_whole(network, host):
+    cache = network.machine()
+    commit = host.commit(host.first, {"src": "now a file", "README": None, 'README/"a\tb/c': "deep"})
+    assert len(files_of(cache, await network.deliver(cache, commit))) == 2
+
+
+@pytest.mark.parametrize("part", ["stream", "root"])
+async def test_a_cells_damaged_copy_is_passed_over(network, host, part):
+    [ticket] = await network.chain(host.change("a"))
+    await network.machine("first").ensure(network.cell_url, ticket)
+    [stream], [root] = network.relay._streams.values(), network.relay._trees._packs.values()
+    log = stream.log if part == "stream" else root.result()
+    os.pwrite(log._descriptor, b"rot", log.length - 30)
+    cache = network.machine("second")
+    await cache.ensure(network.cell_url, ticket)
+    assert "src/a.txt" in files_of(cache, ticket.tree)
+
+
+async def test_a_full_disk_fails_the_fetch_and_leaves_the_cache_usable(network, host):
+    [ticket] = await network.chain(host.commit(host.first, {"large": noise(2**21)}))
+    await network.machine("first").ensure(network.cell_url, ticket)
+    cache = network.machine("second")
+    with full_disk(), pytest.raises(FetchFailed, match="too large"):
+        await cache.ensure(network.cell_url, ticket)
+    assert not list(cache.git_dir.glob("objects/pack/incoming*"))
+    await cache.ensure(network.cell_url, ticket)
+    assert "large" in files_of(cache, ticket.tree)
+
+
+async def test_a_frozen_neighbour_does_not_stall_the_machine(network, host, monkeypatch):
+    monkeypatch.setattr(lock, "FROZEN_SECONDS", 0.2)
+    cache = network.machine()
+    cache.git_dir.mkdir()
+    with (cache.git_dir / "fetching").open("w") as held:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        assert files_of(cache, await network.deliver(cache, host.change("a")))
+
+
+async def test_a_silent_cell_can_be_abandoned_for_another(network, host):
+    [ticket] = await network.chain(host.change("a"))
+    cache, port, accepted = network.machine(), reserve_ports(), asyncio.Queue()
+    async with await asyncio.start_server(lambda _, writer: accepted.put_nowait(writer), "127.0.0.1", port):
+        stuck = asyncio.create_task(cache.ensure(f"http://127.0.0.1:{port}", ticket))
+        writer = await accepted.get()
+        cache.abandon(f"http://127.0.0.1:{port}")
+        with pytest.raises(FetchFailed, match="went silent"):
+            await stuck
+        writer.close()
+    await cache.ensure(network.cell_url, ticket)
+    assert files_of(cache, ticket.tree)
+
+
+async def test_damage_found_by_many_workers_empties_the_cache_once(network, host):
+    [ticket] = await network.chain(host.change("a"))
+    first, second = network.machine(), network.machine()
+    for cache in (first, second):
+        await cache.ensure(network.cell_url, ticket)
+    await first.discard()
+    assert not list(first.git_dir.glob("objects/pack/*"))
+    await first.ensure(network.cell_url, ticket)
+    await second.discard()
+    assert files_of(first, ticket.tree)
+
+
+async def test_packs_need_the_right_token_and_a_well_formed_name(network, host):
+    await network.leader.origin.read_main()
+    tree, worker = f"trees/{host.tree(host.first)}", network.tokens.header("worker")
+    for url, headers, status in [
+        (f"{network.cell_url}/packs/{tree}", {}, 401),
+        (f"{network.leader_url}/internal/packs/{tree}", worker, 403),
+        (f"{network.cell_url}/packs/trees/--all", worker, 404),
+        (f"{network.cell_url}/packs/trees/{host.first}", worker, 404),
+        (f"{network.cell_url}/packs/streams/1-a?start=-1&need=5", worker, 404),
+        (f"{network.cell_url}/packs/streams/1-a?start=0&need=5", worker, 404),
+        (f"{network.cell_url}/packs/{tree}", worker, 200),
+    ]:
+        async with network.session.get(url, headers=headers) as response:
+            assert response.status == status, url

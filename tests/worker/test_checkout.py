@@ -1,0 +1,137 @@
+import asyncio
+import os
+import pwd
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.git.rig import damage, run_git
+from tests.packs.rig import files_of, full_disk, open_network
+from tollgate.packs.ticket import FetchFailed
+from tollgate.worker.checkout import check_out
+
+
+class Machine:
+    def __init__(self, network, folder):
+        self.network, self.host = network, network.host
+        self.cache = network.machine(str(folder / "cache"))
+        self.workdir = folder / "node" / "checkout"
+
+    async def build(self, commit, user=None):
+        tree = await self.network.deliver(self.cache, commit)
+        assert await check_out(self.cache, self.workdir, tree, user) == tree
+        return tree
+
+    def require_exactly(self, tree):
+        assert run_git(self.workdir, "rev-parse", "HEAD^{tree}") == tree
+        assert run_git(self.workdir, "status", "--porcelain", "--ignored") == ""
+        files = [str(path.relative_to(self.workdir)) for path in self.workdir.rglob("*") if not path.is_dir()]
+        assert sorted(name for name in files if not name.startswith(".git/")) == files_of(self.cache, tree)
+        assert (self.workdir / "README").read_text() == "hello\n"
+
+
+@pytest.fixture
+async def machine(tmp_path):
+    async with open_network(tmp_path) as network:
+        yield Machine(network, tmp_path)
+
+
+async def test_the_next_checkout_rewrites_only_what_differs(machine):
+    machine.require_exactly(await machine.build(machine.host.change("a")))
+    with (machine.workdir / "README").open() as kept:
+        machine.require_exactly(await machine.build(machine.host.change("b")))
+        assert os.fstat(kept.fileno()).st_nlink == 1
+
+
+@pytest.mark.parametrize(
+    "mess",
+    [
+        "echo HELLO > README; rm src/lines.txt; mkdir -p out/deep; touch out/deep/x src/stray; echo '*' > .gitignore",
+        "git update-index --assume-unchanged README; echo HELLO > README",
+        "touch .git/index.lock .git/HEAD.lock ../checkout.state/index.lock",
+        "echo junk > ../checkout.state/index",
+        "rm -rf .git; echo junk > .git",
+        "git init -q src; git init -q nested",
+        "mkdir -p cache/deep; touch cache/deep/x; chmod -R a-w cache src",
+        "rm README; mkdir README; touch README/x; chmod +x src/lines.txt",
+        "mv src ../moved; ln -s ../moved src",
+        "cd ..; rm -rf checkout",
+        "git config core.fsmonitor 'touch ran'; git config core.sparseCheckout true",
+    ],
+)
+async def test_nothing_that_a_job_did_reaches_the_next(machine, mess):
+    await machine.build(machine.host.change("a"))
+    subprocess.run(mess, shell=True, cwd=machine.workdir, check=True)  # noqa: ASYNC221
+    machine.require_exactly(await machine.build(machine.host.change("b")))
+
+
+async def test_files_follow_a_change_of_attributes(machine):
+    await machine.build(machine.host.commit(machine.host.first, {".gitattributes": "* text eol=crlf\n"}))
+    assert (machine.workdir / "README").read_bytes() == b"hello\r\n"
+    await machine.build(machine.host.change("a"))
+    assert (machine.workdir / "README").read_bytes() == b"hello\n"
+
+
+async def test_a_checkout_killed_half_way_is_repaired(machine):
+    await machine.build(machine.host.change("a"))
+    many = machine.host.commit(machine.host.first, {f"many/{number}": "x" for number in range(3000)})
+    building = asyncio.create_task(machine.build(many))
+    while not (machine.workdir / "many").exists():  # noqa: ASYNC110
+        await asyncio.sleep(0.001)
+    building.cancel()
+    await asyncio.wait([building])
+    assert not [each for each in psutil.Process().children() if "read-tree" in each.cmdline()]
+    machine.require_exactly(await machine.build(machine.host.change("b")))
+
+
+async def test_a_damaged_cache_fails_one_build_and_is_fetched_again(machine):
+    commit = machine.host.change("a")
+    tree = await machine.network.deliver(machine.cache, commit)
+    damage(next(machine.cache.git_dir.glob("objects/pack/roots.*.pack")))
+    with pytest.raises(FetchFailed):
+        await check_out(machine.cache, machine.workdir, tree)
+    machine.require_exactly(await machine.build(commit))
+
+
+async def test_a_full_disk_fails_the_checkout_and_spares_the_cache(machine):
+    tree = await machine.network.deliver(
+        machine.cache, machine.host.commit(machine.host.first, {"big": "x" * 2**20})
+    )
+    with full_disk(), pytest.raises(FetchFailed):
+        await check_out(machine.cache, machine.workdir, tree)
+    assert not machine.workdir.exists()
+    await check_out(machine.cache, machine.workdir, tree)
+    machine.require_exactly(tree)
+
+
+async def test_lfs_files_are_pointers_and_submodules_are_empty(machine, tmp_path, monkeypatch):
+    (tmp_path / ".gitconfig").write_text('[filter "lfs"]\n\tsmudge = false\n\trequired = true\n')
+    monkeypatch.setenv("HOME", str(tmp_path))
+    pointer = f"version https://git-lfs.github.com/spec/v1\noid sha256:{'a' * 64}\nsize 9\n"
+    files = {".gitattributes": "*.bin filter=lfs -text\n", "model.bin": pointer}
+    commit = machine.host.commit(machine.host.first, files, extra=f"M 160000 {'1' * 40} vendor/lib\n")
+    await machine.build(commit)
+    (machine.workdir / "vendor/lib/fetched-by-the-job").touch()
+    await machine.build(commit)
+    assert (machine.workdir / "model.bin").read_text() == pointer
+    assert list((machine.workdir / "vendor/lib").iterdir()) == []
+    assert run_git(machine.workdir, "rev-parse", "HEAD:vendor/lib") == "1" * 40
+    await machine.network.leader.land(commit)
+    assert machine.host.git("rev-parse", "main:vendor/lib") == "1" * 40
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root can act as another account")
+async def test_the_job_user_owns_the_checkout(machine):
+    folder = Path(tempfile.mkdtemp(dir="/tmp"))
+    folder.chmod(0o755)
+    try:
+        other = Machine(machine.network, folder)
+        for name in "ab":
+            await other.build(machine.host.change(name), "nobody")
+        assert {path.lstat().st_uid for path in other.workdir.rglob("*")} == {pwd.getpwnam("nobody").pw_uid}
+    finally:
+        shutil.rmtree(folder)
