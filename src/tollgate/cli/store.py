@@ -16,6 +16,7 @@ from tollgate.store import backup as backups
 from tollgate.store.backend import Backend
 from tollgate.store.connect import open_backend
 from tollgate.store.guard.main import run_store
+from tollgate.store.guard.salvage import salvaged
 from tollgate.store.status import StoreStatus, read_status
 
 FILE = click.Path(dir_okay=False, path_type=Path)
@@ -64,15 +65,21 @@ def status(config_file: Path, as_json: bool) -> None:
 @store.command()
 @click.argument("file", type=FILE)
 @config_option
+@click.option("--from-dir", type=FOLDER, help="Read this stopped member's disk, when the other two are lost.")
 @json_option
-def backup(file: Path, config_file: Path, as_json: bool) -> None:
+def backup(file: Path, config_file: Path, from_dir: Path | None, as_json: bool) -> None:
     """Copy the store to a new FILE. The gate may keep running."""
     config = load_config(config_file)
-    if not config.cluster.stores and not Path(config.cluster.sqlite_file).exists():
+    backups.require_new(file := file.absolute())
+    if from_dir:
+        source = salvaged(from_dir, file.parent, config.cluster.store_quota_mib * 2**20)
+    elif config.cluster.stores or Path(config.cluster.sqlite_file).exists():
+        source = _opened(config)
+    else:
         raise TollgateError(f"{config.cluster.sqlite_file} does not exist")
 
     async def run() -> backups.Summary:
-        async with _opened(config) as backend:
+        async with source as backend:
             with progress() as report:
                 return await backups.back_up(backend, file, report)
 

@@ -36,12 +36,15 @@ class Summary(msgspec.Struct):
             self.last_index = decode(head, type=int)
 
 
-async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
-    """Safe while the gate runs. `path` appears only when it is whole."""
+def require_new(path: Path) -> None:
     if path.exists():
         raise TollgateError(f"{path} exists: give the backup a new name")
     if not path.parent.is_dir():
         raise TollgateError(f"{path.parent} is not a directory")
+
+
+async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
+    """Safe while the gate runs. `path` appears only when it is whole."""
     [row] = await backend.get([IDENTITY])
     if row is None:
         raise TollgateError("the store is empty: no coordinator has led on it")
@@ -58,6 +61,7 @@ async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
                 summary.count(page)
                 progress(f"copied {summary.rows // 100_000 * 100_000:,} rows")
         sync(partial)
+        require_new(path)
         partial.rename(path)
     sync(path.parent)
     return summary

@@ -13,7 +13,7 @@ from tollgate.store.sqlite import SqliteBackend
 async def open_backend(config: Config) -> Backend:
     """An unusable SQLite file is refused at once. etcd members may come up later, so none is asked yet."""
     if config.cluster.stores:
-        return EtcdBackend(Members(config.cluster.stores, config.security))
+        return EtcdBackend(Members(config.cluster.stores, config.security), [*config.cluster.stores])
     backend = SqliteBackend(Path(config.cluster.sqlite_file))
     try:
         await backend.get([])

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import aiohttp
 import msgspec
@@ -77,6 +77,14 @@ async def ask(session: aiohttp.ClientSession, url: str, body: object, reply: typ
         raise MemberError("does not answer like a store member") from None
 
 
+class Route(Protocol):
+    """A way to reach etcd members by name."""
+
+    async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T: ...
+
+    async def close(self) -> None: ...
+
+
 class Members:
     """Requests to the guards, by name."""
 
@@ -87,6 +95,8 @@ class Members:
         self.session = client_session(security.tls_ca)
 
     async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
+        if self.session.closed:
+            raise StoreUnavailable("the store is closed")
         try:
             async with asyncio.timeout(seconds):
                 headers = self.tokens.header("cluster")
@@ -99,19 +109,20 @@ class Members:
 
 
 class EtcdBackend:
-    def __init__(self, members: Members) -> None:
+    def __init__(self, members: Route, names: Sequence[str]) -> None:
         self._members = members
-        self._preferred = next(iter(members.urls))
+        self._names = names
+        self._preferred = names[0]
 
     async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
         # A transaction that only reads is linearizable, and does not go through the log.
         body = {"success": [{"request_range": {"key": key}} for key in keys]}
-        reply = await self._call("/v3/kv/txn", body, TxnReply)
+        reply = await self.call("/v3/kv/txn", body, TxnReply)
         return [kvs[0].value if (kvs := step.response_range.kvs) else None for step in reply.responses]
 
     async def scan(self, start: bytes, end: bytes, limit: int, values: bool = True) -> list[Row]:
         body = {"key": start, "range_end": end, "limit": limit, "keys_only": not values}
-        return _rows(await self._call("/v3/kv/range", body, RangeReply))
+        return _rows(await self.call("/v3/kv/range", body, RangeReply))
 
     async def commit(self, write: Write) -> bool:
         compare = [
@@ -122,15 +133,15 @@ class EtcdBackend:
         ]
         deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in write.delete]
         puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
-        reply = await self._call("/v3/kv/txn", {"compare": compare, "success": deletes + puts}, TxnReply)
+        reply = await self.call("/v3/kv/txn", {"compare": compare, "success": deletes + puts}, TxnReply)
         return reply.succeeded
 
     async def dump(self) -> AsyncIterator[list[Row]]:
         start, end = EVERY_KEY
-        revision = (await self._call("/v3/kv/range", {"key": start}, RangeReply)).header.revision
+        revision = (await self.call("/v3/kv/range", {"key": start}, RangeReply)).header.revision
         while True:
             body = {"key": start, "range_end": end, "limit": DUMP_ROWS, "revision": revision}
-            rows = _rows(await self._call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
+            rows = _rows(await self.call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
             if not rows:
                 return
             yield rows
@@ -139,12 +150,10 @@ class EtcdBackend:
     async def close(self) -> None:
         await self._members.close()
 
-    async def _call(self, path: str, body: object, reply: type[T], seconds: float = CALL_SECONDS) -> T:
+    async def call(self, path: str, body: object, reply: type[T], seconds: float = CALL_SECONDS) -> T:
         """Asks members in turn until one answers. A slow one is not given up, as all may be that slow."""
-        if self._members.session.closed:
-            raise StoreUnavailable("the store is closed")
-        names = sorted(self._members.urls, key=lambda name: name != self._preferred)
-        reasons = dict.fromkeys(self._members.urls, "no answer")
+        names = sorted(self._names, key=lambda name: name != self._preferred)
+        reasons = dict.fromkeys(self._names, "no answer")
         hedge_seconds = HEDGE_SECONDS * seconds / CALL_SECONDS
         asked: dict[asyncio.Task[T], str] = {}
         try:

@@ -16,6 +16,7 @@ T = TypeVar("T")
 
 # With this, etcd refuses a request at once when it knows no leader.
 NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
+OWN = "etcd"
 HEALTH_SECONDS = 2.0
 UPKEEP_SECONDS = 600.0
 
@@ -44,28 +45,28 @@ class Gateway:
 
     async def status_with_quorum(self) -> Status | None:
         try:
-            await self._ask("/v3/kv/range", {"key": BARRIER}, object, HEALTH_SECONDS)
-            return await self._ask("/v3/maintenance/status", {}, Status, HEALTH_SECONDS)
+            await self.ask(OWN, "/v3/kv/range", {"key": BARRIER}, object, HEALTH_SECONDS)
+            return await self.ask(OWN, "/v3/maintenance/status", {}, Status, HEALTH_SECONDS)
         except MemberError:
             return None
 
     async def drop_history(self, status: Status) -> None:
         request = {"revision": status.header.revision, "physical": True}
-        await self._ask("/v3/kv/compaction", request, object, UPKEEP_SECONDS)
+        await self.ask(OWN, "/v3/kv/compaction", request, object, UPKEEP_SECONDS)
 
     async def defragment(self) -> None:
         """The member serves nothing meanwhile."""
-        await self._ask("/v3/maintenance/defragment", {}, object, UPKEEP_SECONDS)
+        await self.ask(OWN, "/v3/maintenance/defragment", {}, object, UPKEEP_SECONDS)
 
     async def clear_alarm(self, status: Status) -> None:
         """Each member raises its own."""
         request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
-        await self._ask("/v3/maintenance/alarm", request, object, HEALTH_SECONDS)
+        await self.ask(OWN, "/v3/maintenance/alarm", request, object, HEALTH_SECONDS)
 
     async def close(self) -> None:
         await self._session.close()
 
-    async def _ask(self, path: str, body: object, reply: type[T], seconds: float) -> T:
+    async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
         try:
             async with asyncio.timeout(seconds):
                 return await ask(self._session, path, body, reply, headers=NEEDS_LEADER)

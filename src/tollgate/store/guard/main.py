@@ -1,7 +1,6 @@
 """The `store` role: one member's port, in front of its guard."""
 
 import contextlib
-import fcntl
 import os
 from pathlib import Path
 
@@ -15,7 +14,7 @@ from tollgate.store.backend import MAX_VALUE_BYTES
 from tollgate.store.etcd import MemberError, Members
 from tollgate.store.guard import peers, tunnel
 from tollgate.store.guard.member import Member
-from tollgate.store.guard.process import find_etcd
+from tollgate.store.guard.process import find_etcd, lock_folder
 from tollgate.tokens import Tokens
 
 # The only parts of etcd's API that can be reached from outside the member's directory.
@@ -41,10 +40,7 @@ def _move_into(folder: Path, name: str) -> None:
     """Takes the directory for the life of the process. etcd's sockets are in it, so it is private."""
     os.umask(0o077)
     folder.mkdir(parents=True, exist_ok=True)
-    try:
-        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise TollgateError(f"another store member is running in {folder}") from None
+    lock_folder(folder)
     # A copy of another member's disk would vote under that member's id.
     marker = folder / f"member-{name}"
     if others := {*folder.glob("member-*")} - {marker}:

@@ -17,6 +17,7 @@ from tollgate.store.guard.gateway import Gateway
 from tollgate.store.guard.process import Etcd
 from tollgate.store.guard.rules import Invitation, Report, Survey
 from tollgate.store.guard.tunnel import Tunnels
+from tollgate.store.interface import StoreUnavailable
 
 log = structlog.get_logger()
 
@@ -105,7 +106,7 @@ class Member:
                         await peers.barrier(self._members, self._others)
                         invitation = Invitation()
                         break
-                    except MemberError as error:
+                    except (MemberError, StoreUnavailable) as error:
                         self._publish(reason=f"the other two members can't commit yet: {error}")
                 case rules.Wait(reason):
                     self._publish(reason=damage + reason)
@@ -197,7 +198,9 @@ class Member:
 
     def _etcd(self, founding: str | None = None) -> contextlib.AbstractAsyncContextManager[Etcd]:
         flags = process.arguments(self.report.name, list(self._members.urls), self._quota_bytes, founding)
-        return process.run_etcd(self._program, flags)
+        return process.run_etcd(
+            self._program, flags, lambda line: log.warning("etcd", said=line.msg[:300], error=line.error)
+        )
 
     async def _look_around(self) -> Survey:
         self._survey = await peers.survey(self._members, self._others)

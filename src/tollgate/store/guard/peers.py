@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from tollgate.store.etcd import Header, MemberError, Members
+from tollgate.store.etcd import EtcdBackend, Header, MemberError, Members
 from tollgate.store.guard.rules import PROTOCOL, Report, Survey
 from tollgate.store.layout import BARRIER
 
@@ -52,7 +52,7 @@ async def barrier(members: Members, names: Sequence[str]) -> None:
 
     async def commit() -> None:
         # A delete goes through the log even if it finds nothing, and is allowed when the quota is used up.
-        await members.ask(names[0], "/v3/kv/deleterange", {"key": BARRIER}, object, BARRIER_SECONDS)
+        await EtcdBackend(members, names).call("/v3/kv/deleterange", {"key": BARRIER}, object)
 
     await commit()
     statuses = {

@@ -3,23 +3,21 @@
 import asyncio
 import contextlib
 import ctypes
+import fcntl
 import os
 import re
 import shutil
 import signal
 import subprocess
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 
 import msgspec
-import structlog
 
 from tollgate.errors import TollgateError
 from tollgate.store.backend import MAX_VALUE_BYTES
 from tollgate.store.disk import sync
 from tollgate.store.guard.rules import Log
-
-log = structlog.get_logger()
 
 DATA = Path("etcd")
 SET_ASIDE = Path("etcd.set-aside")
@@ -65,8 +63,16 @@ def peer_socket(name: str) -> str:
     return f"{name.lower()}:2380"
 
 
-def has_log() -> bool:
-    return any(DATA.glob("member/wal/*.wal"))
+def lock_folder(folder: Path) -> None:
+    """For the life of this process."""
+    try:
+        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise TollgateError(f"a store member is running in {folder}") from None
+
+
+def has_log(folder: Path = Path()) -> bool:
+    return any((folder / DATA).glob("member/wal/*.wal"))
 
 
 def clear_disk() -> None:
@@ -109,7 +115,8 @@ def arguments(name: str, names: Sequence[str], quota_bytes: int, founding: str |
 
 
 class Etcd:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
+    def __init__(self, process: asyncio.subprocess.Process, warn: Callable[[Line], None]) -> None:
+        self._warn = warn
         self._process = process
         self.log_end: asyncio.Future[Log] = asyncio.Future()
         self.last_words = ""
@@ -129,7 +136,7 @@ class Etcd:
             if line.level in ("panic", "fatal", "error"):
                 self.last_words = self.last_words or f"{line.msg} {line.error}".strip()[:300]
             if line.level not in ("debug", "info") and not ROUTINE.search(line.msg):
-                log.warning("etcd", said=line.msg[:300], error=line.error or None)
+                self._warn(line)
         return await self._process.wait()
 
     async def hand_over(self) -> None:
@@ -140,7 +147,9 @@ class Etcd:
 
 
 @contextlib.asynccontextmanager
-async def run_etcd(program: Path, flags: Sequence[str]) -> AsyncIterator[Etcd]:
+async def run_etcd(
+    program: Path, flags: Sequence[str], warn: Callable[[Line], None] = lambda line: None
+) -> AsyncIterator[Etcd]:
     prctl, guard = ctypes.CDLL(None).prctl, os.getpid()
 
     def die_with_guard() -> None:
@@ -161,7 +170,7 @@ async def run_etcd(program: Path, flags: Sequence[str]) -> AsyncIterator[Etcd]:
         env={name: os.environ[name] for name in ("PATH", "GOMAXPROCS") if name in os.environ},
         preexec_fn=die_with_guard,
     )
-    etcd = Etcd(process)
+    etcd = Etcd(process, warn)
     try:
         yield etcd
     finally:

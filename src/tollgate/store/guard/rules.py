@@ -133,7 +133,9 @@ def _restart(me: Report, everyone: Sequence[Report]) -> Wait | Start:
     )
     if len(ranked) < 2:
         holder = f"only {ranked[0][2]}" if ranked else "no member"
-        return Wait(f"{holder} has readable data, so writes may be missing: bring a disk back, or restore")
+        return Wait(
+            f"{holder} has readable data, so writes may be missing: bring a disk back, or restore a backup"
+        )
     (*_, best, _), (*_, guest) = ranked[:2]
     return (
         Start(Invitation((guest,))) if best == me.name else Wait(f"{best} has the best log, and starts first")

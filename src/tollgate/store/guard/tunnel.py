@@ -6,6 +6,7 @@ only while its guard holds the tunnels open.
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
@@ -22,6 +23,7 @@ KEEPALIVE_SECONDS = 1.0
 # etcd sets no deadline on a Unix socket, so this is what ends a connection that a partition has cut.
 SILENCE_SECONDS = 4.0
 CONNECT_SECONDS = 2.0
+NEWS_SECONDS = 0.5
 BROKEN = (aiohttp.ClientError, OSError, TollgateError)
 
 Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
@@ -56,6 +58,10 @@ class Tunnels:
         def allowed() -> bool:
             return ours is not None and self._open_as == ours and self.nonces.get(caller) == theirs
 
+        # A member can be let in before this guard has read its nonce, and etcd is slow to retry its greeting.
+        deadline = time.monotonic() + NEWS_SECONDS
+        while ours and not allowed() and time.monotonic() < deadline:  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
         if request.query.get("to") != self._name or not allowed():
             raise Unavailable(f"{self._name} does not carry traffic for that member now")
         try:
