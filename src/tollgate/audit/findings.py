@@ -9,7 +9,7 @@ PROMISES = {
     2: "An acknowledged approval is never lost, and ends once, in order",
     3: "A change fails only by a build on exactly what landed ahead of it",
     4: "Void and lost builds never count as passes",
-    5: "Without a quorum, or while paused, nothing merges",
+    5: "Without a quorum or enough workers, merging pauses",
 }
 # Each check, and the promise that it belongs to. docs/audit.md says what they compare.
 CHECKS = {
@@ -37,6 +37,7 @@ CHECKS = {
     "intent": 5,
     "epoch": 5,
     "paused": 5,
+    "workers": 5,
 }
 
 

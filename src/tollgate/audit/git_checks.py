@@ -22,11 +22,6 @@ class GitChecks:
         self._skip = findings.skip
         self._line = origin.line(evidence.main, history.first_main or evidence.main)
         self._approved = origin.present(filter(None, map(history.commit_of, history.changes)))
-        self._merged_at = {
-            commit: change.ending["index"]
-            for change in history.changes.values()
-            if change.state == "merged" and change.ending and (commit := history.commit_of(change.id))
-        }
         # The index of the last record that found main without what it had held before.
         self._rewound_at = max(
             (index for index, was, now in history.outside_moves if was and not origin.holds(now, was)),
@@ -88,7 +83,7 @@ class GitChecks:
         stacked = self._stacked()
         for (merge, commit, approved), tree in zip(known, plain, strict=True):
             if len(approved) > 1 or tree != commit.tree or (merge.squashed and approved[0] in stacked):
-                tree = self._merge(commit.parents[0], approved, merge.landed["index"])
+                tree = self._origin.merge_in_turn(commit.parents[0], approved)
             what = (
                 f"commit {commit.id[:12]} is not what git gives for main plus changes {merge.step['changes']}"
             )
@@ -98,10 +93,6 @@ class GitChecks:
         approvals = filter(None, (change.approval for change in self._history.changes.values()))
         return {each["commit"] for each in approvals if each.get("needs") or len(each.get("covers", ())) > 1}
 
-    def _merge(self, onto: str, commits: list[str], index: int) -> str | None:
-        landed = {commit for commit, merged_at in self._merged_at.items() if merged_at <= index}
-        return self._origin.merge_in_turn(onto, commits, landed)
-
     def _endings(self) -> None:
         for change in self._history.changes.values():
             ending, commit = change.ending, self._history.commit_of(change.id)
@@ -110,17 +101,17 @@ class GitChecks:
             elif ending and ending["type"] == "rejected":
                 build = self._history.builds.get(ending["build"])
                 if build and build.candidate and build.candidate.broken == "conflict":
-                    self._conflict(change.id, commit, ending["main"], ending["index"])
+                    self._conflict(change.id, commit, ending["main"])
 
     def _arrival(self, id: int, commit: str, merged_as: str, index: int) -> None:
         if self._on_main(merged_as, index, f"change {id}"):
-            named = (each for landed in self._line.values() for _, each in landed.changes)
+            named = (each[-1] for landed in self._line.values() for each in landed.changes)
             held = self._origin.holds(merged_as, commit) or commit in named
             self._require("on-main", held, f"change {id} is said to be in {merged_as[:12]}, and is not")
 
-    def _conflict(self, id: int, commit: str | None, main: str, index: int) -> None:
+    def _conflict(self, id: int, commit: str | None, main: str) -> None:
         if commit and commit in self._approved and self._origin.present([main]):
-            real = self._merge(main, [commit], index) is None
+            real = self._origin.merge_in_turn(main, [commit]) is None
             self._require("conflict", real, f"change {id} was failed for a conflict, but merges cleanly")
         else:
             self._skip(GONE)

@@ -14,6 +14,7 @@ class Change:
     id: int
     # None if it was approved in a part of the record that was trimmed.
     approval: Event | None = None
+    promoted: bool = False
     urgent: bool = False
     state: State = "queued"
     # The record that ended it.
@@ -92,6 +93,7 @@ class History:
         self.epoch = 0
         self.configured: Event | None = None
         self.paused: Event | None = None
+        self.short_of_workers = False
         # Each time that main was found moved: the record's index, and the commits before and after.
         self.outside_moves: list[tuple[int, str | None, str]] = []
         self.restores: list[Event] = []
@@ -134,11 +136,16 @@ class History:
     def _on_approved(self, event: Event) -> None:
         id = event["approval"]["id"]
         self.changes[id] = Change(id, event["approval"])
+        last = next(reversed(self.queue), 0)
         self.queue[id] = None
+        if id < last:  # A restore brought it back.
+            for later in [other for other in self.queue if other > id and not self.changes[other].promoted]:
+                self.queue.move_to_end(later)
 
     def _on_promoted(self, event: Event) -> None:
         for id in reversed(event["changes"]):
-            self.changes.setdefault(id, Change(id)).urgent |= event["urgent"]
+            change = self.changes.setdefault(id, Change(id))
+            change.promoted, change.urgent = True, change.urgent or event["urgent"]
             self.queue[id] = None
             self.queue.move_to_end(id, last=False)
 
@@ -152,16 +159,17 @@ class History:
         self._end(event["change"], "failed", event, event["build"])
 
     def _on_extended(self, event: Event) -> None:
-        self.candidates[event["candidate"]] = Candidate(event["parent"], event["change"])
+        broken = "parent" if event.get("lacks_parent") else None
+        self.candidates[event["candidate"]] = Candidate(event["parent"], event["change"], broken=broken)
 
     def _on_assembled(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
             candidate.voided |= candidate.tree not in (None, event["tree"])
             candidate.tree = event["tree"]
 
-    def _on_broken(self, event: Event) -> None:
+    def _on_conflicted(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
-            candidate.broken = event["reason"]
+            candidate.broken = "conflict"
 
     def _on_voided(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
@@ -208,6 +216,9 @@ class History:
 
     def _on_resumed(self, event: Event) -> None:
         self.paused = None
+
+    def _on_pause_changed(self, event: Event) -> None:
+        self.short_of_workers = (event["reason"] or "").startswith("too few workers")
 
     def _see_main(self, commit: str) -> None:
         self.main, self.first_main = commit, self.first_main or commit

@@ -51,16 +51,22 @@ class Origin:
         answers = [answer.split(b"\0") for answer in output.split(b"\0\0")[:-1]]
         return [answer[1].decode() if answer[0] == b"1" else None for answer in answers]
 
-    def merge_in_turn(self, onto: str, commits: Sequence[str], squashed: set[str]) -> str | None:
-        """As `merge_each`, for several commits. Those in `squashed` count as ancestors of `onto`."""
+    def merge_in_turn(self, onto: str, commits: Sequence[str]) -> str | None:
+        """As `merge_each`, for several commits. One that was squashed into `onto` counts as its ancestor."""
         tree: str | None = self._git.line("rev-parse", f"{onto}^{{tree}}")
         for commit in commits:
-            if hidden := squashed.intersection(self._git.lines("rev-list", f"{onto}..{commit}")) - {commit}:
+            if hidden := self._squashed_ancestors(onto, commit):
                 onto = self._commit(str(tree), onto, *sorted(hidden))
             if not (tree := self.merge_each([(onto, commit)])[0]):
                 return None
             onto = self._commit(tree, onto, commit)
         return tree
+
+    def _squashed_ancestors(self, onto: str, commit: str) -> set[str]:
+        if not (ancestors := set(self._git.lines("rev-list", f"{onto}..{commit}")) - {commit}):
+            return set()
+        landed = (change for each in self.line(onto, commit).values() for change in each.changes)
+        return ancestors.intersection(change[-1] for change in landed)
 
     def _commit(self, tree: str, *parents: str) -> str:
         options = [word for parent in parents for word in ("-p", parent)]

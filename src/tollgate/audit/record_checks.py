@@ -33,12 +33,14 @@ class _Checker:
         self._index: int | None = None
         self._keys: set[str] = set()
         self._last_id = 0
+        self._last_intent: Event | None = None
 
     def check(self, event: Event) -> None:
         if self._index is not None:
             follows = event["index"] == self._index + 1
             self._require("record", follows, f"record {event['index']} comes after record {self._index}")
         self._index = event["index"]
+        self._enough_workers(event)
         match event["type"]:
             case "elected":
                 epoch, before = event["epoch"], self._history.epoch
@@ -54,10 +56,18 @@ class _Checker:
                 self._pass(event["build"])
             case "landing_intended":
                 self._intent(event["landing"])
+                self._last_intent = event
             case "landed":
                 self._landing(event)
             case "rejected":
                 self._rejection(event)
+
+    def _enough_workers(self, event: Event) -> None:
+        """A pause's end is recorded after the decisions of the same moment, so look once that has passed."""
+        if (intent := self._last_intent) and event["at"] != intent["at"]:
+            enough = not self._history.short_of_workers or event["type"] == "elected"
+            self._require("workers", enough, f"landing {intent['landing']['id']} began with too few workers")
+            self._last_intent = None
 
     def _approval(self, approval: Event) -> None:
         id, key = approval["id"], approval["key"]

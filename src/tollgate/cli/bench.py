@@ -72,11 +72,11 @@ def bench(
         return
     given = {option: value for option, value in new_cluster.items() if value}
     if origin or script or running:
-        if given:
+        if given := given | ({"policy": policy} if policy else {}):
             raise TollgateError(
                 f"--{next(iter(given)).replace('_', '-')} can't change a gate that is running"
             )
-        result = _on_running(workload, speed, _target(running, origin, script), policy, out)
+        result = _on_running(workload, speed, _target(running, origin, script), out)
     else:
         result = _on_new(workload, speed, Queue(policy=policy) if policy else Queue(), out, **given)
     if as_json:
@@ -170,10 +170,8 @@ def _target(running: Path | None, origin: str | None, script: str | None) -> Tar
     return Target(urls=gate.urls, token=gate.token, tls_ca=gate.tls_ca, origin=origin, script=script)
 
 
-def _on_running(
-    workload: Workload, speed: float, target: Target, policy: str | None, out: Path | None
-) -> Result:
+def _on_running(workload: Workload, speed: float, target: Target, out: Path | None) -> Result:
     if faults := sum(isinstance(event, Fault) for event in workload.events):
         say(f"{faults} faults of this workload are left to the cluster's operator", err=True)
     with work_folder(out) as folder, watching() as watcher:
-        return run_to_end(play_on_running(workload, speed, target, policy or "unknown", folder, watcher))
+        return run_to_end(play_on_running(workload, speed, target, folder, watcher))

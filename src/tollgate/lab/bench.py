@@ -25,7 +25,7 @@ from tollgate.lab.figures import Result, score
 from tollgate.lab.network import HUB, Network
 from tollgate.lab.repository import Repository
 from tollgate.lab.usage import UsageMeter
-from tollgate.lab.workload import Fault, Workload
+from tollgate.lab.workload import Fault, Header, Workload
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Shape
@@ -111,7 +111,6 @@ class Run:
     def judge(
         self,
         origin: str,
-        policy: str,
         speed: float,
         ran: list[Ran],
         outages: Sequence[tuple[float, float]] = (),
@@ -122,7 +121,7 @@ class Run:
             git.run("bundle", "create", "--quiet", str(self._folder / evidence.ORIGIN), "--all")
             main = evidence.tip(git, "main")
             seen = Evidence(self.driver.events, git, main, main, self.driver.exchanges, ran)
-            return score(self._workload, policy, speed, self.driver, seen, outages)
+            return score(self._workload, speed, self.driver, seen, outages)
 
     async def _show_progress(self, clock: Clock) -> None:
         while True:
@@ -137,7 +136,7 @@ class Run:
 
 
 async def play_on_running(
-    workload: Workload, speed: float, target: Target, policy: str, folder: Path, watcher: Watcher
+    workload: Workload, speed: float, target: Target, folder: Path, watcher: Watcher
 ) -> Result:
     """Faults are left to the cluster's operator."""
     async with Client(target.urls, target.token, target.tls_ca) as client:
@@ -149,7 +148,7 @@ async def play_on_running(
         repository.require_fresh(target.origin)
         run = Run(repository, target, folder, watcher)
         await run.play(Clock(speed))
-    return run.judge(target.origin, policy, speed, [])
+    return run.judge(target.origin, speed, [])
 
 
 class LocalBench:
@@ -169,13 +168,12 @@ class LocalBench:
         network = Network(names) if (names := cuttable(plan)) else None
         self._folder = folder
         self._watcher = watcher
-        self._policy = queue.policy
         watcher.progress("building the repository")
         self._repository = Repository(folder / "authors.git", workload)
         self.origin = folder / "origin.git"
         self._repository.make_origin(self.origin)
         self._script = str(folder / "script.json")
-        job = job or fake_job(workload, self._script)
+        job = job or fake_job(workload.header, self._script)
         config = Config(repo=Repo(url=str(self.origin), merge_method=merge_method), jobs=(job,), queue=queue)
         wiring = Wiring(hub=HUB, hosts=network.hosts, launchers=network.launchers) if network else Wiring()
         self.cluster = LocalCluster.create(folder / "cluster", config, shape, self.origin, wiring)
@@ -211,7 +209,7 @@ class LocalBench:
         ran = list(dict.fromkeys(self._ran))
         (self._folder / evidence.WORKERS).mkdir()
         evidence.write_lines(self._folder / evidence.WORKERS / "ran.jsonl", ran)
-        result = run.judge(str(self.origin), self._policy, speed, ran, self._faults.outages)
+        result = run.judge(str(self.origin), speed, ran, self._faults.outages)
         result.timings.roles, result.timings.start_seconds = usage, round(self.start_seconds, 1)
         return result
 
@@ -219,8 +217,7 @@ class LocalBench:
         self._ran += evidence.read_ran([folder])
 
 
-def fake_job(workload: Workload, script: str) -> Job:
-    header = workload.header
+def fake_job(header: Header, script: str) -> Job:
     return Job(
         runner="fake", command=script, shards=header.shards, timeout_seconds=4 * header.run_seconds + 600
     )

@@ -54,6 +54,7 @@ class Driver:
         # The monotonic times at which a leader answered.
         self.led_at: list[float] = []
         self.status: dict[str, Any] = {}
+        self.policy = "unknown"
 
     async def close(self) -> None:
         await self._client.close()
@@ -214,6 +215,6 @@ class Driver:
                     async with asyncio.timeout(STATUS_SECONDS):
                         status = await client.get("/v1/status")
                     if status["leader"]:
-                        self.status = status
+                        self.status, self.policy = status, status["policy"]
                         self.led_at.append(time.monotonic())
                 await asyncio.sleep(POLL_SECONDS * len(self._urls))

@@ -126,7 +126,17 @@ class FakeRunner(Runner):
         except Exception:
             _loading.cache_clear()
             raise
-        # Opened anew each time, since the cache joins and deletes its packs.
+        try:
+            return self._read_tree()
+        except (KeyError, OSError, pygit2.GitError):  # Another worker may have been joining the packs.
+            await asyncio.sleep(0.1)
+        try:
+            return self._read_tree()
+        except (KeyError, OSError, pygit2.GitError):
+            await self.cache.discard()
+            raise
+
+    def _read_tree(self) -> str:
         tree = pygit2.Repository(str(self.cache.git_dir), RepositoryOpenFlag.NO_SEARCH)[self.assignment.tree]
         self._changes = self._oracle.markers.changes_in(tree)
         return str(tree.id)

@@ -90,7 +90,6 @@ class Result:
 
 def score(
     workload: Workload,
-    policy: str,
     speed: float,
     driver: Driver,
     evidence: Evidence,
@@ -100,7 +99,7 @@ def score(
     builds = history.builds.values()
     report = make_report(
         workload,
-        policy,
+        driver.policy,
         _endings(workload, driver, history, evidence),
         worker_seconds=speed * sum(map(_worker_seconds, builds)),
         violations=len(findings.breaches),

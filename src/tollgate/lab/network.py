@@ -18,11 +18,15 @@ _INSIDE = "TOLLGATE_BENCH_NETWORK"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
 
 
+def require_namespaces() -> None:
+    _run([*_UNSHARE, "ip", "link", "add", "hub", "type", "bridge"])
+
+
 def enter_private_network() -> None:
     """Starts this command again inside new namespaces, unless that has been done."""
     if os.environ.get(_INSIDE):
         return
-    _run([*_UNSHARE, "ip", "link", "add", "hub", "type", "bridge"])
+    require_namespaces()
     os.execvpe("unshare", [*_UNSHARE, *sys.orig_argv], os.environ | {_INSIDE: "1"})
 
 

@@ -1,0 +1,439 @@
+"""An honest story passes the audit, and each check catches its own doctored one."""
+
+from collections.abc import Callable
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from tests.audit.story import Story
+from tollgate.audit import evidence
+from tollgate.audit.findings import CHECKS
+from tollgate.cli.main import main
+
+DOCTORED: list[tuple[str, Callable[[Story], None]]] = []
+
+
+def caught_by(check: str):
+    def register(doctor):
+        DOCTORED.append((check, doctor))
+        return doctor
+
+    return register
+
+
+def busy_day(story: Story) -> None:
+    a, b, broken, late, urgent = (story.approve() for _ in range(5))
+    first, second = story.build(a), story.build(a, b)
+    failure = story.build(a, b, broken, outcome="failed")
+    story.land(first, a)
+    story.land(second, b)
+    story.reject(broken, failure)
+    story.record("elected", epoch=2, leader="two")
+    story.push_outside()
+    story.record("paused", reason="freeze")
+    story.record("promoted", changes=[urgent], urgent=True)
+    story.merge(urgent)
+    story.record("resumed")
+    story.record("withdrawn", change=late, note="")
+    story.tell("withdraw", late, {}, 200)
+    parent = story.approve({"readme": "second"})
+    child = story.approve({"readme": "third"}, on=parent)
+    rival = story.approve({"readme": "other"})
+    orphan = story.approve({"more": "work"}, on=rival)
+    story.merge(parent)
+    story.merge(child)
+    story.reject(rival, story.conflict(rival))
+    story.reject(orphan, story.orphan(orphan))
+    story.tell("read", child, {}, 200, state="merged", build=len(story.builds) - 2, merged_as=story.main)
+    arriving = story.approve()
+    story.files = story.files | story.edits[arriving]
+    pushed = story.commit(story.files, story.main, story.commits[arriving])
+    story.record("arrived", change=arriving, merged_as=pushed, note="")
+    story.move_main(pushed)
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+def test_an_honest_day_passes_every_check(tmp_path, method):
+    story = Story(tmp_path, method)
+    busy_day(story)
+    findings = story.audit()
+    assert (findings.breaches, findings.unchecked) == ([], {})
+    assert set(findings.checked) == set(CHECKS)
+
+
+def test_a_carried_landing_passes(tmp_path):
+    story = Story(tmp_path)
+    a, b = story.approve(), story.approve()
+    story.land(story.build(a, b), a, b)
+    assert story.audit().breaches == []
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+def test_a_record_that_was_trimmed_anywhere_passes(tmp_path, method):
+    story = Story(tmp_path, method)
+    busy_day(story)
+    while story.events:
+        del story.events[:1]
+        story.clients = story.clients if story.events else []
+        assert story.audit().breaches == [], f"with {len(story.events)} records left"
+
+
+def test_a_trimmed_record_still_shows_a_later_breach(tmp_path):
+    story = Story(tmp_path)
+    story.merge(story.approve())
+    cut = len(story.events) - 3
+    lands_a_failed_build(story)
+    del story.events[:cut]
+    findings = story.audit()
+    assert "passed" in {breach.check for breach in findings.breaches}
+    assert findings.unchecked
+
+
+def test_a_restored_backup_passes_and_says_what_it_could_not_check(tmp_path):
+    story = Story(tmp_path)
+    a = story.approve()
+    backup = list(story.events)
+    story.merge(a)
+    merged_as = story.main
+    story.merge(story.approve())
+    story.events = backup
+    story.record("elected", epoch=7, leader="one")
+    story.record("restored", next_change=10, next_build=10)
+    story.record("arrived", change=a, merged_as=merged_as, note="", build=1)
+    story.move_main(story.main)
+    findings = story.audit()
+    assert findings.breaches == []
+    assert findings.unchecked["the records were lost in a restore"] == 2
+
+
+def test_a_rewind_by_someone_else_is_no_breach(tmp_path):
+    story = Story(tmp_path)
+    story.merge(story.approve())
+    story.files = {"readme": "first"}
+    story.move_main(story.first)
+    findings = story.audit()
+    assert (findings.breaches, list(findings.unchecked)) == ([], ["someone rewound main"])
+
+
+def test_lines_lost_in_a_power_cut_are_no_breach(tmp_path):
+    story = Story(tmp_path)
+    story.merge(story.approve())
+    story.ran[-2:] = [evidence.Ran("boot", "right", len(story.events))]
+    story.merge(story.approve())
+    findings = story.audit()
+    assert (findings.breaches, findings.unchecked.total()) == ([], 1)
+
+
+@caught_by("passed")
+def lands_a_failed_build(story):
+    a = story.approve()
+    story.land(story.build(a, outcome="failed"), a)
+
+
+@caught_by("passed")
+def lands_on_a_scout(story):
+    a = story.approve()
+    story.land(story.build(a, kind="scout"), a)
+
+
+@caught_by("same-base")
+def lands_a_build_that_lacks_what_landed_ahead(story):
+    a, b = story.approve(), story.approve()
+    alone = story.build(b)
+    story.merge(a)
+    story.land(alone, b)
+
+
+@caught_by("same-base")
+def lands_a_build_that_holds_a_withdrawn_change(story):
+    a, b = story.approve(), story.approve()
+    both = story.build(a, b)
+    story.record("withdrawn", change=a, note="")
+    story.land(both, b)
+
+
+@caught_by("same-base")
+def pushes_onto_an_unseen_commit(story):
+    a = story.approve()
+    build, base = story.build(a), story.main
+    story.set_main(story.commit(story.files, base, message="unseen"))
+    story.land(build, a)
+    story.last("landing_intended")["landing"]["base"] = base
+
+
+@caught_by("tree")
+def pushes_another_tree(story):
+    a = story.approve()
+    story.land(story.build(a), a, pushed={"readme": "untested"})
+
+
+@caught_by("commit")
+def smuggles_a_parent(story):
+    a = story.approve()
+    story.land(
+        story.build(a), a, also=(story.commit({"readme": "first"}, story.first, message="unapproved"),)
+    )
+
+
+@caught_by("content")
+def lands_a_merge_that_undoes_earlier_work(story):
+    a, b = story.approve(), story.approve()
+    story.merge(a)
+    story.land(story.build(b, files={"readme": "first"} | story.edits[b]), b)
+
+
+@caught_by("content")
+def squashes_away_a_childs_undoing_of_its_parent(story):
+    story.squash = True
+    story.configure("job")
+    parent = story.approve({"readme": "second"})
+    child = story.approve({"readme": "first"}, on=parent)
+    story.merge(parent)
+    story.land(story.build(child, files={"readme": "second"}), child)
+
+
+@caught_by("unexplained")
+def pushes_with_nothing_on_record(story):
+    story.merge(story.approve())
+    story.forget("landing_intended", "landed")
+
+
+@caught_by("overwritten")
+def overwrites_an_outside_push(story):
+    a = story.approve()
+    story.tell("push", 0, {"commit": story.commit({"outside": "push"}, story.main)}, 200)
+    story.merge(a)
+
+
+@caught_by("record")
+def loses_a_record(story):
+    story.approve()
+    story.approve()
+    del story.events[-2]
+
+
+@caught_by("record")
+def lands_a_build_that_was_never_planned(story):
+    story.merge(story.approve())
+    story.forget("planned")
+
+
+@caught_by("once")
+def merges_twice(story):
+    a = story.approve()
+    story.merge(a)
+    story.merge(a)
+
+
+@caught_by("once")
+def merges_after_a_withdrawal(story):
+    a = story.approve()
+    story.merge(a)
+    story.forget("landed")
+    story.record("withdrawn", change=a, note="")
+
+
+@caught_by("once")
+def acknowledges_one_key_under_two_ids(story):
+    a = story.approve()
+    story.tell("approve", a, {"commit": story.commits[a]}, 200, id=9, seq=9)
+
+
+@caught_by("order")
+def lands_past_a_queued_change(story):
+    story.approve()
+    story.merge(story.approve())
+
+
+@caught_by("order")
+def fails_a_change_that_is_not_first(story):
+    _, b = story.approve(), story.approve()
+    story.reject(b, story.build(b, outcome="failed"))
+
+
+@caught_by("order")
+def numbers_a_later_approval_lower(story):
+    story.approve()
+    story.approve()
+    story.clients[0].reply["seq"] = 5
+
+
+@caught_by("on-main")
+def records_a_push_that_never_happened(story):
+    story.merge(story.approve())
+    story.set_main(story.first)
+
+
+@caught_by("on-main")
+def says_that_a_change_arrived(story):
+    story.record("arrived", change=story.approve(), merged_as=story.main, note="")
+
+
+@caught_by("acknowledged")
+def loses_an_approval(story):
+    story.approve()
+    story.forget("approved")
+
+
+@caught_by("answers")
+def lands_what_it_said_was_withdrawn(story):
+    a = story.approve()
+    story.tell("withdraw", a, {}, 200)
+    story.merge(a)
+
+
+@caught_by("answers")
+def tells_a_client_another_verdict(story):
+    a = story.approve()
+    story.merge(a)
+    story.tell("read", a, {}, 200, state="failed", build=1, merged_as=None)
+
+
+@caught_by("failed")
+def fails_a_change_on_a_lost_build(story):
+    a = story.approve()
+    story.reject(a, story.build(a, outcome="lost"))
+
+
+@caught_by("failed")
+def fails_a_change_on_a_stranger_s_result(story):
+    a = story.approve()
+    story.reject(a, story.build(a, outcome="failed"))
+    story.last("shard_ended")["result"]["worker"] = "stranger"
+
+
+@caught_by("prefix")
+def blames_a_change_for_the_one_ahead(story):
+    a, b = story.approve(), story.approve()
+    alone, both = story.build(a, outcome="failed"), story.build(a, b, outcome="failed")
+    story.reject(a, alone)
+    story.reject(b, both)
+
+
+@caught_by("prefix")
+def gives_a_verdict_on_another_main(story):
+    a = story.approve()
+    story.reject(a, story.build(a, outcome="failed"))
+    story.last("rejected")["main"] = story.commits[a]
+
+
+@caught_by("conflict")
+def invents_a_conflict(story):
+    a = story.approve()
+    story.reject(a, story.conflict(a))
+
+
+@caught_by("parent")
+def blames_a_parent_that_landed(story):
+    a = story.approve()
+    b = story.approve(on=a)
+    story.merge(a)
+    story.reject(b, story.orphan(b))
+
+
+@caught_by("void")
+def takes_a_late_pass(story):
+    a = story.approve()
+    build = story.build(a)
+    story.last("build_ended")["state"] = "cancelled"
+    story.record("build_ended", build=build, state="passed")
+
+
+@caught_by("void")
+def lands_a_build_from_before_an_outside_push(story):
+    a = story.approve()
+    build = story.build(a)
+    story.push_outside()
+    story.land(build, a)
+
+
+@caught_by("void")
+def lands_a_build_of_an_old_job(story):
+    a = story.approve()
+    build = story.build(a)
+    story.configure("stricter")
+    story.land(build, a)
+
+
+@caught_by("shards")
+def passes_with_a_silent_shard(story):
+    story.merge(story.approve())
+    story.forget("shard_ended")
+
+
+@caught_by("shards")
+def passes_on_a_result_for_another_tree(story):
+    story.merge(story.approve())
+    story.last("shard_ended")["result"]["tree"] = story.tree({"readme": "first"})
+
+
+@caught_by("ran")
+def records_a_pass_that_the_worker_saw_fail(story):
+    story.merge(story.approve())
+    story.ran[-1] = replace(story.ran[-1], outcome="failed")
+
+
+@caught_by("ran")
+def records_a_pass_that_the_worker_never_ran(story):
+    story.merge(story.approve())
+    del story.ran[-2:]
+    story.merge(story.approve())
+
+
+@caught_by("one-build")
+def gives_a_worker_two_builds(story):
+    story.build(story.approve(), kind="scout")
+    del story.ran[-1]
+    story.build(story.approve(), kind="scout")
+
+
+@caught_by("intent")
+def pushes_before_the_intent_is_stored(story):
+    story.merge(story.approve())
+    story.forget("landing_intended")
+
+
+@caught_by("epoch")
+def lets_an_old_leader_write(story):
+    story.record("elected", epoch=1, leader="one")
+
+
+@caught_by("paused")
+def lands_while_paused(story):
+    story.record("paused", reason="freeze")
+    story.merge(story.approve())
+
+
+@caught_by("workers")
+def lands_with_too_few_workers(story):
+    story.record("pause_changed", reason="too few workers: 1 live, 2 needed")
+    story.merge(story.approve())
+
+
+@pytest.mark.parametrize(("check", "doctor"), DOCTORED, ids=[doctor.__name__ for _, doctor in DOCTORED])
+def test_a_doctored_story_is_caught(tmp_path, check, doctor):
+    story = Story(tmp_path)
+    doctor(story)
+    assert check in {breach.check for breach in story.audit().breaches}
+
+
+def test_every_check_has_a_doctored_story():
+    assert {check for check, _ in DOCTORED} == set(CHECKS)
+
+
+@pytest.mark.parametrize(("doctor", "status"), [(busy_day, 0), (merges_twice, 1)])
+def test_the_command_audits_a_saved_run(tmp_path, doctor, status):
+    story = Story(tmp_path / "origin.git")
+    doctor(story)
+    evidence.write_lines(tmp_path / evidence.EVENTS, story.events)
+    evidence.write_lines(tmp_path / evidence.CLIENTS, story.clients)
+    story.git.run("bundle", "create", str(tmp_path / evidence.ORIGIN), "--all")
+    result = CliRunner().invoke(main, ["audit", "--run", str(tmp_path)])
+    assert (result.exit_code, "BROKEN" in result.output) == (status, bool(status)), result.output
+
+
+def test_a_folder_that_is_no_saved_run_is_refused(tmp_path):
+    result = CliRunner().invoke(main, ["audit", "--run", str(tmp_path)])
+    assert result.exit_code == 1
+    assert "has no events.jsonl" in result.output
