@@ -21,7 +21,7 @@ import click
 from tests.store.rig import NAMES, Trio, eventually, running
 from tollgate.local.ports import reserve_url
 from tollgate.store.backend import Backend, Write
-from tollgate.store.connect import open_backend
+from tollgate.store.etcd import EtcdBackend, Members, ask
 from tollgate.store.guard.process import ELECTION_MS, HEARTBEAT_MS, find_etcd
 from tollgate.store.interface import StoreUnavailable
 
@@ -58,6 +58,12 @@ class PlainTrio(Trio):
         return "unknown"
 
 
+class PlainMembers(Members):
+    async def ask(self, name, path, body, reply, seconds):
+        """Without the token, which etcd would take for one of its own."""
+        return await ask(self.session, self.urls[name] + path, body, reply)
+
+
 class Load:
     """Writers of distinct rows, so that a loss does not stop them."""
 
@@ -88,7 +94,8 @@ class Load:
 @contextlib.asynccontextmanager
 async def under_load(trio: Trio) -> AsyncIterator[Load]:
     async with running(trio):
-        load = Load(await open_backend(trio.config))
+        route = PlainMembers if isinstance(trio, PlainTrio) else Members
+        load = Load(EtcdBackend(route(trio.config.cluster.stores, trio.config.security), NAMES))
         await eventually(load.write)
         writers = [asyncio.create_task(load.keep_writing()) for _ in range(3)]
         try:
@@ -170,9 +177,7 @@ async def random_faults(folder: Path, rounds: int, seed: int) -> Load:
             recoveries.append(time.monotonic() - started)
             await trio.ready()
             await load.check()
-    print(
-        f"first write after the faults: median {statistics.median(recoveries):.1f} s, worst {max(recoveries):.1f} s"
-    )
+    print(f"recovery: median {statistics.median(recoveries):.1f} s, worst {max(recoveries):.1f} s")
     return load
 
 

@@ -166,7 +166,9 @@ class Trio:
                 self.guards[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def etcds(self, name: str) -> list[psutil.Process]:
-        return psutil.Process(self.guards[name].pid).children()
+        guard = self.guards[name]
+        assert guard.poll() is None, f"the guard of {name} ended with status {guard.returncode}"
+        return psutil.Process(guard.pid).children()
 
     async def kill(self, *names: str) -> None:
         """SIGKILL to the guards alone. Returns once their etcds have died of it."""

@@ -1,6 +1,7 @@
 """A guard's line to its own etcd: requests passed on, health, and upkeep of the file's size."""
 
 import asyncio
+import contextlib
 from typing import TypeVar
 
 import aiohttp
@@ -50,13 +51,14 @@ class Gateway:
         except MemberError:
             return None
 
-    async def drop_history(self, status: Status) -> None:
+    async def shrink(self, status: Status) -> Status:
+        """Drops the history and rewrites the file. The member serves nothing meanwhile."""
         request = {"revision": status.header.revision, "physical": True}
-        await self.ask(OWN, "/v3/kv/compaction", request, object, UPKEEP_SECONDS)
-
-    async def defragment(self) -> None:
-        """The member serves nothing meanwhile."""
+        # Refused if another member asked first.
+        with contextlib.suppress(MemberError):
+            await self.ask(OWN, "/v3/kv/compaction", request, object, UPKEEP_SECONDS)
         await self.ask(OWN, "/v3/maintenance/defragment", {}, object, UPKEEP_SECONDS)
+        return await self.ask(OWN, "/v3/maintenance/status", {}, Status, UPKEEP_SECONDS)
 
     async def clear_alarm(self, status: Status) -> None:
         """Each member raises its own."""

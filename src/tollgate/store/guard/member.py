@@ -29,8 +29,9 @@ CRASH_PAUSE_SECONDS = 0.5
 CRASHES_WHEN_DAMAGED = 2
 DAMAGED_RETRY_SECONDS = 10.0
 PATIENCE_SECONDS, MOST_PATIENCE_SECONDS = 8.0, 600.0
-# The share of the quota above which a file is rewritten, if that gets it below.
-FULL = 0.9
+# Shares of the quota: above the first the file is rewritten, and below the second writes may resume.
+FULL, ROOM_TO_WRITE = 0.8, 0.9
+SHRINK_RETRY_SECONDS = 900.0
 
 
 class Member:
@@ -148,7 +149,6 @@ class Member:
                     cluster=status.header.cluster_id,
                     leads=status.leads,
                     size_bytes=status.size_bytes,
-                    used_bytes=status.used_bytes,
                 )
             else:
                 self._publish(quorum=False, leads=False, reason="no quorum")
@@ -156,7 +156,7 @@ class Member:
 
     async def _keep_within_quota(self) -> None:
         """etcd reuses freed pages, but its quota counts the whole file, and its alarm never clears itself."""
-        full_bytes = FULL * self._quota_bytes
+        full_bytes, shrink_at = FULL * self._quota_bytes, time.monotonic()
         while True:
             await asyncio.sleep(UPKEEP_POLL_SECONDS)
             if not (status := await self.gateway.status_with_quorum()):
@@ -164,16 +164,15 @@ class Member:
             # Either the store is stopped already, or the other two keep it going meanwhile.
             my_turn = status.out_of_space or rules.may_pause(self.report, self._survey, full_bytes)
             try:
-                if status.size_bytes < full_bytes:
-                    if status.out_of_space:
-                        await self.gateway.clear_alarm(status)
-                elif status.used_bytes > FULL * full_bytes:
-                    await self.gateway.drop_history(status)
-                elif my_turn:
-                    log.info("defragmenting", size_bytes=status.size_bytes, used_bytes=status.used_bytes)
-                    await self.gateway.defragment()
+                if status.size_bytes >= full_bytes and my_turn and time.monotonic() >= shrink_at:
+                    log.info("defragmenting", size_bytes=status.size_bytes)
+                    shrink_at = time.monotonic() + SHRINK_RETRY_SECONDS
+                    if (status := await self.gateway.shrink(status)).size_bytes < full_bytes:
+                        shrink_at = time.monotonic()
+                if status.out_of_space and status.size_bytes < ROOM_TO_WRITE * self._quota_bytes:
+                    await self.gateway.clear_alarm(status)
             except MemberError as error:
-                log.debug("upkeep failed", error=str(error))
+                log.warning("can't free space", error=str(error))
 
     async def _while_alive(
         self, etcd: Etcd, work: Coroutine[Any, Any, Invitation | None]

@@ -18,7 +18,6 @@ class Status(msgspec.Struct):
     header: Header
     leader: int = 0
     size_bytes: int = msgspec.field(default=0, name="dbSize")
-    used_bytes: int = msgspec.field(default=0, name="dbSizeInUse")
     errors: list[str] = []
 
     @property

@@ -54,7 +54,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     cluster: int = 0
     leads: bool = False
     size_bytes: int = 0
-    used_bytes: int = 0
 
     @property
     def summary(self) -> str:
