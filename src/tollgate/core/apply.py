@@ -72,7 +72,10 @@ def apply(state: State, record: r.Record) -> None:
             _new_root(state, record.root, tree, "the job definitions or the merge method changed")
         case r.Elected():
             state.epoch = record.epoch
+        case r.CaughtUp():
+            state.known_below = None
         case r.Restored():
+            state.known_below = state.known_below or state.next_change
             state.next_change = max(state.next_change, record.next_change)
             state.next_build = max(state.next_build, record.next_build)
         case r.Paused():

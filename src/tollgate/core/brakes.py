@@ -14,6 +14,7 @@ class Brakes:
         self.machines = 0
         # Until the origin was read in this term, main may not be what the state says.
         self.origin_down: str | None = "the origin has not been read yet"
+        self.main_seen = False
         self.refusal: str | None = None
         self.retry_at = 0.0
         self._refusals = 0
@@ -33,7 +34,7 @@ class Brakes:
 
     @property
     def may_build(self) -> bool:
-        return self.workers >= self.min_workers and self._state.paused_over is None
+        return self.main_seen and self.workers >= self.min_workers and self._state.paused_over is None
 
     def may_decide(self, *, urgent: bool) -> bool:
         held = self._state.paused is not None and not urgent

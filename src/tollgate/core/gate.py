@@ -122,12 +122,16 @@ class Gate:
         if not self._is_configured():
             job, method = self._config.job_digest, self._config.repo.merge_method
             ledger.write(r.Configured(now, job, self._config.shards, method, state.next_candidate))
-        self.brakes.origin_down = None
+        self.brakes.origin_down, self.brakes.main_seen = None, True
         self._main_is_fresh = True
 
     def origin_failed(self, message: str) -> None:
         """Pauses until the next `main_read`."""
-        self.brakes.origin_down = f"the origin does not answer: {message}"
+        self.brakes.origin_down = message
+
+    def doubt_main(self) -> None:
+        """Main may have moved. Nothing is decided until the next `main_read`."""
+        self.brakes.origin_down = "main is being read from the origin"
 
     def landed(self, now: float, commits: Sequence[str]) -> None:
         assert self.state.landing is not None
@@ -302,7 +306,7 @@ class Gate:
         """The archive holds them. They leave at the next step, once the policy has seen their end."""
         self._archived = batch
 
-    def write(self, record: r.Restored | r.Arrived) -> None:
+    def write(self, record: r.Restored | r.Arrived | r.CaughtUp) -> None:
         """Records what was found on the origin after a restore."""
         self._at(record.at).write(record)
 

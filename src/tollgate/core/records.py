@@ -54,6 +54,10 @@ class Restored(Fact, frozen=True):
     next_build: int
 
 
+class CaughtUp(Fact, frozen=True):
+    """What the origin knew of the lost records is on record again."""
+
+
 class Approved(Fact, frozen=True):
     approval: Approval
 
@@ -203,6 +207,7 @@ Record = (
     | Configured
     | MainMoved
     | Restored
+    | CaughtUp
     | Approved
     | KeyAdded
     | Promoted

@@ -22,6 +22,8 @@ class State(Struct, kw_only=True):
     next_change: int = 1
     next_candidate: int = 1
     next_build: int = 1
+    # While catching up after a restore: the first change that the old copy did not know.
+    known_below: int | None = None
 
     # Empty until the origin was first read.
     main: str = ""

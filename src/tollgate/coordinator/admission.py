@@ -1,0 +1,160 @@
+"""Takes approvals in batches: inspect the commits, pin them on the origin, then record them."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tollgate.coordinator.archive import Archive
+from tollgate.coordinator.assembler import Assembler
+from tollgate.coordinator.engine import Engine
+from tollgate.coordinator.takeover import STRAY
+from tollgate.core.model import Approval, Change
+from tollgate.core.requests import same_approval
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.git.inspection import Inspected
+from tollgate.git.mirror import Mirror
+from tollgate.git.origin import Origin, pin_ref
+from tollgate.views import ApprovalRequest
+
+BATCH = 500
+MOST_WAITING = 20_000
+MOST_QUEUED = 50_000
+
+
+@dataclass
+class _Applicant:
+    request: ApprovalRequest
+    # The change, and whether this request made it.
+    answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
+    parent: Change | None = None
+
+    def accept(self, change: Change, *, created: bool) -> None:
+        if not self.answer.done():
+            self.answer.set_result((change, created))
+
+    def refuse(self, error: TollgateError) -> None:
+        if not self.answer.done():
+            self.answer.set_exception(error)
+
+
+class Admission:
+    def __init__(
+        self,
+        engine: Engine,
+        archive: Archive,
+        mirror: Mirror,
+        origin: Origin,
+        assembler: Assembler,
+        pins: dict[int, list[str]],
+        main_turn: asyncio.Lock,
+    ) -> None:
+        self._engine, self._state, self._requests = engine, engine.state, engine.gate.requests
+        self._archive, self._mirror, self._origin, self._assembler = archive, mirror, origin, assembler
+        self._pins, self._main_turn = pins, main_turn
+        self._waiting: list[_Applicant] = []
+        self._due = asyncio.Event()
+        # Ids of failed pins are not used again in this term.
+        self._next_id = 0
+
+    async def submit(self, request: ApprovalRequest) -> tuple[Change, bool]:
+        """The answer is no acknowledgement until the engine has stored it."""
+        if len(self._waiting) >= MOST_WAITING:
+            raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
+        self._waiting.append(applicant := _Applicant(request))
+        self._due.set()
+        return await applicant.answer
+
+    async def run(self) -> None:
+        batch: list[_Applicant] = []
+        try:
+            while True:
+                await self._due.wait()
+                batch, self._waiting = self._waiting[:BATCH], self._waiting[BATCH:]
+                try:
+                    async with self._main_turn:
+                        await self._admit([each for each in batch if not each.answer.done()])
+                except TollgateError as error:
+                    for applicant in batch:
+                        applicant.refuse(error)
+                self._engine.stir()
+                self._waiting[:0] = [each for each in batch if not each.answer.done()]
+                if not self._waiting:
+                    self._due.clear()
+        finally:
+            for applicant in (*batch, *self._waiting):
+                applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
+
+    async def _admit(self, batch: list[_Applicant]) -> None:
+        """Those left without an answer overlap with another of the batch, and go in the next."""
+        await self._answer_from_record(batch)
+        if not (batch := [each for each in batch if not each.answer.done()]):
+            return
+        if not (main := self._assembler.main):
+            raise Unavailable(self._engine.gate.brakes.origin_down or "main is being read: try again")
+        if len(self._state.queue) >= MOST_QUEUED:
+            raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
+        results = await self._mirror.inspect([each.request.commit for each in batch], main)
+        accepted: list[tuple[_Applicant, Approval]] = []
+        keys: set[str] = set()
+        commits: set[str] = set()
+        for applicant, result in zip(batch, results, strict=True):
+            if applicant.request.key in keys or applicant.request.commit in commits:
+                continue
+            if isinstance(result, TollgateError):
+                applicant.refuse(result)
+            elif not applicant.answer.done():
+                keys.add(applicant.request.key)
+                commits.update(result.covers)
+                accepted.append((applicant, self._approval(applicant, result)))
+        await self._pin_and_record(accepted)
+
+    async def _answer_from_record(self, batch: list[_Applicant]) -> None:
+        earlier = await self._archive.by_keys([each.request.key for each in batch])
+        named = [each.request.after for each in batch if each.request.after is not None]
+        parents = {change.id: change for change in await self._archive.changes(named)}
+        for applicant in batch:
+            request = applicant.request
+            try:
+                if change := earlier.get(request.key):
+                    applicant.accept(same_approval(change, request.commit), created=False)
+                elif request.after is not None and request.after not in parents:
+                    raise TollgateError(f"`after` names change {request.after}, which does not exist")
+                elif change := self._requests.repeat(self._engine.now(), request.commit, request.key):
+                    applicant.accept(change, created=False)
+            except TollgateError as error:
+                applicant.refuse(error)
+            applicant.parent = parents.get(request.after or 0)
+
+    def _approval(self, applicant: _Applicant, found: Inspected) -> Approval:
+        request, id = applicant.request, max(self._next_id, self._state.next_change)
+        self._next_id = id + 1
+        return Approval(
+            id=id,
+            commit=request.commit,
+            key=request.key,
+            author=request.author or found.author,
+            title=request.title or found.title,
+            ref=request.ref,
+            after=request.after,
+            covers=found.covers,
+            paths=found.paths,
+            needs=_unmet(applicant.parent),
+        )
+
+    async def _pin_and_record(self, accepted: list[tuple[_Applicant, Approval]]) -> None:
+        mark, approvals = self._engine.mark, [approval for _, approval in accepted]
+        try:
+            refs = await self._origin.pin(mark.epoch, mark.index, approvals)
+        except TollgateError:
+            self._pins.setdefault(STRAY, []).extend(pin_ref(each.id, mark.epoch) for each in approvals)
+            raise
+        for (applicant, approval), ref in zip(accepted, refs, strict=True):
+            # The parent may have landed while the pins were pushed.
+            current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))
+            applicant.accept(self._requests.approve(self._engine.now(), current), created=True)
+            self._pins[approval.id] = [ref]
+
+
+def _unmet(parent: Change | None) -> tuple[int, ...]:
+    return (parent.id,) if parent and parent.state != "merged" else ()

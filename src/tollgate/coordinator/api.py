@@ -1,0 +1,144 @@
+"""The HTTP side of a coordinator. The leader answers, and a standby forwards to it."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from tollgate.coordinator.election import Election
+from tollgate.coordinator.leader import Leader, Premises
+from tollgate.coordinator.openapi import openapi
+from tollgate.coordinator.routes import ROUTES, Created, Route, get_status
+from tollgate.dashboard.routes import add_routes
+from tollgate.errors import NotFound, TollgateError, Unavailable
+from tollgate.net import json_errors, json_response
+from tollgate.pool.link import race
+from tollgate.store.interface import Term
+from tollgate.views import Status, Workers
+
+MOST_BODY_BYTES = 2**16
+FORWARDED = "Tollgate-Forwarded"
+# A request that arrives during a failover waits this long for the new leader.
+ELECTION_SECONDS = 3.0
+STATUS_SECONDS = 6.0
+ANSWER_SECONDS = 80.0
+_NOT_FORWARDED = {"host", "connection", "content-length", "content-encoding", "transfer-encoding", "expect"}
+
+OnLeader = Callable[[Leader], Coroutine[Any, Any, web.StreamResponse]]
+
+
+class Api:
+    def __init__(self, premises: Premises, election: Election) -> None:
+        self._premises, self._election = premises, election
+        self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
+        for route in ROUTES:
+            self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
+        self.app.router.add_get("/healthz", self._health)
+        self.app.router.add_get("/metrics", self._metrics)
+        self.app.router.add_get("/openapi.json", self._openapi)
+        self.app.router.add_get("/internal/packs/{tail:.*}", self._packs)
+        add_routes(self.app)
+
+    async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+        self._premises.tokens.require(request.headers.get("Authorization"), *route.rights)
+        try:
+            parameters = msgspec.convert(
+                {**request.query, **request.match_info}, route.parameters, strict=False
+            )
+        except msgspec.ValidationError as error:
+            raise (NotFound if "$.id" in str(error) else TollgateError)(f"bad parameter: {error}") from None
+        try:
+            body = route.body and msgspec.json.decode(await request.read() or b"{}", type=route.body)
+        except (UnicodeDecodeError, RecursionError):
+            raise TollgateError("the body is not plain JSON in UTF-8") from None
+
+        async def answer(leader: Leader) -> web.Response:
+            reply = await route.answer(leader.desk, parameters, body)
+            return json_response(reply.body, 201) if isinstance(reply, Created) else json_response(reply)
+
+        with self._premises.metrics.requests.labels(f"{route.method} {route.path}").time():
+            if route.answer is not get_status:
+                return await self.via_leader(request, answer)
+            try:
+                return await self._dispatch(request, answer, STATUS_SECONDS)
+            except Unavailable as error:
+                return json_response(self._leaderless(str(error)))
+
+    def _leaderless(self, why: str) -> Status:
+        config = self._premises.config
+        return Status(
+            leader=None, paused=why, workers=Workers(), policy=config.queue.policy, branch=config.repo.branch
+        )
+
+    async def via_leader(self, request: web.Request, answer: OnLeader) -> web.StreamResponse:
+        election = self._election
+        if not (election.leader or election.other):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(election.changed.wait(), ELECTION_SECONDS)
+        return await self._dispatch(request, answer, ANSWER_SECONDS)
+
+    async def _dispatch(self, request: web.Request, answer: OnLeader, seconds: float) -> web.StreamResponse:
+        election = self._election
+        if election.leader:
+            work = answer(election.leader)
+        elif election.other and FORWARDED not in request.headers:
+            work = self._forward(request, election.other)
+        else:
+            raise Unavailable(election.why_leaderless)
+        return await race(work, self._give_up(election.leader, election.other, seconds))
+
+    async def _give_up(self, leader: Leader | None, other: Term | None, seconds: float) -> web.StreamResponse:
+        election = self._election
+        try:
+            async with asyncio.timeout(seconds):
+                while (leader, other) == (election.leader, election.other):
+                    await election.changed.wait()
+        except TimeoutError:
+            raise Unavailable(f"the leader gave no answer in {seconds:.0f} s") from None
+        raise Unavailable(election.why_leaderless)
+
+    async def _forward(self, request: web.Request, term: Term) -> web.Response:
+        headers = {
+            name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
+        }
+        try:
+            async with self._premises.session.request(
+                request.method,
+                term.url + request.raw_path,
+                data=await request.read(),
+                headers=headers | {FORWARDED: "1"},
+                allow_redirects=False,
+            ) as reply:
+                return web.Response(
+                    body=await reply.read(), status=reply.status, content_type=reply.content_type
+                )
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise Unavailable(f"the leader, {term.name}, does not answer: {error}") from None
+
+    async def _packs(self, request: web.Request) -> web.StreamResponse:
+        if not self._election.leader:
+            raise Unavailable("this coordinator does not lead")
+        return await self._election.leader.publisher.handle(request)
+
+    async def _health(self, _: web.Request) -> web.Response:
+        """200 while this coordinator can serve requests, itself or through the leader."""
+        leader = self._election.leader
+        if leader and leader.engine.trouble:
+            raise Unavailable(leader.engine.trouble)
+        if not (leader or self._election.other):
+            raise Unavailable(self._election.why_leaderless)
+        return json_response({"role": "leader" if leader else "standby"})
+
+    async def _metrics(self, _: web.Request) -> web.Response:
+        leader = self._election.leader
+        body = self._premises.metrics.render(leader.readings() if leader else {})
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _openapi(self, _: web.Request) -> web.Response:
+        return json_response(openapi())

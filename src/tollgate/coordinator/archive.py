@@ -1,0 +1,122 @@
+"""What has ended leaves the state for rows in the store, so that start-up and memory ignore history."""
+
+import hashlib
+import zlib
+from collections.abc import Iterable, Sequence
+from itertools import groupby
+from typing import Any, Self, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from tollgate.core.model import Build, Change
+from tollgate.core.records import FORMAT
+from tollgate.core.state import State
+from tollgate.errors import TollgateError
+from tollgate.store.interface import Store, Term
+
+
+class ChangeRow(Struct, frozen=True):
+    change: Change
+    format: int = FORMAT
+
+
+class BuildRow(Struct, frozen=True):
+    """A build, with what it takes from its candidate."""
+
+    build: Build
+    tree: str | None
+    conflicts: tuple[str, ...]
+    # Runs of consecutive ids, as first and last: hundreds of changes make a few runs.
+    ahead_runs: tuple[tuple[int, int], ...]
+    format: int = FORMAT
+
+    @classmethod
+    def of(cls, state: State, build: Build) -> Self:
+        candidate = state.candidates[build.candidate]
+        groups = groupby(enumerate(state.members(build)[:-1]), key=lambda pair: pair[1] - pair[0])
+        runs = ((run[0][1], run[-1][1]) for run in (list(group) for _, group in groups))
+        return cls(build, candidate.tree, candidate.conflicts, tuple(runs))
+
+    @property
+    def ahead(self) -> list[int]:
+        return [id for first, last in self.ahead_runs for id in range(first, last + 1)]
+
+
+Stored = TypeVar("Stored", ChangeRow, BuildRow, State)
+
+
+def pack(value: ChangeRow | BuildRow) -> bytes:
+    return zlib.compress(msgspec.json.encode(value), 1)
+
+
+def unpack(data: bytes, kind: type[Stored]) -> Stored:
+    value = msgspec.json.decode(zlib.decompress(data), type=kind)
+    require_format(value.format)
+    return value
+
+
+def require_format(found: int) -> None:
+    if found > FORMAT:
+        raise TollgateError(f"the store holds format {found}, and this release reads {FORMAT}: upgrade it")
+
+
+def _key_row(key: str) -> str:
+    return f"key/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
+
+
+def _row(kind: str, id: int) -> str:
+    return f"{kind}/{id:012}"
+
+
+def change_rows(state: State, change: Change) -> dict[str, bytes]:
+    rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
+    rows[_row("change", change.id)] = pack(
+        ChangeRow(msgspec.structs.replace(change, paths=(), candidates=[]))
+    )
+    return rows
+
+
+def build_rows(state: State, build: Build) -> dict[str, bytes]:
+    """A deciding build is kept apart, out of the reach of retention."""
+    decided = build.change is not None and state.changes[build.change].build == build.id
+    return {_row("decider" if decided else "build", build.id): pack(BuildRow.of(state, build))}
+
+
+class Archive:
+    """Looks in the state first, and then in the store. Rows are written before the state lets go."""
+
+    def __init__(self, store: Store, state: State) -> None:
+        self._store, self._state = store, state
+
+    async def changes(self, ids: Sequence[int]) -> list[Change]:
+        """Those that exist, in the order asked."""
+        found = {id: self._state.changes[id] for id in ids if id in self._state.changes}
+        rows = await self._get(_row("change", id) for id in ids if id not in found)
+        found |= {change.id: change for change in (unpack(row, ChangeRow).change for row in rows)}
+        return [found[id] for id in ids if id in found]
+
+    async def by_keys(self, keys: Sequence[str]) -> dict[str, Change]:
+        ids = [self._state.keys[key] for key in keys if key in self._state.keys]
+        ids += map(int, await self._get(_key_row(key) for key in keys if key not in self._state.keys))
+        return {key: change for change in await self.changes(ids) for key in (change.key, *change.other_keys)}
+
+    async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
+        state = self._state
+        found = {id: BuildRow.of(state, state.builds[id]) for id in ids if id in state.builds}
+        rows = await self._get(
+            _row(kind, id) for id in ids if id not in found for kind in ("decider", "build")
+        )
+        found |= {row.build.id: row for row in (unpack(row, BuildRow) for row in rows)}
+        return [found[id] for id in ids if id in found]
+
+    async def events(self, after: int, limit: int) -> list[dict[str, Any]]:
+        page = await self._store.read(after, limit)
+        return [{"index": index, **msgspec.json.decode(data)} for index, data in page]
+
+    async def forget_builds(self, term: Term, below: int) -> None:
+        await self._store.delete(term, _row("build", 0), _row("build", below))
+
+    async def _get(self, keys: Iterable[str]) -> list[bytes]:
+        wanted = list(keys)
+        return [row for row in await self._store.get(wanted) if row is not None] if wanted else []

@@ -1,0 +1,241 @@
+"""All that a client or a forge can ask of the leader. No answer leaves before the store has confirmed it."""
+
+import asyncio
+import contextlib
+import copy
+from collections.abc import AsyncIterator, Callable
+
+from tollgate.config import Config
+from tollgate.coordinator.admission import Admission
+from tollgate.coordinator.archive import Archive, BuildRow
+from tollgate.coordinator.describe import describe_build, describe_change, evidence
+from tollgate.coordinator.engine import Engine
+from tollgate.core.main_health import likely_fix
+from tollgate.core.model import Change
+from tollgate.core.requests import LandingUnderWay
+from tollgate.errors import NotFound, TollgateError, Unavailable
+from tollgate.pool.pool import LogChunk, Pool
+from tollgate.pool.roster import MachineSummary
+from tollgate.store.interface import Term
+from tollgate.views import (
+    ApprovalRequest,
+    BuildView,
+    ChangePage,
+    ChangeView,
+    EventPage,
+    Status,
+    Story,
+    Trends,
+    Workers,
+)
+
+CONFIRM_SECONDS = 5.0
+# A withdrawal or a promotion waits this long for a push under way, and is then refused.
+LANDING_SECONDS = 5.0
+# The list of ended changes reaches back this many approvals.
+RECENT_CHANGES = 2000
+STORY_BUILDS = 100
+
+
+class Desk:
+    def __init__(
+        self,
+        config: Config,
+        term: Term,
+        engine: Engine,
+        archive: Archive,
+        admission: Admission,
+        pool: Pool,
+        *,
+        may_answer: asyncio.Event,
+        outcome_known: asyncio.Event,
+        notices: Callable[[], list[str]],
+    ) -> None:
+        self._config, self._term, self._archive, self._admission, self._pool = (
+            config,
+            term,
+            archive,
+            admission,
+            pool,
+        )
+        self._engine, self._gate, self._state = engine, engine.gate, engine.state
+        self._may_answer, self._outcome_known, self._notices = may_answer, outcome_known, notices
+
+    @contextlib.asynccontextmanager
+    async def _confirmed(self, *, caught_up: bool = True) -> AsyncIterator[None]:
+        """A refusal is confirmed too: a deposed leader would give wrong ones."""
+        if self._engine.trouble:
+            raise Unavailable(self._engine.trouble)
+        if caught_up and not self._may_answer.is_set():
+            async with self._promptly("the new leader is catching up with the origin"):
+                await self._may_answer.wait()
+        refusal = None
+        try:
+            yield
+        except Unavailable:
+            raise
+        except TollgateError as error:
+            refusal = error
+        async with self._promptly("the store does not answer"):
+            await self._engine.stored()
+        if refusal:
+            raise refusal
+
+    @contextlib.asynccontextmanager
+    async def _promptly(self, otherwise: str) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(CONFIRM_SECONDS):
+                yield
+        except TimeoutError:
+            raise Unavailable(self._engine.trouble or otherwise) from None
+
+    async def _change(self, id: int) -> Change:
+        for change in await self._archive.changes([id]):
+            return change
+        raise NotFound(f"there is no change {id}")
+
+    async def _build(self, id: int) -> BuildRow:
+        for row in await self._archive.builds([id]):
+            return row
+        raise NotFound(f"there is no build {id}, or it decided nothing and is past its retention")
+
+    def _view(self, change: Change) -> ChangeView:
+        return describe_change(self._gate, change, self._engine.now())
+
+    async def _between_landings(self, request: Callable[[], None]) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LANDING_SECONDS):
+                while True:
+                    with contextlib.suppress(LandingUnderWay):
+                        return request()
+                    await self._outcome_known.wait()
+        return request()
+
+    async def approve(self, request: ApprovalRequest) -> tuple[ChangeView, bool]:
+        async with self._confirmed():
+            change, created = await self._admission.submit(request)
+            return self._view(change), created
+
+    async def change(self, id: int) -> ChangeView:
+        async with self._confirmed():
+            return self._view(await self._change(id))
+
+    async def by_key(self, key: str) -> ChangeView | None:
+        async with self._confirmed():
+            change = (await self._archive.by_keys([key])).get(key)
+            return self._view(change) if change else None
+
+    async def withdraw(self, id: int, note: str = "withdrawn on request") -> ChangeView:
+        async with self._confirmed():
+            change = await self._change(id)
+            await self._between_landings(
+                lambda: self._gate.requests.withdraw(self._engine.now(), change, note)
+            )
+            return self._view(change)
+
+    async def promote(self, id: int, *, urgent: bool) -> ChangeView:
+        async with self._confirmed():
+            change, promote = await self._change(id), self._gate.requests.promote
+            await self._between_landings(lambda: promote(self._engine.now(), change, urgent=urgent))
+            return self._view(change)
+
+    async def pause(self, reason: str) -> Status:
+        async with self._confirmed():
+            self._gate.requests.pause(self._engine.now(), reason or "paused by an admin")
+            # Once this is answered, main stays put: let a push that is under way finish first.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LANDING_SECONDS):
+                    if self._state.landing:
+                        await self._outcome_known.wait()
+            return self._status()
+
+    async def resume(self) -> Status:
+        async with self._confirmed():
+            self._gate.requests.resume(self._engine.now())
+            return self._status()
+
+    async def status(self) -> Status:
+        async with self._confirmed(caught_up=False):
+            return self._status()
+
+    def _status(self) -> Status:
+        state, fix = self._state, likely_fix(self._state)
+        running = sum(state.builds[id].state == "running" for id in state.live_builds)
+        return Status(
+            leader=self._term.name,
+            paused=self._gate.brakes.reason,
+            window=self._gate.policy.window,
+            queued=len(state.queue),
+            workers=Workers(live=self._pool.live, busy=self._pool.busy),
+            epoch=self._term.epoch,
+            policy=self._config.queue.policy,
+            branch=self._config.repo.branch,
+            main=state.main or None,
+            main_health=state.health,
+            likely_fix=fix.id if fix else None,
+            builds_running=running,
+            builds_waiting=len(state.live_builds) - running,
+            run_seconds=state.trend.run_seconds,
+            notices=self._notices(),
+        )
+
+    async def changes(
+        self, author: str | None = None, offset: int = 0, limit: int = 100, ended: bool = False
+    ) -> ChangePage:
+        async with self._confirmed():
+            state = self._state
+            if ended:
+                found = await self._recently_ended(RECENT_CHANGES if author else offset + limit)
+            else:
+                found = [state.changes[id] for id in state.queue]
+            if author:
+                found = [change for change in found if author.casefold() in change.author.casefold()]
+            return ChangePage(changes=list(map(self._view, found[offset : offset + limit])), total=len(found))
+
+    async def _recently_ended(self, count: int) -> list[Change]:
+        queued, newest = set(self._state.queue), self._state.next_change - 1
+        ids = [
+            id for id in range(newest, max(0, newest - len(queued) - RECENT_CHANGES), -1) if id not in queued
+        ]
+        return await self._archive.changes(ids[:count])
+
+    async def story(self, id: int) -> Story:
+        async with self._confirmed():
+            change = await self._change(id)
+            view, against = self._view(change), evidence(self._gate, change)
+            ids = sorted({*change.builds[-STORY_BUILDS:], *filter(None, [change.build])})
+            builds = [describe_build(self._config, row) for row in await self._archive.builds(ids)]
+            return Story(change=view, builds=builds, evidence=against)
+
+    async def build(self, id: int) -> BuildView:
+        async with self._confirmed():
+            return describe_build(self._config, await self._build(id))
+
+    async def log(self, id: int, shard: int, offset: int) -> LogChunk:
+        async with self._confirmed():
+            build = (await self._build(id)).build
+            if shard >= build.shards:
+                raise NotFound(f"build {id} has shards 0 to {build.shards - 1}")
+        if not build.seats:
+            return LogChunk("", offset, done=not build.live)
+        return await self._pool.read_log(id, shard, build.seats[shard].worker, offset)
+
+    async def machines(self) -> list[MachineSummary]:
+        async with self._confirmed():
+            return self._pool.summary()
+
+    async def drain(self, machine: str, *, drained: bool) -> None:
+        async with self._confirmed():
+            if machine not in {*self._state.drained, *(each.name for each in self._pool.summary())}:
+                raise NotFound(f"no machine is named {machine!r}")
+            self._gate.requests.drain(self._engine.now(), machine, drained=drained)
+
+    async def events(self, after: int, limit: int) -> EventPage:
+        async with self._confirmed():
+            events = await self._archive.events(after, limit)
+            return EventPage(events=events, next=events[-1]["index"] if events else after)
+
+    async def trends(self) -> Trends:
+        async with self._confirmed():
+            trend = self._state.trend
+            return Trends(period_seconds=trend.period_seconds, periods=list(map(copy.copy, trend.periods)))

@@ -1,0 +1,99 @@
+"""Leads when the lease is free, and otherwise knows who does."""
+
+import asyncio
+import contextlib
+
+import structlog
+
+from tollgate.coordinator.leader import Leader, Premises
+from tollgate.coordinator.snapshots import load_state
+from tollgate.coordinator.takeover import EpochTooLow
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.pool.link import race
+from tollgate.store.interface import StoreUnavailable, Term
+
+log = structlog.get_logger()
+
+WATCH_SECONDS = 0.2
+RENEWALS_PER_LEASE = 4
+MIRROR_SECONDS = 2.0
+RESIGN_SECONDS = 1.0
+
+
+class Election:
+    def __init__(self, premises: Premises, name: str) -> None:
+        self._premises, self._store, self._name = premises, premises.store, name
+        self._url = premises.config.cluster.coordinators[name]
+        self._above_epoch = 0
+        # This process's own term, once it can answer.
+        self.leader: Leader | None = None
+        # Another coordinator's term.
+        self.other: Term | None = None
+        self.why_leaderless = "a leader is being elected"
+        # Pulses when either of those changes.
+        self.changed = asyncio.Event()
+
+    async def run(self) -> None:
+        while True:
+            await self._lead(await race(self._win(), self._keep_mirror_warm()))
+
+    def _announce(self, leader: Leader | None, other: Term | None) -> None:
+        if (leader, other) != (self.leader, self.other):
+            self.leader, self.other = leader, other
+            self.changed.set()
+            self.changed.clear()
+
+    async def _win(self) -> Term:
+        while True:
+            try:
+                current = await self._store.leader()
+                self._announce(None, current if current and current.name != self._name else None)
+                if not current and (
+                    term := await self._store.campaign(self._name, self._url, self._above_epoch)
+                ):
+                    return term
+                self.why_leaderless = "a leader is being elected"
+            except StoreUnavailable as error:
+                self.why_leaderless = str(error)
+                self._announce(None, None)
+            await asyncio.sleep(WATCH_SECONDS)
+
+    async def _keep_mirror_warm(self) -> Term:
+        while True:
+            with contextlib.suppress(Unavailable):
+                await self._premises.mirror.refresh()
+            await asyncio.sleep(MIRROR_SECONDS)
+
+    async def _lead(self, term: Term) -> None:
+        log.info("leading", epoch=term.epoch)
+        rest = self._premises.config.cluster.lease_seconds
+        try:
+            await race(self._renew(term), self._serve(term))
+        except EpochTooLow as error:
+            log.warning("the store is older than the origin", error=str(error))
+            self._above_epoch, rest = error.epoch, 0
+        except Unavailable as error:
+            log.warning("no longer leading", epoch=term.epoch, why=str(error))
+            rest = 0
+        except Exception as error:
+            log.exception("the term ended in an error", epoch=term.epoch)
+            known = isinstance(error, TollgateError)
+            self.why_leaderless = str(error) if known else f"{self._name} failed as leader: see its log"
+        finally:
+            self._announce(None, None)
+            with contextlib.suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(RESIGN_SECONDS):
+                    await self._store.resign(term)
+        # After a fault of its own, it lets another try first.
+        await asyncio.sleep(rest)
+
+    async def _renew(self, term: Term) -> None:
+        while True:
+            await asyncio.sleep(self._premises.config.cluster.lease_seconds / RENEWALS_PER_LEASE)
+            with contextlib.suppress(StoreUnavailable):
+                await self._store.renew(term)
+
+    async def _serve(self, term: Term) -> None:
+        leader = Leader(self._premises, term, await load_state(self._store))
+        self._announce(leader, None)
+        await leader.run()

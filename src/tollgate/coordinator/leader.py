@@ -1,0 +1,196 @@
+"""One term as leader: wires the gate to the store, git and the pool, until the term is lost.
+
+approval ─> Desk ─> Admission ─> Gate ─> Engine (store) ─┬─> Assembler ─> Pool ─> results ─> Gate
+                                                         └─> Lander ─> origin
+"""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import assert_never
+
+import aiohttp
+import structlog
+
+from tollgate.config import Config
+from tollgate.coordinator.admission import Admission
+from tollgate.coordinator.archive import Archive
+from tollgate.coordinator.assembler import Assembler
+from tollgate.coordinator.desk import Desk
+from tollgate.coordinator.engine import Clock, Engine
+from tollgate.coordinator.lander import Lander
+from tollgate.coordinator.metrics import Metrics
+from tollgate.coordinator.snapshots import Snapshots
+from tollgate.coordinator.takeover import Takeover
+from tollgate.core import effects
+from tollgate.core.gate import Gate
+from tollgate.core.model import Seat, ShardResult
+from tollgate.core.records import Drained, Record
+from tollgate.core.state import State
+from tollgate.errors import Unavailable
+from tollgate.git.merger import Merger
+from tollgate.git.mirror import Mirror
+from tollgate.git.origin import Origin, PushRefused
+from tollgate.packs.publisher import Publisher
+from tollgate.policy.registry import POLICIES
+from tollgate.pool.link import race
+from tollgate.pool.pool import Pool
+from tollgate.store.interface import Store, Term
+from tollgate.tokens import Tokens
+
+log = structlog.get_logger()
+
+OUTSIDE_PUSH_NOTICE_SECONDS = 3600
+HOST_CHECK_DELAY_SECONDS = 5.0
+HOST_RECHECK_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class Premises:
+    """What a coordinator keeps from one term to the next."""
+
+    config: Config
+    folder: Path
+    tokens: Tokens
+    session: aiohttp.ClientSession
+    store: Store
+    mirror: Mirror
+    merger: Merger
+    metrics: Metrics
+
+
+class _PoolReports:
+    def __init__(self, engine: Engine) -> None:
+        self._engine, self._gate = engine, engine.gate
+
+    def pool_changed(self, live_workers: int, machines: int) -> None:
+        self._engine.stir()
+        self._gate.pool_changed(live_workers, machines)
+
+    def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
+        self._engine.stir()
+        return self._gate.build_started(self._engine.now(), build, seats)
+
+    def shard_ended(self, build: int, result: ShardResult) -> None:
+        self._engine.stir()
+        self._gate.shard_ended(self._engine.now(), build, result)
+
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        self._engine.stir()
+        self._gate.build_lost(self._engine.now(), build, why, machine)
+
+    async def stored(self) -> None:
+        await self._engine.stored()
+
+
+class Leader:
+    def __init__(self, premises: Premises, term: Term, state: State) -> None:
+        config, store, mirror = premises.config, premises.store, premises.mirror
+        now, last_epoch, last_index = Clock(), state.epoch, state.index
+        gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name)
+        self.engine = engine = Engine(store, term, gate, last_index, now)
+        self.pool = Pool(
+            config, premises.tokens, premises.session, term.epoch, term.url, _PoolReports(engine)
+        )
+        self.pool.adopt(state.builds[id] for id in state.live_builds)
+        self.pool.set_drained(set(state.drained))
+        self.publisher = Publisher(mirror, premises.folder, premises.tokens, term.epoch)
+        self._origin = origin = Origin(mirror)
+        self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
+        self._takeover = Takeover(store, term, engine, origin, last_epoch)
+        self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover)
+        archive = Archive(store, state)
+        self._admission = Admission(
+            engine, archive, mirror, origin, self._assembler, self._takeover.pins, self._lander.main_turn
+        )
+        self._snapshots = Snapshots(store, term, engine, archive, config.retention)
+        self._metrics = premises.metrics
+        self._host_problem: str | None = None
+        self.desk = Desk(
+            config,
+            term,
+            engine,
+            archive,
+            self._admission,
+            self.pool,
+            may_answer=self._takeover.may_answer,
+            outcome_known=self._lander.outcome_known,
+            notices=self._notices,
+        )
+
+    async def run(self) -> None:
+        """Only ends by raising."""
+        await self._takeover.load()
+        await race(
+            self.engine.run(self._act),
+            self.pool.run(),
+            self._lander.run(),
+            self._admission.run(),
+            self._assembler.keep_merging(),
+            self._assembler.keep_dispatching(),
+            self._snapshots.run(),
+            self._check_host(),
+        )
+
+    def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
+        self._metrics.count(self.engine.state, records)
+        if any(isinstance(record, Drained) for record in records):
+            self.pool.set_drained(set(self.engine.state.drained))
+        for effect in due:
+            match effect:
+                case effects.Release():
+                    self.pool.release(effect.build)
+                case effects.Assemble():
+                    self._assembler.assemble(effect.candidate)
+                case effects.Dispatch():
+                    self._assembler.dispatch(effect)
+                case effects.Push():
+                    self._lander.push(effect.landing)
+                case effects.ReadMain():
+                    self._lander.read_main()
+                case _:
+                    assert_never(effect)
+
+    async def _check_host(self) -> None:
+        """Tells the operator before the first landing does. It waits, to stay out of a failover's way."""
+        await asyncio.sleep(HOST_CHECK_DELAY_SECONDS)
+        while True:
+            try:
+                await self._origin.check()
+            except Unavailable as error:
+                log.warning("the host failed its check", error=str(error))
+                self._host_problem = str(error) if isinstance(error, PushRefused) else None
+                await asyncio.sleep(HOST_RECHECK_SECONDS)
+            else:
+                self._host_problem = None
+                await asyncio.Event().wait()
+
+    def readings(self) -> dict[str, float]:
+        """For `metrics.GAUGES`."""
+        engine, state = self.engine, self.engine.state
+        return {
+            "leader": 1,
+            "paused": bool(engine.trouble or engine.gate.brakes.reason),
+            "store_up": not engine.trouble,
+            "main_red": state.health == "red",
+            "queued": len(state.queue),
+            "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
+            "window": engine.gate.policy.window,
+            "live_builds": len(state.live_builds),
+            "workers_live": self.pool.live,
+            "workers_busy": self.pool.busy,
+            "machines_quarantined": sum(bool(machine.quarantined) for machine in self.pool.summary()),
+            "merges": self._assembler.merges,
+            "slowest_step_seconds": engine.slowest_step_seconds,
+        }
+
+    def _notices(self) -> list[str]:
+        notices = [self._host_problem, self._assembler.trouble]
+        if push := self.engine.state.outside_push:
+            commit, at = push
+            if self.engine.now() - at < OUTSIDE_PUSH_NOTICE_SECONDS:
+                notices.append(
+                    f"main was moved to {commit[:12]} from outside the gate, which voided every build"
+                )
+        return [notice for notice in notices if notice]

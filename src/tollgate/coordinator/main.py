@@ -1,0 +1,37 @@
+"""The coordinator process."""
+
+import contextlib
+import gc
+from pathlib import Path
+
+from tollgate.config import Config
+from tollgate.coordinator.api import Api
+from tollgate.coordinator.election import Election
+from tollgate.coordinator.leader import Premises
+from tollgate.coordinator.metrics import Metrics
+from tollgate.git.merger import Merger
+from tollgate.git.mirror import Mirror
+from tollgate.net import client_session, serve
+from tollgate.store.connect import open_store
+from tollgate.tokens import Tokens
+
+
+async def run_coordinator(config: Config, name: str, folder: Path) -> None:
+    tokens = Tokens(config.security.tokens_dir)
+    tokens.own("cluster")
+    async with contextlib.AsyncExitStack() as stack:
+        session = await stack.enter_async_context(client_session(config.security.tls_ca))
+        store = await open_store(config)
+        stack.push_async_callback(store.close)
+        mirror = Mirror(folder / "mirror", config.repo)
+        merger = Merger(mirror)
+        premises = Premises(config, folder, tokens, session, store, mirror, merger, Metrics())
+        election = Election(premises, name)
+        # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
+        url = config.cluster.coordinators[name]
+        await stack.enter_async_context(serve(Api(premises, election).app, url, config.security))
+        await mirror.open()
+        stack.push_async_callback(mirror.close)
+        stack.push_async_callback(merger.close)
+        gc.freeze()
+        await election.run()

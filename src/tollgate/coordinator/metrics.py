@@ -1,0 +1,72 @@
+"""What /metrics serves. Counters are this process's own, and gauges are the leader's alone."""
+
+from collections.abc import Mapping, Sequence
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
+
+from tollgate.core import records as r
+from tollgate.core.model import Landing
+from tollgate.core.state import State
+
+GAUGES = {
+    "leader": "1 on the coordinator that leads.",
+    "paused": "1 while merging is paused, for any reason.",
+    "store_up": "1 while the leader can write to the store.",
+    "main_red": "1 while main itself fails its tests.",
+    "queued": "Changes in the queue.",
+    "oldest_wait_seconds": "How long the change at the front has waited.",
+    "window": "The adaptive window.",
+    "live_builds": "Builds that are waiting or running.",
+    "workers_live": "Workers in service.",
+    "workers_busy": "Workers that hold a shard.",
+    "machines_quarantined": "Machines taken out of service for failing too often.",
+    "merges": "Speculative merges made in this term.",
+    "slowest_step_seconds": "The longest that planning has held the leader's loop in this term.",
+}
+WAIT_BUCKETS = [60 * minutes for minutes in (1, 2, 5, 10, 20, 30, 45, 60, 75, 90, 120, 180, 360, 720)]
+
+
+class Metrics:
+    def __init__(self) -> None:
+        self._registry = registry = CollectorRegistry()
+        ProcessCollector(registry=registry)
+        self._gauges = {
+            name: Gauge(f"tollgate_{name}", text, registry=registry) for name, text in GAUGES.items()
+        }
+        self._endings = Counter("tollgate_changes", "Changes that ended.", ["state"], registry=registry)
+        self._builds = Counter("tollgate_builds", "Builds that ended.", ["kind", "state"], registry=registry)
+        self._approvals = Counter("tollgate_approvals", "Approvals acknowledged.", registry=registry)
+        self._pushes = Counter("tollgate_outside_pushes", "Moves of main from outside.", registry=registry)
+        self._waits = Histogram(
+            "tollgate_wait_seconds", "From approval to verdict.", buckets=WAIT_BUCKETS, registry=registry
+        )
+        self._landing: Landing | None = None
+        self.requests = Histogram("tollgate_request_seconds", "API requests.", ["route"], registry=registry)
+
+    def count(self, state: State, records: Sequence[r.Record]) -> None:
+        for record in records:
+            match record:
+                case r.BuildEnded() if record.build in state.builds:
+                    self._builds.labels(state.builds[record.build].kind, record.state).inc()
+                case r.Approved():
+                    self._approvals.inc()
+                case r.MainMoved() if state.outside_push:
+                    self._pushes.inc()
+                case r.Rejected() | r.Withdrawn() | r.Arrived():
+                    self._count_ending(state, record.change)
+                case r.LandingIntended():
+                    self._landing = record.landing
+                case r.Landed() if self._landing and self._landing.id == record.landing:
+                    for id in (id for step in self._landing.steps for id in step.changes):
+                        self._count_ending(state, id)
+
+    def _count_ending(self, state: State, id: int) -> None:
+        if change := state.changes.get(id):
+            self._endings.labels(change.state).inc()
+            if change.state != "withdrawn" and change.ended_at is not None:
+                self._waits.observe(change.ended_at - change.approved_at)
+
+    def render(self, readings: Mapping[str, float]) -> bytes:
+        for name, gauge in self._gauges.items():
+            gauge.set(readings.get(name, 0))
+        return generate_latest(self._registry)
