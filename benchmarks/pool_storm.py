@@ -9,6 +9,7 @@ plays the leader, with no store and no planning. It makes all the merges before 
 """
 
 import asyncio
+import itertools
 import json
 import logging
 import multiprocessing
@@ -52,13 +53,15 @@ GIVE_UP_SECONDS = 600
 
 
 def show(what, **figures):
-    print(f"{what:<14}", "  ".join(f"{name} {value:.3g}" for name, value in figures.items()), flush=True)
+    print(
+        f"{what:<14}", "  ".join(f"{name} {round(value, 3):g}" for name, value in figures.items()), flush=True
+    )
 
 
 async def until(condition):
     async with asyncio.timeout(GIVE_UP_SECONDS):
         while not condition():  # noqa: ASYNC110
-            await asyncio.sleep(0.02)
+            await asyncio.sleep(0.005)
 
 
 class Leader:
@@ -188,10 +191,11 @@ async def time_faults(leader, running, workers, cells):
     def settled():
         return leader.pool.live == workers and leader.pool.busy == SHARDS * len(running)
 
-    began, cpu = time.time(), leader.cpu()
+    began, cpu, turns = time.time(), leader.cpu(), [time.monotonic()]
     await leader.take_over(running)
-    await until(settled)
-    show("new leader", adopted_s=time.time() - began, leader_cpu_s=leader.cpu() - cpu)
+    await until(lambda: turns.append(time.monotonic()) or settled())
+    stall = max(later - earlier for earlier, later in itertools.pairwise(turns))
+    show("new leader", adopted_s=time.time() - began, leader_cpu_s=leader.cpu() - cpu, longest_stall_s=stall)
     began = time.time()
     cells[0].kill()
     while any(machine.cell in ("cell0", None) for machine in leader.pool.summary()):  # noqa: ASYNC110

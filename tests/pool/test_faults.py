@@ -10,6 +10,7 @@ from tests.pool.listener import Recorder
 from tests.pool.rig import LEASE, alive, until
 from tollgate.local.ports import reserve_url
 from tollgate.pool.pool import Pool
+from tollgate.worker.uplink import ranked
 
 
 async def test_a_new_leader_adopts_recorded_builds_and_stops_the_others(rig):
@@ -85,6 +86,16 @@ async def test_losing_a_cell_loses_no_build_and_no_log(rig, fault):
     await rig.expect_pass(1, 2)
     assert (await rig.log(1)).text == "build 1 shard 0\nthe end\n"
     assert rig.heard.sizes[-1] == (4, 1)
+
+
+async def test_idle_workers_go_back_to_a_cell_that_was_restarted(rig):
+    await rig.up(cells=2)
+    home = next(name for name, url in rig.cells.items() if url == ranked(list(rig.cells.values()), "m0")[0])
+    rig.kill(home)
+    await until(lambda: rig.pool.summary()[0].cell not in (home, None))
+    rig.start(home)
+    await until(lambda: rig.pool.summary()[0].cell == home)
+    assert rig.heard.sizes[-1] == (2, 1)
 
 
 async def test_a_fetch_that_was_caught_in_a_frozen_cell_goes_on_through_another(rig):

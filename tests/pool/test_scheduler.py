@@ -57,9 +57,9 @@ class World:
                 self.report(name, cell, held=None)
             self.scheduler.place()
 
-    def dispatch(self, *builds, priority=0, avoid=(), settle=True):
+    def dispatch(self, *builds, priority=0, avoid=(), attempt=1, settle=True):
         for build in builds:
-            self.scheduler.dispatch(Dispatch(build, TREE, self.config.shards, 1, priority, avoid), None)
+            self.scheduler.dispatch(Dispatch(build, TREE, self.config.shards, attempt, priority, avoid), None)
         if settle:
             self.settle()
 
@@ -317,6 +317,25 @@ def test_a_deposed_leader_leaves_its_successors_builds_alone_but_not_for_ever():
     assert world.held_builds() == {1: 2}
     world.wait(LEASE)
     assert not world.held_builds()
+
+
+def test_a_retry_on_the_same_machines_moves_each_shard():
+    world = World(machines=2, each=1)
+    world.dispatch(1)
+    world.release(1)
+    world.dispatch(2, attempt=2, avoid=(world.heard.started[1][0].machine,))
+    assert world.worker(2) != world.worker(1)
+
+
+def test_a_retry_does_not_go_to_the_only_free_machine_if_that_one_fails_everything():
+    world = World(machines=2, each=2)
+    world.dispatch(1)
+    for build in (2, 3, 4):
+        world.dispatch(build)
+        world.finish(build, "failed")
+    world.dispatch(5, attempt=2)
+    world.finish(1, "passed")
+    assert world.heard.machines(5) == world.heard.machines(1)
 
 
 def play(world, builds, fails):

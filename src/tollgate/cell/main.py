@@ -4,17 +4,17 @@ import asyncio
 from pathlib import Path
 
 import aiohttp
-import msgspec
 import structlog
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, ProcessCollector, generate_latest
 
+from tollgate.cell.health import Health, is_led
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
 from tollgate.config import Config
 from tollgate.net import client_session, json_errors, json_response, serve
 from tollgate.packs.relay import Relay
-from tollgate.pool.link import BEATS_PER_LEASE, LINK_ERRORS, race
+from tollgate.pool.link import BEATS_PER_LEASE, race
 from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, WORKER_PATH
 from tollgate.tokens import Tokens
 
@@ -22,14 +22,6 @@ log = structlog.get_logger()
 
 # Beats for which another cell must have had the leader, and this one not, before workers are sent there.
 STRANDED_BEATS = 2
-
-
-class Health(msgspec.Struct):
-    name: str
-    # Whether a leader is connected, and the epoch of the last one that was.
-    led: bool
-    epoch: int
-    workers: int
 
 
 async def run_cell(config: Config, name: str, dir: Path) -> None:
@@ -71,21 +63,13 @@ async def _watch(hub: Hub, session: aiohttp.ClientSession, peers: list[str], bea
     while True:
         await asyncio.sleep(beat_seconds)
         hub.drop_revoked()
-        asked = [] if hub.led else [_is_led(session, peer, beat_seconds) for peer in peers]
+        asked = [] if hub.led else [is_led(session, peer, beat_seconds) for peer in peers]
         stranded = stranded + 1 if any(await asyncio.gather(*asked)) and not hub.led else 0
         if stranded < STRANDED_BEATS:
             hub.shedding = False
         elif not hub.shedding:
             log.warning("the leader reaches other cells but not this one: sending the workers there")
             hub.shed()
-
-
-async def _is_led(session: aiohttp.ClientSession, url: str, seconds: float) -> bool:
-    try:
-        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(seconds)) as response:
-            return msgspec.json.decode(await response.read(), type=Health).led
-    except LINK_ERRORS:
-        return False
 
 
 def _metrics(hub: Hub) -> CollectorRegistry:

@@ -23,8 +23,9 @@ from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, Forward, Gone, Report,
 from tollgate.tokens import Tokens
 
 log = structlog.get_logger()
-News = Report | Gone | Synced
-_decoder = msgspec.msgpack.Decoder(list[News])
+# None: the link to the cell has ended.
+News = Report | Gone | Synced | None
+_decoder = msgspec.msgpack.Decoder(list[Report | Gone | Synced])
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
@@ -41,23 +42,23 @@ class Cells:
         self._links: dict[str, Link] = {}
 
     def send(self, cell: str, worker: str, order: Start | Stop) -> None:
-        self._links[cell].send(Forward(worker=worker, order=msgspec.Raw(msgspec.msgpack.encode(order))))
+        # Without a link the order is dropped, and the next link begins with a report from every worker.
+        if link := self._links.get(cell):
+            link.send(Forward(worker=worker, order=msgspec.Raw(msgspec.msgpack.encode(order))))
 
-    async def dial(self, cell: str, heard: Callable[[str, News], None], cut: Callable[[str], None]) -> None:
-        """Stays connected to `cell` for good. Calls `cut` each time that the link ends."""
+    async def dial(self, cell: str, heard: Callable[[str, News], None]) -> None:
+        """Stays connected to `cell` for good."""
         complaint = None
         while True:
             try:
-                await self._converse(cell, heard, cut)
+                await self._converse(cell, heard)
                 complaint = None
             except LINK_ERRORS as error:
                 if complaint != (complaint := describe(error)):
                     log.warning("can't reach a cell", cell=cell, error=complaint)
             await asyncio.sleep(jittered(REDIAL_SECONDS))
 
-    async def _converse(
-        self, cell: str, heard: Callable[[str, News], None], cut: Callable[[str], None]
-    ) -> None:
+    async def _converse(self, cell: str, heard: Callable[[str, News], None]) -> None:
         lease = self._cluster.worker_lease_seconds
         async with asyncio.timeout(silence_seconds(lease)):
             socket = await self._session.ws_connect(
@@ -73,7 +74,7 @@ class Cells:
             log.warning("lost a cell", cell=cell, silent=link.silent)
         finally:
             del self._links[cell]
-            cut(cell)
+            heard(cell, None)
             await hang_up(socket)
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int, likely: str | None) -> bytes:

@@ -7,7 +7,7 @@ first, so that one event which takes several builds down is one strike.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 from statistics import fmean
@@ -21,6 +21,7 @@ PASS_CREDIT = math.log((1 - LEAST_NORMAL_RATE) / (1 - BAD_RATE))
 RECENT_BUILDS = 100
 # A sudden rise shows in these before it moves the mean of all the recent ones.
 LATEST_BUILDS = 10
+DOUBTFUL_STREAK = 3
 FIRST_QUARANTINE_SECONDS = 300.0
 LONGEST_QUARANTINE_SECONDS = 3600.0
 
@@ -38,12 +39,19 @@ class Health:
         self._standings: dict[str, Standing] = {}
         self._recent: deque[tuple[str, bool]] = deque(maxlen=RECENT_BUILDS)
         self._passes = 0
+        # Builds spoiled in a row, by machine.
+        self._streaks: Counter[str] = Counter()
+
+    def doubtful(self) -> list[str]:
+        """Not yet shown to be bad, but no place for a retry, on which a change's verdict may rest."""
+        return [machine for machine, streak in self._streaks.items() if streak >= DOUBTFUL_STREAK]
 
     def passed(self, machines: Iterable[str]) -> None:
         """Every shard of a build passed on these."""
         self._passes += 1
         for machine in machines:
             self._recent.append((machine, False))
+            del self._streaks[machine]
             if standing := self._standings.get(machine):
                 standing.score -= PASS_CREDIT
                 if standing.score <= 0:
@@ -51,6 +59,7 @@ class Health:
 
     def spoiled(self, machine: str) -> int:
         """A build failed or was lost here. Returns its strikes if they are too many for chance, else 0."""
+        self._streaks[machine] += 1
         elsewhere = [bad for other, bad in self._recent if other != machine]
         standing = self._standings.setdefault(machine, Standing())
         if not self._recent or self._recent[-1] != (machine, True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import codecs
+from collections import deque
 from collections.abc import Iterable
 
 import aiohttp
@@ -14,7 +15,7 @@ from tollgate.packs.ticket import Ticket
 from tollgate.pool.cells import Cells, News
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.link import race
-from tollgate.pool.protocol import LOG_CHUNK_BYTES, Gone, Report
+from tollgate.pool.protocol import LOG_CHUNK_BYTES, Gone, Report, Synced
 from tollgate.pool.roster import MachineSummary
 from tollgate.pool.scheduler import Scheduler
 from tollgate.tokens import Tokens
@@ -22,6 +23,7 @@ from tollgate.tokens import Tokens
 TICK_SECONDS = 0.1
 # How long a new leader waits to hear from every cell before it goes on with those that answered.
 ROLL_CALL_SECONDS = 2.0
+NEWS_PER_TURN = 1000
 
 
 class LogChunk(Struct, frozen=True):
@@ -49,6 +51,7 @@ class Pool:
         self._cell_names = tuple(config.cluster.cells)
         self._unheard_cells = set(self._cell_names)
         self._announced: tuple[int, int] | None = None
+        self._inbox: deque[tuple[str, News]] = deque()
         self._stirred = asyncio.Event()
         self._results_due = asyncio.Event()
 
@@ -93,23 +96,24 @@ class Pool:
     async def run(self) -> None:
         await race(
             self._keep_time(),
-            self._place(),
+            self._work(),
             self._acknowledge(),
-            *(self._cells.dial(cell, self._heard, self._cut) for cell in self._cell_names),
+            *(self._cells.dial(cell, self._heard) for cell in self._cell_names),
         )
 
     def _heard(self, cell: str, news: News) -> None:
+        self._inbox.append((cell, news))
+        self._stirred.set()
+
+    def _take_in(self, cell: str, news: News) -> None:
         if isinstance(news, Report):
             self._scheduler.heard(cell, news)
         elif isinstance(news, Gone):
             self._scheduler.gone(cell, news.worker, silent=news.silent)
-        else:
+        elif isinstance(news, Synced):
             self._unheard_cells.discard(cell)
-        self._stirred.set()
-
-    def _cut(self, cell: str) -> None:
-        self._scheduler.cut(cell)
-        self._stirred.set()
+        else:
+            self._scheduler.cut(cell)
 
     async def _keep_time(self) -> None:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""
@@ -117,7 +121,7 @@ class Pool:
         while True:
             await asyncio.sleep(TICK_SECONDS)
             elapsed += TICK_SECONDS
-            if elapsed >= ROLL_CALL_SECONDS:
+            if elapsed >= ROLL_CALL_SECONDS and not self._inbox:
                 self._unheard_cells.clear()
             self._scheduler.tick(TICK_SECONDS)
             self._announce()
@@ -129,16 +133,21 @@ class Pool:
             self._announced = counts
             self._listener.pool_changed(*counts)
 
-    async def _place(self) -> None:
+    async def _work(self) -> None:
+        """Works in short turns, since the leader's lease and its API share this event loop."""
         while True:
             await self._stirred.wait()
             self._stirred.clear()
+            for _ in range(min(len(self._inbox), NEWS_PER_TURN)):
+                self._take_in(*self._inbox.popleft())
             if self._announced is None:
                 self._announce()
-            if self._announced is not None:
-                self._scheduler.place()
+            more_to_place = self._announced is not None and self._scheduler.place()
             if self._scheduler.unacknowledged:
                 self._results_due.set()
+            if more_to_place or self._inbox:
+                self._stirred.set()
+                await asyncio.sleep(0)
 
     async def _acknowledge(self) -> None:
         while True:

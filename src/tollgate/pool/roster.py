@@ -1,7 +1,7 @@
 """Which workers exist, where they are attached, and which are free. No step but `summary` scans them."""
 
 from collections import OrderedDict
-from collections.abc import Collection
+from collections.abc import Set
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -102,19 +102,21 @@ class Roster:
             machine.free[worker.name] = worker
         self._recount(machine)
 
-    def take(self, count: int, avoid: Collection[str]) -> list[Worker] | None:
+    def take(self, count: int, avoid: Set[str]) -> list[Worker] | None:
         """`count` free workers on as few machines as may be, or none.
 
         It waits for machines outside `avoid`, unless those could never hold the build.
         """
-        avoided = [self._machines[name] for name in set(avoid) if name in self._machines]
+        if self._free < count:
+            return None
+        avoided = [self._machines[name] for name in avoid if name in self._machines]
         if self.live - sum(machine.counted_live for machine in avoided) < count:
             avoided = []
         if self._free - sum(machine.counted_free for machine in avoided) < count:
             return None
         taken: list[Worker] = []
         while needed := count - len(taken):
-            machine = self._best_fit(needed, avoid) or self._best_fit(needed, ())
+            machine = self._best_fit(needed, avoid) or self._best_fit(needed, set())
             if machine is None:
                 raise RuntimeError("the count of free workers is wrong")
             self._shelves[min(machine.counted_free, self._shards)].move_to_end(machine.name)
@@ -156,7 +158,7 @@ class Roster:
             quarantined=self.quarantined.get(machine.name),
         )
 
-    def _best_fit(self, needed: int, avoid: Collection[str]) -> Machine | None:
+    def _best_fit(self, needed: int, avoid: Set[str]) -> Machine | None:
         for shelf in self._shelves[needed:] + self._shelves[needed - 1 : 0 : -1]:
             for machine in shelf.values():
                 if machine.name not in avoid:

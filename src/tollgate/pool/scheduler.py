@@ -25,6 +25,7 @@ log = structlog.get_logger()
 # As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5
 RETURN_SHARE = 0.25
+BUILDS_PER_TURN = 200
 
 
 @dataclass(slots=True, eq=False)
@@ -110,21 +111,25 @@ class Scheduler:
         placement, index = self._wanted.get(worker, (None, 0))
         return placement is not None and (placement.build, index) == (build, shard) and not placement.lost
 
-    def place(self) -> None:
-        """Serves the queue strictly in order, so that small gaps never starve its front."""
+    def place(self) -> bool:
+        """Serves the queue strictly in order, so that its front never starves. True: call again for more."""
         for build in self._inherited.keys() & self._queued.keys():
             self._claim(self._queued[build])
-        while self._order:
+        for _ in range(BUILDS_PER_TURN):
+            if not self._order:
+                return False
             priority, build = self._order[0]
             request = self._queued.get(build)
             if request is None or request.dispatch.priority != priority:
                 heapq.heappop(self._order)
-            elif workers := self.roster.take(len(self._jobs), request.dispatch.avoid):
+            elif workers := self.roster.take(len(self._jobs), self._shunned(request.dispatch)):
                 # Where a retry must use the same machines, each shard still moves to another of them.
+                workers.sort(key=lambda worker: (worker.report.machine, worker.name))
                 turn = (request.dispatch.attempt - 1) % len(workers)
                 self._offer(request, workers[turn:] + workers[:turn])
             else:
-                return
+                return False
+        return True
 
     def heard(self, cell: str, report: Report) -> None:
         if worker := self.roster.heard(cell, report):
@@ -137,7 +142,7 @@ class Scheduler:
             self._detach(worker, cell, grace, blame=True)
 
     def cut(self, cell: str) -> None:
-        for worker in list(self.roster.workers.values()):
+        for worker in [each for each in self.roster.workers.values() if each.cell == cell or each.hearsay]:
             self._detach(worker, cell, self._lease, blame=False)
 
     def tick(self, seconds: float) -> None:
@@ -161,6 +166,9 @@ class Scheduler:
         if self._deferring_until is not None and self._deferring_until <= now:
             self._reconcile_all(self._deferred)
             self._deferred.clear()
+
+    def _shunned(self, dispatch: Dispatch) -> set[str]:
+        return {*dispatch.avoid, *(self._health.doubtful() if dispatch.attempt > 1 else ())}
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request

@@ -29,7 +29,12 @@ class FailureWatch:
 
 
 def first_junit_failure(checkout: Path, pattern: str) -> str | None:
-    for path in sorted(checkout.glob(pattern)):
+    try:
+        reports = sorted(checkout.glob(pattern))
+    except (OSError, ValueError, NotImplementedError):
+        # The job has failed all the same, and only its test's name is missing.
+        return None
+    for path in reports:
         with contextlib.suppress(OSError, ElementTree.ParseError, ValueError, LookupError):
             # A job may leave a link to a file that only the worker can read, or a pipe that never ends.
             inside = path.resolve().is_relative_to(checkout.resolve())

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from collections import deque
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -9,14 +10,17 @@ import aiohttp
 import msgspec
 import structlog
 
+from tollgate.cell.health import is_led
 from tollgate.errors import TollgateError
 from tollgate.pool.link import (
+    BEATS_PER_LEASE,
     LINK_ERRORS,
     MAX_BATCH_BYTES,
     Link,
     describe,
     hang_up,
     jittered,
+    race,
     silence_seconds,
 )
 from tollgate.pool.protocol import WORKER_PATH, Report, Start, Stop, Welcome
@@ -30,6 +34,7 @@ FIRST_LEASE_SECONDS = 10.0
 # As shares of the lease: the wait before the first dial, and the longest between rounds of the cells.
 FIRST_WAIT_SHARE = 0.02
 LONGEST_WAIT_SHARE = 0.1
+HOMING_LEASES = 3
 REFUSALS = {409: "another process is attached under this name", 503: "it is cut off from the leader"}
 
 
@@ -55,7 +60,9 @@ class Uplink:
     ) -> None:
         self._owner = owner
         self.lease_seconds = FIRST_LEASE_SECONDS
-        self._cells = cells
+        self._home = cells[0]
+        # The first is the one in use, or the next to try.
+        self._cells = deque(cells)
         self._session = session
         self._tokens = tokens
         self._current: tuple[str, Link] | None = None
@@ -76,22 +83,36 @@ class Uplink:
             self._current[1].send(report)
 
     async def run(self) -> None:
-        share, turn = FIRST_WAIT_SHARE, 0
         try:
-            while True:
-                await asyncio.sleep(jittered(self.lease_seconds * share))
-                for _ in self._cells:
-                    cell = self._cells[turn % len(self._cells)]
-                    turn += 1
-                    if socket := await self._dial(cell, self._owner.report()):
-                        await self._converse(cell, socket)
-                        share = FIRST_WAIT_SHARE
-                        break
-                else:
-                    share = min(2 * share, LONGEST_WAIT_SHARE)
+            await race(self._stay_attached(), self._go_home())
         finally:
             if self._lease_timer:
                 self._lease_timer.cancel()
+
+    async def _stay_attached(self) -> None:
+        share = FIRST_WAIT_SHARE
+        while True:
+            await asyncio.sleep(jittered(self.lease_seconds * share))
+            for _ in range(len(self._cells)):
+                if socket := await self._dial(self._cells[0], self._owner.report()):
+                    await self._converse(self._cells[0], socket)
+                    share = FIRST_WAIT_SHARE
+                    break
+                self._cells.rotate(-1)
+            else:
+                share = min(2 * share, LONGEST_WAIT_SHARE)
+
+    async def _go_home(self) -> None:
+        """Without this, a cell that was restarted would stay empty and the others full."""
+        while True:
+            await asyncio.sleep(jittered(self.lease_seconds * HOMING_LEASES))
+            away = self._current
+            if not away or away[0] == self._home:
+                continue
+            ready = await is_led(self._session, self._home, self.lease_seconds / BEATS_PER_LEASE)
+            if ready and away is self._current and self._owner.report().held is None:
+                self._cells.rotate(-self._cells.index(self._home))
+                away[1].drop()
 
     async def _dial(self, cell: str, me: Report) -> aiohttp.ClientWebSocketResponse | None:
         socket = None
@@ -139,6 +160,8 @@ class Uplink:
             self._current = None
             self._attached.clear()
             self._owner.left(cell)
+            if link.silent:
+                self._cells.rotate(-1)
             loop = asyncio.get_running_loop()
             self._lease_timer = loop.call_later(self.lease_seconds, self._owner.interrupt)
             await hang_up(socket)
