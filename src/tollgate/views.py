@@ -8,6 +8,7 @@ from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Rea
 from tollgate.core.trend import Period
 
 Text = Annotated[str, Meta(max_length=1000)]
+Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -19,9 +20,7 @@ class ApprovalRequest(Request, frozen=True):
     key: Annotated[str, Meta(min_length=1, max_length=256, description="Makes the request safe to repeat.")]
     author: Annotated[str, Meta(max_length=256)] | None = None
     title: Text | None = None
-    ref: (
-        Annotated[str, Meta(max_length=256, description="Where the commit came from. Only shown.")] | None
-    ) = None
+    ref: Annotated[Ref, Meta(description="Where the commit came from. Only shown.")] | None = None
     after: Annotated[int, Meta(ge=1, lt=2**53, description="A change that must land first.")] | None = None
 
 
