@@ -25,9 +25,11 @@ class Brakes:
         self.retry_at = now + min(2.0 ** min(self._refusals, 10), MAX_BACKOFF_SECONDS)
         self._refusals += 1
 
-    def forget_stale_refusal(self) -> None:
+    def forget_stale_refusal(self, now: float) -> None:
         """The refused change has landed, or is no longer first, or main is another."""
         state = self._state
+        # The clock may have gone back.
+        self.retry_at = min(self.retry_at, now + MAX_BACKOFF_SECONDS)
         refused = state.child(state.root, self._refused_head) if self.refusal else None
         if not (refused and state.queue[0] == self._refused_head and state.passed(refused)):
             self.refusal, self._refusals, self.retry_at = None, 0, 0.0

@@ -234,7 +234,7 @@ class Gate:
         self._note_records()
         wakes, error = [ledger.dispatch_due()], None
         if state.main and self._is_configured():
-            brakes.forget_stale_refusal()
+            brakes.forget_stale_refusal(now)
             try:
                 wakes += self._plan()
             except Exception as raised:

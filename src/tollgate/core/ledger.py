@@ -61,7 +61,8 @@ class Ledger:
 
     def dispatch_due(self) -> float | None:
         """Returns when the next delayed build is due."""
-        while self._delayed and self._delayed[0][0] <= self.now:
+        # One that is due later than any delay is long was put off by a clock that went back.
+        while self._delayed and not self.now < self._delayed[0][0] <= self.now + MAX_RETRY_SECONDS:
             build = self.state.builds.get(heapq.heappop(self._delayed)[1])
             if build and build.state == "waiting":
                 self._dispatch_now(build)
