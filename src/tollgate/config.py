@@ -128,7 +128,7 @@ class Gitea(Section, frozen=True, kw_only=True):
     repo: Annotated[str, Meta(pattern=r"^[\w.-]+/[\w.-]+\Z")]
     # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
     dashboard_url: str | None = None
-    sync_seconds: Seconds = 30.0
+    sync_seconds: Seconds = 5.0
 
 
 class Config(Section, frozen=True, kw_only=True):
@@ -148,6 +148,12 @@ class Config(Section, frozen=True, kw_only=True):
     def shards(self) -> int:
         """Workers that one build holds."""
         return sum(job.shards for job in self.jobs)
+
+    @property
+    def dashboard_url(self) -> str:
+        """Where people reach the gate. Empty until it has a coordinator."""
+        given = self.gitea.dashboard_url if self.gitea else None
+        return given or next(iter(self.cluster.coordinators.values()), "")
 
     @property
     def job_digest(self) -> str:

@@ -1,0 +1,147 @@
+"""Decides when to look at which pull request. The leader runs one bridge for its term.
+
+A webhook only says where to look, so one that is late or repeated does no harm. A periodic sync finds what
+a lost one would have said, and what the forge sends none for.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+
+import aiohttp
+import structlog
+from aiohttp import web
+
+from tollgate.config import Config
+from tollgate.errors import TollgateError
+from tollgate.forge.gitea.forge import GiteaForge
+from tollgate.forge.interface import Desk, Forge, ForgeError
+from tollgate.forge.messages import Messages
+from tollgate.forge.reconciler import Reconciler
+from tollgate.forge.ticker import Ticker
+from tollgate.net import json_response
+from tollgate.tokens import Tokens
+
+log = structlog.get_logger()
+
+TICK_SECONDS = 0.5
+# A longer queue is read less often.
+TICK_SECONDS_PER_CHANGE = 0.001
+SYNCS_PER_RETRY = 6
+# Edits of comments and changes of people's rights leave no trace in the list of updated pull requests.
+SYNCS_PER_SWEEP = 720
+# The last leader may have gone between one of these endings and the telling of it.
+RECENT_ENDINGS = 200
+MOST_DUE = 10_000
+MOST_ERRORS_SHOWN = 3
+
+
+class Bridge:
+    def __init__(self, config: Config, tokens: Tokens, session: aiohttp.ClientSession, desk: Desk) -> None:
+        if config.gitea is None:
+            raise TollgateError("the configuration has no [gitea] table")
+        self._forge: Forge = GiteaForge(config, config.gitea, tokens, session)
+        self._desk, self._sync_seconds = desk, config.gitea.sync_seconds
+        messages = Messages(config.dashboard_url)
+        self._reconciler = Reconciler(self._forge, desk, messages, config.repo.branch)
+        self._ticker = Ticker(self._forge, desk, messages, self._reconciler)
+        # Ordered sets of pull requests. The backlog is served only while nothing is due.
+        self._due: dict[int, None] = {}
+        self._backlog: dict[int, None] = {}
+        self._unsettled: set[int] = set()
+        self._work = asyncio.Event()
+        self._since: float | None = None
+        self._syncs = 0
+        self._problems: list[str] = []
+        # The last error of each activity, until it next succeeds.
+        self._errors: dict[str, str] = {}
+
+    @property
+    def notices(self) -> list[str]:
+        return [*dict.fromkeys(self._errors.values())][:MOST_ERRORS_SHOWN] + self._problems
+
+    async def handle(self, request: web.Request) -> web.Response:
+        number = self._forge.notified(request.headers, await request.read())
+        if number is not None and len(self._due) < MOST_DUE:
+            self._add(self._due, [number])
+        return json_response({}, 202)
+
+    async def run(self) -> None:
+        while self._since is None:
+            with self._noting("sync"):
+                await self._start()
+            if self._since is None:
+                await asyncio.sleep(self._sync_seconds)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repeat("sync", self._sync))
+            tasks.create_task(self._repeat("status", self._tick))
+            tasks.create_task(self._serve())
+
+    async def _start(self) -> None:
+        self._problems = await self._forge.check()
+        queue = await self._ticker.read_queue()
+        ended = (await self._desk.changes(None, 0, RECENT_ENDINGS, True)).changes
+        numbers, since = await self._forge.updated(None)
+        known = [number for change in (*queue, *ended) if (number := self._reconciler.number_of(change))]
+        self._add(self._backlog, [*known, *numbers])
+        self._since = since
+
+    async def _sync(self) -> float:
+        self._syncs += 1
+        numbers, self._since = await self._forge.updated(self._since)
+        self._add(self._due, numbers)
+        if self._syncs % SYNCS_PER_RETRY == 0 or self._problems:
+            before = self._problems
+            with self._noting("settings"):
+                self._problems = await self._forge.check()
+            self._add(self._backlog, sorted(self._unsettled))
+            if self._syncs % SYNCS_PER_SWEEP == 0 or before != self._problems:
+                self._add(self._backlog, (await self._forge.updated(None))[0])
+        return self._sync_seconds
+
+    async def _tick(self) -> float:
+        queue = await self._ticker.read_queue()
+        self._add(self._due, (number for number in self._ticker.news(queue) if number not in self._unsettled))
+        await self._ticker.show(queue)
+        return TICK_SECONDS + TICK_SECONDS_PER_CHANGE * len(queue)
+
+    async def _serve(self) -> None:
+        """One at a time, so that the queue has the order in which the approvals came."""
+        while True:
+            await self._work.wait()
+            self._work.clear()
+            while lane := self._due or self._backlog:
+                number = next(iter(lane))
+                self._due.pop(number, None)
+                self._backlog.pop(number, None)
+                settled = False
+                with self._noting(f"#{number}"):
+                    settled = await self._reconciler.reconcile(number)
+                (self._unsettled.discard if settled else self._unsettled.add)(number)
+
+    def _add(self, lane: dict[int, None], numbers: Iterable[int]) -> None:
+        lane.update(dict.fromkeys(numbers))
+        self._work.set()
+
+    async def _repeat(self, activity: str, step: Callable[[], Awaitable[float]]) -> None:
+        while True:
+            seconds = self._sync_seconds
+            with self._noting(activity):
+                seconds = await step()
+            await asyncio.sleep(seconds)
+
+    @contextlib.contextmanager
+    def _noting(self, activity: str) -> Iterator[None]:
+        """No trouble with the forge may stop the gate. It is shown, and the step is tried again."""
+        try:
+            yield
+        except ForgeError as error:
+            if str(error) not in self._errors.values():
+                log.warning("the forge failed", during=activity, error=str(error))
+            self._errors[activity] = str(error)
+        except TollgateError as error:
+            log.info("the gate can't serve the forge now", during=activity, error=str(error))
+        except Exception:
+            log.exception("the bridge to the forge failed", during=activity)
+        else:
+            self._errors.pop(activity, None)

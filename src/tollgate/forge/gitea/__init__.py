@@ -1,0 +1,1 @@
+"""Gitea 1.25 as a forge."""

@@ -1,0 +1,118 @@
+"""Calls to Gitea's HTTP API, as the gate's account."""
+
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Callable
+from email.utils import parsedate_to_datetime
+from typing import TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from tollgate.config import Gitea, Security
+from tollgate.errors import TollgateError
+from tollgate.forge.interface import ForgeError
+from tollgate.tokens import Tokens
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+
+TOKEN_FILE = "gitea"
+TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
+MOST_PAGES = 10_000
+
+
+class Refused(ForgeError):
+    def __init__(self, text: str, code: int) -> None:
+        super().__init__(text)
+        self.code = code
+
+
+class _Complaint(msgspec.Struct):
+    message: str
+
+
+def segment(name: str) -> str:
+    return quote(name, safe="")
+
+
+class GiteaApi:
+    def __init__(
+        self, settings: Gitea, security: Security, tokens: Tokens, session: aiohttp.ClientSession
+    ) -> None:
+        self._url, self._tokens, self._session = str(URL(settings.url)).rstrip("/"), tokens, session
+        self.repo = f"/repos/{settings.repo}"
+        # Gitea's certificate may come from a public authority or from the gate's own.
+        self._tls = ssl.create_default_context()
+        if security.tls_ca:
+            self._tls.load_verify_locations(security.tls_ca)
+        # Gitea's own time at its latest reply.
+        self.clock = 0.0
+
+    async def send(self, method: str, path: str, body: object = None) -> bytes:
+        try:
+            headers = {"Authorization": f"token {self._tokens.own(TOKEN_FILE)}"}
+        except TollgateError as error:
+            raise ForgeError(f"{error}, or run `tollgate gitea connect`") from None
+        url = URL(f"{self._url}/api/v1{path}", encoded=True)
+        try:
+            async with self._session.request(
+                method, url, json=body, headers=headers, ssl=self._tls, timeout=TIMEOUT, allow_redirects=False
+            ) as response:
+                reply = await response.read()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise ForgeError(f"Gitea at {self._url} does not answer: {str(error) or 'timed out'}") from None
+        if response.status >= 300:
+            said = response.reason
+            with contextlib.suppress(msgspec.DecodeError):
+                said = msgspec.json.decode(reply, type=_Complaint).message[:300] or said
+            raise Refused(
+                f"Gitea refused {method} {url.path} with {response.status}: {said}", response.status
+            )
+        self.clock = parsedate_to_datetime(response.headers["Date"]).timestamp()
+        return reply
+
+    async def get(self, path: str, kind: type[T]) -> T:
+        return _decode(await self.send("GET", path), kind, path)
+
+    async def find(self, path: str, kind: type[T]) -> T | None:
+        """None if there is no such thing.
+
+        A repository that the token can no longer see answers 404 to everything. That must not pass for the
+        deletion of every pull request, so the repository is asked for too.
+        """
+        try:
+            return await self.get(path, kind)
+        except Refused as error:
+            if error.code != 404:
+                raise
+        await self.send("GET", self.repo)
+        return None
+
+    async def all(self, path: str, kind: type[list[Item]]) -> list[Item]:
+        """A list that comes whole unless a page is asked for."""
+        reply = await self.send("GET", path)
+        return [] if reply.strip() == b"null" else _decode(reply, kind, path)
+
+    async def paged(
+        self, path: str, kind: type[T], items: Callable[[T], list[Item] | None], size: int = 50
+    ) -> AsyncIterator[Item]:
+        """Reads up to the first empty page: a short one is not the last, if the server's limit is lower."""
+        for page in range(1, MOST_PAGES):
+            found = items(
+                await self.get(f"{path}{'&' if '?' in path else '?'}page={page}&limit={size}", kind)
+            )
+            if not found:
+                return
+            for item in found:
+                yield item
+        raise ForgeError(f"Gitea's list at {path} does not end")
+
+
+def _decode(reply: bytes, kind: type[T], path: str) -> T:
+    try:
+        return msgspec.json.decode(reply, type=kind)
+    except msgspec.DecodeError as error:
+        raise ForgeError(f"the reply to {path} is not Gitea 1.25's: {error}") from None

@@ -1,0 +1,69 @@
+"""What the gate needs of the repository's settings: how to check it, and how to set it."""
+
+from datetime import datetime
+
+from msgspec import Struct
+
+from tollgate.forge.gitea import wire
+from tollgate.forge.gitea.api import GiteaApi, Refused, segment
+from tollgate.forge.interface import ForgeError
+
+WEBHOOK_PATH = "/v1/webhooks/gitea"
+SECRET_FILE = "gitea-webhook"
+
+
+class Standing(Struct, frozen=True):
+    """The gate's place in the repository."""
+
+    account: str
+    # When its first webhook was made. Older approvals were not given with a gate in mind.
+    connected_at: datetime
+    problems: list[str]
+
+
+async def read_standing(api: GiteaApi, branch: str) -> Standing:
+    account, repository = await require_admin(api)
+    hooks = await _hooks(api)
+    if not hooks:
+        raise ForgeError("the Gitea repository has no webhook for the gate: run `tollgate gitea connect`")
+    main = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
+    needs = {
+        "switch the gate's webhook on": any(hook.active for hook in hooks),
+        "allow the merge style 'Manually merged'": repository.allow_manual_merge,
+        f"add {account} to those who may push to {branch}": main.user_can_push,
+        f"add {account} to those who may merge into {branch}": main.user_can_merge,
+    }
+    problems = [f"In the Gitea repository's settings, {need}." for need, met in needs.items() if not met]
+    return Standing(account, min(hook.created_at for hook in hooks), problems)
+
+
+async def connect(api: GiteaApi, gate_url: str, secret: str) -> None:
+    """Lets pull requests be marked as merged, and gives the gate its webhook. Safe to repeat."""
+    styles = {"has_pull_requests": True, "allow_manual_merge": True, "autodetect_manual_merge": True}
+    await api.send("PATCH", api.repo, styles)
+    # Gitea can't change a webhook's secret through its API, so each is replaced.
+    earlier = await _hooks(api)
+    target = {"url": gate_url.rstrip("/") + WEBHOOK_PATH, "content_type": "json", "secret": secret}
+    hook = {"type": "gitea", "active": True, "events": ["pull_request"], "config": target}
+    await api.send("POST", f"{api.repo}/hooks", hook)
+    for each in earlier:
+        await api.send("DELETE", f"{api.repo}/hooks/{each.id}")
+
+
+async def require_admin(api: GiteaApi) -> tuple[str, wire.Repository]:
+    account = (await api.get("/user", wire.User)).login
+    name = api.repo.removeprefix("/repos/")
+    try:
+        repository = await api.get(api.repo, wire.Repository)
+    except Refused as error:
+        if error.code != 404:
+            raise
+        raise ForgeError(f"Gitea has no repository {name} that {account} can see") from None
+    if not repository.permissions.admin:
+        raise ForgeError(f"make {account} an administrator of {name}: only one can ask Gitea who may merge")
+    return account, repository
+
+
+async def _hooks(api: GiteaApi) -> list[wire.Hook]:
+    hooks = api.paged(f"{api.repo}/hooks", list[wire.Hook], list)
+    return [hook async for hook in hooks if hook.config.get("url", "").endswith(WEBHOOK_PATH)]

@@ -1,0 +1,129 @@
+"""The parts of Gitea's replies that the gate reads. Gitea writes an empty list as null."""
+
+from datetime import datetime
+
+from msgspec import Struct, field
+
+
+class User(Struct, frozen=True):
+    login: str = ""
+
+
+class Permissions(Struct):
+    admin: bool
+
+
+class Repository(Struct):
+    permissions: Permissions
+    allow_manual_merge: bool
+
+
+class Access(Struct):
+    permission: str
+
+
+class Team(Struct):
+    id: int
+
+
+class Hook(Struct):
+    id: int
+    active: bool
+    config: dict[str, str]
+    created_at: datetime
+
+
+class Branch(Struct):
+    protected: bool
+    user_can_push: bool
+    user_can_merge: bool
+    effective_branch_protection_name: str
+
+
+class Protection(Struct):
+    rule_name: str = ""
+    required_approvals: int = 0
+    ignore_stale_approvals: bool = False
+    block_on_rejected_reviews: bool = False
+    block_on_official_review_requests: bool = False
+    enable_status_check: bool = False
+    status_check_contexts: list[str] | None = None
+    enable_merge_whitelist: bool = False
+    merge_whitelist_usernames: list[str] | None = None
+    merge_whitelist_teams: list[str] | None = None
+
+
+class End(Struct):
+    # The branch's name. `ref` turns into refs/pull/N/head once the branch is gone.
+    label: str
+    sha: str
+
+
+class Issue(Struct):
+    number: int
+    state: str
+    updated_at: datetime
+
+
+class PullRequest(Issue):
+    title: str
+    merged: bool
+    draft: bool
+    head: End
+    base: End
+    user: User | None = None
+
+
+class Event(Struct):
+    """An entry of the timeline. Ids rise with time."""
+
+    id: int
+    type: str
+    created_at: datetime
+    updated_at: datetime
+    body: str = ""
+    review_id: int = 0
+    user: User | None = None
+
+    @property
+    def by(self) -> str:
+        return self.user.login if self.user else ""
+
+
+class Push(Struct):
+    """The body of a `pull_push` event. The new head comes last."""
+
+    commit_ids: list[str] | None = None
+
+
+class Review(Struct):
+    id: int
+    state: str
+    commit_id: str
+    # Whether it counts towards the approvals that the branch requires.
+    official: bool
+    stale: bool
+    dismissed: bool
+
+
+class Check(Struct):
+    context: str
+    state: str = field(name="status")
+    description: str = ""
+    target_url: str = ""
+
+
+class Checks(Struct):
+    statuses: list[Check] | None = None
+
+
+class Numbered(Struct):
+    number: int
+
+
+class Delivery(Struct):
+    """A webhook's body. A comment's has the pull request's number under `issue`."""
+
+    pull_request: Numbered | None = None
+    issue: Numbered | None = None
+    is_pull: bool = False
