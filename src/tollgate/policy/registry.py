@@ -2,5 +2,7 @@
 
 from tollgate.policy.base import MakePolicy
 from tollgate.policy.classic import Classic
+from tollgate.policy.scouted.policy import Scouted
+from tollgate.policy.wide import Wide
 
-POLICIES: dict[str, MakePolicy] = {"classic": Classic}
+POLICIES: dict[str, MakePolicy] = {"classic": Classic, "wide": Wide, "scouted": Scouted}

@@ -1,0 +1,53 @@
+"""`tollgate sim` and `tollgate workload`."""
+
+from pathlib import Path
+
+import click
+from rich.console import Console
+
+from tollgate.cli.output import print_table, say
+from tollgate.config import Queue
+from tollgate.lab.generate import RECIPES, generate
+from tollgate.lab.sim import Simulation, sim_config
+from tollgate.lab.workload import load_workload, save_workload
+from tollgate.policy.registry import POLICIES
+
+seed_option = click.option("--seed", default=1, help="The seed of a named workload. A file has its own.")
+
+
+@click.command()
+@click.argument("source", metavar="WORKLOAD")
+@click.option("--policy", type=click.Choice(list(POLICIES)), default=Queue().policy, help="What to build.")
+@seed_option
+@click.option("--squash", is_flag=True, help="Land squashed commits, so that no pass carries another change.")
+@click.option("--json", "as_json", is_flag=True, help="Print the figures as one JSON object.")
+def sim(source: str, policy: str, seed: int, squash: bool, as_json: bool) -> None:
+    """Play WORKLOAD, a file or a name from `tollgate workload`, on the real core in virtual time.
+
+    Exits 1 if a promise was broken, a worker leaked or an approval never ended.
+    """
+    workload = load_workload(source, seed)
+    simulation = Simulation(workload, sim_config(workload, Queue(policy=policy), squash=squash))  # type: ignore[arg-type]
+    report = simulation.run()
+    for violation in simulation.referee.violations[:20]:
+        say(violation, err=True)
+    if as_json:
+        click.echo(report.json_line())
+    else:
+        Console().print(report.table())
+    if not report.clean:
+        raise SystemExit(1)
+
+
+@click.command()
+@click.argument("name", required=False)
+@click.argument("file", required=False, type=click.Path(dir_okay=False, path_type=Path))
+@seed_option
+def workload(name: str | None, file: Path | None, seed: int) -> None:
+    """List the named workloads, or write the one called NAME to FILE (NAME.jsonl if none is given)."""
+    if name is None:
+        print_table(["name", "traffic"], [(each, recipe.about) for each, recipe in RECIPES.items()])
+        return
+    generated, file = generate(name, seed), file or Path(f"{name}.jsonl")
+    save_workload(generated, file)
+    say(f"wrote {len(generated.approvals)} approvals to {file}")

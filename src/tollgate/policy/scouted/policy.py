@@ -1,0 +1,163 @@
+"""The scouted chain. Each pass weighs the evidence, lays the chain out, and starts what is missing."""
+
+import msgspec
+
+from tollgate.config import Config
+from tollgate.core import records as r
+from tollgate.core.model import Build, Change
+from tollgate.core.planner import Planner
+from tollgate.core.state import State
+from tollgate.policy.base import Memory
+from tollgate.policy.front import cancel_other_futures, land_front
+from tollgate.policy.scouted.blame import Blame, Inquiry
+from tollgate.policy.scouted.builds import Staffing, deciding_build
+from tollgate.policy.scouted.chain import Chain, lay_chain
+from tollgate.policy.scouted.exposure import measure_exposure
+from tollgate.policy.scouted.observer import Observer
+from tollgate.policy.scouted.rates import FLAKE_HORIZON, Hiding, recall_rates
+from tollgate.policy.scouted.scouts import Scouts
+from tollgate.policy.scouted.window import Window
+
+# A long queue is planned this often in a run's time, and a short one at every event too.
+PASSES_PER_RUN, SHORT_QUEUE = 200, 64
+# Spares the leader's processor when runs take next to no time, or their length is not known yet.
+MIN_PAUSE_SECONDS = 0.05
+# The share of a run for which a thinned batch may wait to fill.
+FLUSH = 0.05
+_ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
+
+
+class Scouted:
+    def __init__(self, config: Config, state: State, memory: Memory) -> None:
+        self._state = state
+        self.rates = recall_rates(memory)
+        self._window = Window(config.queue, self.rates)
+        self._observer = Observer(config, state, self.rates)
+        self.evidence = self._observer.evidence
+        self.scouts = Scouts(self.evidence)
+        self.blame = Blame()
+        self._suspects: dict[int, float] = {}
+        self._verdicts: dict[int, Build] = {}
+        self._cause = "the gate planned afresh"
+        self._planned_at: float | None = None
+        self._built_at = 0.0
+        self._news = self._unfinished = True
+
+    @property
+    def window(self) -> int:
+        return self._window.size
+
+    @property
+    def memory(self) -> Memory:
+        memory: Memory = msgspec.to_builtins(self.rates, str_keys=True)
+        return memory
+
+    def observe(self, record: r.Record) -> None:
+        self._news |= not isinstance(record, _ROUTINE)
+        queued = self.evidence.queued
+        self._observer.observe(record, self.blame)
+        if isinstance(record, r.Landed):
+            self._window.grow((queued ^ self.evidence.queued).bit_count())
+        elif isinstance(record, r.Withdrawn):
+            self._cause = f"change {record.change} was withdrawn"
+
+    def plan(self, planner: Planner) -> float | None:
+        state, now = self._state, planner.now
+        self._window.fit(planner.capacity, planner.max_carry)
+        run = self._run_seconds(now)
+        pause = max(run / PASSES_PER_RUN, MIN_PAUSE_SECONDS)
+        since = pause if self._planned_at is None else now - self._planned_at
+        # The margin keeps a wake-up that rounding made a hair early from being lost.
+        if (
+            not 0 <= since < 0.99 * pause
+            or self._unfinished
+            or (self._news and len(state.queue) <= SHORT_QUEUE)
+        ):
+            self._count_exposure(min(max(since, 0), pause * 2), run)
+            self._replan(planner, run)
+            self._planned_at, self._news, self._unfinished, since = now, False, planner.spent, 0
+        land_front(planner)
+        self._reject_head(planner)
+        return now + pause - since if state.queue and (state.live_builds or self._news) else None
+
+    def _run_seconds(self, now: float) -> float:
+        """Until a build has passed, the oldest running one is taken to be half done."""
+        if self.rates.run.weight:
+            return self.rates.run.value
+        oldest = next((trial for trial in self.evidence.trials.values() if trial.live), None)
+        return 2 * max(0.0, now - oldest.started) if oldest else 0.0
+
+    def _count_exposure(self, seconds: float, run: float) -> None:
+        """The flake rate is per run of testing done, so it needn't wait for builds to end."""
+        if run:
+            running = sum(trial.live for trial in self.evidence.trials.values())
+            self.rates.flakes.add(0, FLAKE_HORIZON, weight=running * seconds / run)
+
+    def _replan(self, planner: Planner, run: float) -> None:
+        evidence, rates, now = self.evidence, self.rates, planner.now
+        self._observer.tidy()
+        blame = self.blame = Inquiry(evidence, rates, run, now, self._state.main_passed).solve()
+        exposure = measure_exposure(evidence, blame.spoilers(), Hiding(rates, run), now)
+        chain = lay_chain(planner, evidence, blame, exposure, rates, self.window, self._suspects)
+        self._cut(planner, chain)
+        self._suspects = chain.suspects
+        self._verdicts = {
+            link.change.id: build
+            for link in chain.links
+            if link.suspect and (build := deciding_build(planner, link, evidence, blame, rates))
+        }
+        flush = abs(now - self._built_at) >= FLUSH * run
+        staffing = Staffing(planner, rates, self.scouts.reserve(planner, chain), flush)
+        staffing.staff(chain.links, set(self._verdicts), self._cause)
+        if staffing.started:
+            self._built_at = now
+        self.scouts.send(planner, chain, run)
+
+    def _cut(self, planner: Planner, chain: Chain) -> None:
+        """Cancels what was built on a future that is no longer the likeliest."""
+        before = self._suspects
+        moved = (link for link in chain.links if link.suspect != (link.change.id in before))
+        surprise = False
+        if first := next(moved, None):
+            id = first.change.id
+            against = [
+                self._state.builds.get(f.trial.build) for f in self.blame.against(id - self.evidence.offset)
+            ]
+            foreseen = any(build and build.kind == "scout" for build in against[:1])
+            surprise = first.suspect and not first.candidate.broken and not foreseen
+            self._cause = f"change {id} is {'expected to fail' if first.suspect else 'back in the chain'}"
+        if (
+            cancel_other_futures(planner, {link.candidate.id for link in chain.links}, self._cause)
+            and surprise
+        ):
+            self._window.shrink()
+
+    def _reject_head(self, planner: Planner) -> None:
+        state = self._state
+        build = self._verdicts.get(state.queue[0]) if state.queue else None
+        head = state.child(state.root, state.queue[0]) if build else None
+        if build and head and build in planner.failures(head) and not state.passed(head):
+            planner.reject(build)
+
+    def suspicion(self, change: Change) -> list[str]:
+        chance = self._suspects.get(change.id)
+        if chance is None:
+            return []
+        if lost := [need for need in change.needs if need in self._suspects or need not in self._state.queue]:
+            return [f"It needs change {lost[0]}, which is not expected to land."]
+        if (rivals := self.evidence.conflicts.get(change.id)) is not None:
+            names = ", ".join(map(str, self.evidence.ids(rivals)[-5:]))
+            return [f"It has a merge conflict with {f'one of the changes {names}' if names else 'main'}."]
+        owner = change.id - self.evidence.offset
+        lines = [f"It is {chance:.1%} likely to fail on the changes ahead that are expected to land."]
+        for failure in self.blame.against(owner)[:5]:
+            test = f" {failure.symptom.test}" if failure.symptom.test else ""
+            lines.append(
+                f"Build {failure.trial.build} holds it, and failed{test} in shard {failure.symptom.shard}"
+                f" after {failure.seconds:.0f} s."
+            )
+        best = max(self.blame.causes.get(owner, ()), key=lambda cause: cause.chance, default=None)
+        if best and best.partners:
+            names = ", ".join(map(str, self.evidence.ids(best.partners)[-5:]))
+            lines.append(f"It may fail only together with another change, such as {names}.")
+        return lines

@@ -1,0 +1,82 @@
+"""The best of the hosted queues: one chain as deep as the pool, in which a later pass carries a flake.
+
+A change leaves the chain when the build behind it has failed too, and is failed by two builds of its own.
+"""
+
+from tollgate.config import Config
+from tollgate.core import records as r
+from tollgate.core.model import Build, Candidate, Change
+from tollgate.core.planner import Planner
+from tollgate.core.state import State
+from tollgate.policy.base import Memory
+from tollgate.policy.front import cancel_other_futures, land_front
+
+FAILURES_TO_REJECT = 2
+_ROUTINE = (r.Planned, r.Started, r.ShardEnded, r.Extended, r.Assembled, r.LandingIntended, r.Learned)
+
+
+class Wide:
+    def __init__(self, config: Config, state: State, memory: Memory) -> None:
+        self._settings, self._state = config.queue, state
+        self.window = config.queue.window_floor
+        self._failing: dict[int, Build] = {}
+        self._changed = True
+
+    @property
+    def memory(self) -> Memory:
+        return {}
+
+    def observe(self, record: r.Record) -> None:
+        self._changed |= not isinstance(record, _ROUTINE)
+
+    def plan(self, planner: Planner) -> None:
+        settings, state = self._settings, self._state
+        window = max(
+            settings.window_floor, min(planner.capacity, settings.window_ceiling or planner.capacity)
+        )
+        if self._changed or window != self.window:
+            self.window = window
+            self._walk(planner)
+            self._changed = planner.spent
+        land_front(planner)
+        head = state.child(state.root, state.queue[0]) if state.queue else None
+        if head and not state.passed(head) and self._is_settled(head, failures := planner.failures(head)):
+            planner.reject(failures[-1])
+
+    def _is_settled(self, candidate: Candidate, failures: list[Build]) -> bool:
+        return len(failures) >= (1 if candidate.broken else FAILURES_TO_REJECT)
+
+    def _walk(self, planner: Planner) -> None:
+        state = self._state
+        tip, wanted, failing = state.root, set(), {}
+        why = "a change ahead is back in the chain"
+        for position, id in enumerate(state.queue):
+            may_start = position < self.window and not planner.spent
+            candidate = planner.extend(tip, state.changes[id]) if may_start else state.child(tip, id)
+            if candidate is None:
+                break
+            wanted.add(candidate.id)
+            builds = state.chain_builds(candidate)
+            if any(build.state == "passed" for build in builds):
+                tip = candidate
+                continue
+            failures = planner.failures(candidate) if builds else []
+            settled = self._is_settled(candidate, failures)
+            if may_start and not settled and not any(build.live for build in builds):
+                planner.start(candidate, "chain", position, "a second try" if failures else "its turn")
+            if failures and (settled or self._next_failed(planner, candidate, position)):
+                failing[id] = failures[0]
+                if id not in self._failing:
+                    why = f"change {id} failed in build {failures[0].id}"
+            elif not candidate.broken:
+                tip = candidate
+        self._failing = failing
+        cancel_other_futures(planner, wanted, why)
+
+    def _next_failed(self, planner: Planner, candidate: Candidate, position: int) -> bool:
+        behind = (self._state.child(candidate, id) for id in self._state.queue[position + 1 : position + 2])
+        return any(each and not each.broken and planner.failures(each) for each in behind)
+
+    def suspicion(self, change: Change) -> list[str]:
+        build = self._failing.get(change.id)
+        return [f"Build {build.id} failed on the changes ahead that are expected to land."] if build else []
