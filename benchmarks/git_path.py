@@ -62,9 +62,7 @@ def make_origin(folder, files, changes):
         header = Header(workload="git", components=files // 20)
         places = random.Random(1).sample(range(files), 3 * changes)
         events = [
-            Approve(
-                at=n, approve=f"c{n}", author="a", edits=[(*divmod(p, 20), 0) for p in places[n::changes]]
-            )
+            Approve(at=n, id=f"c{n}", author="a", edits=[(*divmod(p, 20), 0) for p in places[n::changes]])
             for n in range(changes)
         ]
         repository = Repository(folder / "authors.git", Workload(header, tuple(events)))

@@ -3,8 +3,9 @@
 import contextlib
 import itertools
 import os
+import resource
 import subprocess
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.config import Repo
@@ -154,6 +155,17 @@ def damage(path: Path) -> None:
     content[20:-20] = b"\xff" * len(content[20:-20])
     path.chmod(0o644)
     path.write_bytes(content)
+
+
+@contextlib.contextmanager
+def full_disk() -> Iterator[None]:
+    """No file of this process or its children can grow past 512 KiB."""
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2**19, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
 
 
 def _data(text: str) -> str:

@@ -1,9 +1,10 @@
 import contextlib
+import os
 import shutil
 
 import pytest
 
-from tests.git.rig import damage
+from tests.git.rig import damage, full_disk
 from tollgate.errors import Conflict, TollgateError
 from tollgate.git import mirror as mirror_module
 from tollgate.git.command import GitFailed, summarize
@@ -157,6 +158,23 @@ async def test_a_damaged_mirror_rebuilds_itself(host, leader, harm):
     await leader.origin.move_fence(leader.mark)
     await leader.land(host.change("c", commit))
     assert host.git("ls-tree", "--name-only", "main:src").split() == ["a.txt", "b.txt", "c.txt", "lines.txt"]
+
+
+async def test_a_full_disk_blames_no_commit_and_leaves_nothing_behind(host, leader):
+    main = await leader.origin.read_main()
+    commit = host.commit(host.first, {"large": os.urandom(2**20).hex()})
+    with full_disk(), pytest.raises(OriginDown):
+        await leader.mirror.inspect([commit], main)
+    assert not list(leader.folder.glob("fetched.git/objects/pack/tmp_*"))
+    assert (await leader.land(commit)).commit == host.main
+
+
+async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
+    main = await leader.land(host.change("a"))
+    host.path.rename(host.path.with_name("away"))
+    with pytest.raises(OriginDown):
+        await leader.origin.read_main()
+    assert isinstance((await leader.mirror.inspect([main.commit], main))[0], Conflict)
 
 
 async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch):

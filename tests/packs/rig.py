@@ -1,8 +1,7 @@
 """A leader, a cell and machines, with a record of what crossed between them."""
 
 import contextlib
-import resource
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import aiohttp
@@ -73,17 +72,6 @@ def files_of(cache: ObjectCache, tree: str) -> list[str]:
     run_git(cache.git_dir, "verify-pack", *map(str, cache.git_dir.glob("objects/pack/*.idx")))
     run_git(cache.git_dir, "rev-list", "--objects", "--quiet", tree)
     return run_git(cache.git_dir, "ls-tree", "-r", "--name-only", tree).splitlines()
-
-
-@contextlib.contextmanager
-def full_disk() -> Iterator[None]:
-    """No file of this process or its children can grow past 512 KiB."""
-    before = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (2**19, before[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, before)
 
 
 def _app(route: str, owner, record: list[tuple[str, int]]) -> web.Application:

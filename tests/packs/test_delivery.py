@@ -5,8 +5,10 @@ from collections import Counter
 
 import pytest
 
-from tests.git.rig import LINES, run_git
-from tests.packs.rig import files_of, full_disk
+from tests.git.rig import LINES, damage, full_disk, run_git
+from tests.packs.rig import files_of
+from tollgate.git.command import GitFailed
+from tollgate.git.mirror import Main
 from tollgate.local.ports import reserve_ports
 from tollgate.packs import cache as cache_module
 from tollgate.packs import folder, lock, publisher
@@ -130,6 +132,26 @@ async def test_a_full_disk_fails_the_fetch_and_leaves_the_cache_usable(network, 
     assert not list(cache.git_dir.glob("objects/pack/incoming*"))
     await cache.ensure(network.cell_url, ticket)
     assert "large" in files_of(cache, ticket.tree)
+
+
+async def test_a_pack_that_rots_on_the_machine_does_not_block_later_fetches(network, host, monkeypatch):
+    monkeypatch.setattr(folder, "MOST_SMALL_PACKS", 2)
+    cache = network.machine()
+    for name in "ab":
+        await network.deliver(cache, host.change(name))
+    damage(next(cache.git_dir.glob("objects/pack/1-*.pack")))
+    assert "src/c.txt" in files_of(cache, await network.deliver(cache, host.change("c")))
+
+
+async def test_a_tree_is_never_published_in_part(network, host):
+    main = await network.leader.origin.read_main()
+    merged = await network.leader.merged(main.history, host.change("a"))
+    await network.publisher.ticket(main, main.tree)
+    lost = Main(main.commit, "1" * 40, main.history)
+    with pytest.raises(GitFailed):
+        await network.publisher.ticket(lost, merged.tree)
+    with pytest.raises(GitFailed):
+        await network.publisher.ticket(main, "1" * 40)
 
 
 async def test_a_frozen_neighbour_does_not_stall_the_machine(network, host, monkeypatch):

@@ -9,8 +9,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.git.rig import damage, run_git
-from tests.packs.rig import files_of, full_disk, open_network
+from tests.git.rig import damage, full_disk, run_git
+from tests.packs.rig import files_of, open_network
 from tollgate.packs.ticket import FetchFailed
 from tollgate.worker.checkout import check_out
 
@@ -50,7 +50,8 @@ async def test_the_next_checkout_rewrites_only_what_differs(machine):
 @pytest.mark.parametrize(
     "mess",
     [
-        "echo HELLO > README; rm src/lines.txt; mkdir -p out/deep; touch out/deep/x src/stray; echo '*' > .gitignore",
+        "echo HELLO > README; rm src/lines.txt; mkdir -p out/deep; touch out/deep/x src/stray",
+        "echo '*' > .gitignore; touch ignored",
         "git update-index --assume-unchanged README; echo HELLO > README",
         "touch .git/index.lock .git/HEAD.lock ../checkout.state/index.lock",
         "echo junk > ../checkout.state/index",

@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
@@ -19,6 +20,8 @@ _TRANSPORT = ("GIT_SSH", "GIT_SSL", "GIT_ASKPASS", "GIT_PROXY", "GIT_EXEC_PATH",
 _PROGRESS = re.compile(
     r"(remote: )?(\w+ (objects|deltas|connectivity):|Total \d|Delta compression|From |To )"
 )
+# Not the loop's own few threads: a silent origin would hold them all, and the store needs them.
+_waiters = ThreadPoolExecutor(64, "git")
 
 
 class GitFailed(Unavailable):
@@ -104,7 +107,7 @@ async def git(
         )
     except OSError as error:
         raise GitFailed(f"can't run git: {error}") from None
-    finished = asyncio.get_running_loop().run_in_executor(None, _finish, process, stdin, timeout)
+    finished = asyncio.get_running_loop().run_in_executor(_waiters, _finish, process, stdin, timeout)
     try:
         stdout, stderr = await asyncio.shield(finished)
     except asyncio.CancelledError:

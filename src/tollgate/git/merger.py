@@ -87,7 +87,7 @@ class Merger:
             if isinstance(error, GitFailed) and "unrelated histories" in str(error):
                 return Conflicted(())
             if isinstance(error, OSError):
-                raise GitFailed(f"can't merge {commit}: {error or 'it took too long'}") from None
+                raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
             raise
         return tree if clean == "1" else Conflicted(tuple(paths[:MOST_CONFLICTS]))
 
@@ -105,7 +105,7 @@ class _MergeTree:
             stdout=subprocess.PIPE,
             stderr=self._complaints,
             bufsize=0,
-            env=environment({"core.fsync": "none"}),
+            env=environment({"core.fsync": "none", "core.looseCompression": "0"}),
             start_new_session=True,
         )
         self._answers = asyncio.StreamReader(limit=2**26)

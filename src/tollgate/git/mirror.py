@@ -28,6 +28,7 @@ log = structlog.get_logger()
 FENCE = "refs/tollgate/fence"
 PINS = "refs/tollgate/pins/"
 TIDY_SECONDS = 20.0
+ARRIVAL_POLL_SECONDS = 0.01
 MOST_PACKS = 30
 # Of the 256 directories of loose objects, in one.
 MOST_LOOSE = 20
@@ -75,15 +76,18 @@ class Mirror:
         self._refs_turn = asyncio.Lock()
         self._tidy_turn = asyncio.Lock()
         self._tidier: asyncio.Task[None] | None = None
-        self._sound_at = -TIDY_SECONDS
+        self._sound_at = 0.0
+        self._fetches = 0
+        self._pushed: dict[str, str] = {}
         self._main: tuple[tuple[object, ...], Main] | None = None
 
     async def open(self) -> None:
         """Needs no origin. Drops the speculative merges of the last run."""
         await asyncio.to_thread(shutil.rmtree, self.git_dir, ignore_errors=True)
         self._lay_out()
-        for leftover in [*lock_files(self._fetched), *self._fetched.glob("objects/pack/tmp_*")]:
-            leftover.unlink(missing_ok=True)
+        self._remove_partial_packs()
+        for lock in lock_files(self._fetched):
+            lock.unlink(missing_ok=True)
         self._tidier = asyncio.create_task(self._keep_tidy())
 
     async def close(self) -> None:
@@ -97,10 +101,15 @@ class Mirror:
         patterns = [self.branch, f"{FENCE}*", *([f"{PINS}*"] if pins else [])]
         refspecs = [f"+{pattern}:{pattern}" for pattern in patterns]
         async with self._refs_turn:
+            if self.objects.suspect or self._from_origin.suspect:
+                await self.repair()
             for lock in lock_files(self._fetched):
                 if lock.parent.name != "commit-graphs":
                     lock.unlink(missing_ok=True)
-            generation = self.generation
+            generation, pushed, self._pushed = self.generation, self._pushed, {}
+            if pushed:
+                with contextlib.suppress(GitFailed):
+                    await self._copy_pushed(pushed)
             try:
                 await self._fetch("--prune", "origin", *refspecs)
             except OriginDown as error:
@@ -111,6 +120,10 @@ class Mirror:
                     raise
                 await self._fetch("--prune", "origin", *refspecs)
             return await self._current_main()
+
+    def note_landing(self, main: str, fence: str) -> None:
+        """The origin has taken these from us, so the next `refresh` can copy them instead of fetching."""
+        self._pushed = {self.branch: main, FENCE: fence}
 
     def ref(self, name: str) -> str | None:
         """The origin's value of it, at the last `refresh`."""
@@ -201,15 +214,24 @@ class Mirror:
     async def _fetch(self, *arguments: str, settings: Mapping[str, str] | None = None) -> None:
         options = ("--progress", "--no-tags", "--no-write-fetch-head", "--no-show-forced-updates")
         quiet = {"advice.fetchShowForcedUpdates": "false", **(settings or {})}
+        self._fetches += 1
         try:
             await self._talk(self._fetched, "fetch", *options, *arguments, settings=quiet)
         except GitFailed as error:
+            if self._fetches == 1:
+                self._remove_partial_packs()
             raise OriginDown(f"can't fetch from the origin: {error}") from None
+        finally:
+            self._fetches -= 1
+
+    def _remove_partial_packs(self) -> None:
+        """Git leaves one at each failed fetch, which would keep a full disk full."""
+        for partial in self._fetched.glob("objects/pack/tmp_*"):
+            partial.unlink(missing_ok=True)
 
     async def _fetch_commits(self, commits: list[str]) -> dict[str, TollgateError]:
         try:
-            # Git's own checks keep out what no worker could check out, such as a path through `.git`.
-            await self._fetch("origin", *commits, settings={"fetch.fsckObjects": "true"})
+            await self._fetch_until_here(commits)
         except OriginDown as error:
             absent = _REFUSED_COMMIT.search(str(error))
             if not (absent or _MALFORMED.search(str(error))):
@@ -222,20 +244,44 @@ class Mirror:
             return {commits[0]: TollgateError(f"commit {commits[0]} {why}")}
         return {}
 
+    async def _fetch_until_here(self, commits: list[str]) -> None:
+        """Git checks each object, and that all it names are here, before it puts the pack in place.
+
+        That keeps out what no worker could check out, such as a path through `.git`. It also makes needless
+        the walk of the whole tree with which git ends a fetch, and which is most of its cost.
+        """
+        fetching = asyncio.create_task(
+            self._fetch("origin", *commits, settings={"fetch.fsckObjects": "true"})
+        )
+        try:
+            while not all(map(self._from_origin.kind, commits)):
+                if fetching.done():
+                    return fetching.result()
+                await asyncio.wait([fetching], timeout=ARRIVAL_POLL_SECONDS)
+        finally:
+            fetching.cancel()
+            await asyncio.gather(fetching, return_exceptions=True)
+
+    async def _copy_pushed(self, values: Mapping[str, str]) -> None:
+        known = [f"^{commit}" for name in (self.branch, FENCE) if (commit := self.ref(name))]
+        revisions = "\n".join([*values.values(), *known, ""]).encode()
+        options = ("--revs", "--quiet", "--non-empty", "--delta-base-offset")
+        await git(
+            self.git_dir, "pack-objects", *options, f"{self._fetched}/objects/pack/pack", stdin=revisions
+        )
+        for name, commit in values.items():
+            self._from_origin.set_ref(name, commit)
+
     async def _current_main(self) -> Main:
         commit, fence = self.ref(self.branch), self.ref(FENCE)
         if not commit:
             raise GitFailed("the mirror is being rebuilt")
         key = (commit, fence, self.generation)
         if not self._main or self._main[0] != key:
-            try:
-                against = commit
-                if self.repo.merge_method == "squash" and fence:
-                    against = await history.for_main(self.git, self.objects, commit, fence)
-                self._main = key, Main(commit, self.objects.tree_of(commit), against)
-            except GitFailed:
-                await self.repair()
-                raise
+            against = commit
+            if self.repo.merge_method == "squash" and fence:
+                against = await history.for_main(self.git, self.objects, commit, fence)
+            self._main = key, Main(commit, self.objects.tree_of(commit), against)
         return self._main[1]
 
     def _lay_out(self) -> None:
@@ -258,6 +304,8 @@ class Mirror:
                 await git(self._fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
                 await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
             except GitFailed as error:
+                if error.exit_status is None:
+                    raise
                 log.warning("rebuilding a damaged mirror", found=str(error)[:300])
                 for git_dir in (self.git_dir, self._fetched):
                     await asyncio.to_thread(shutil.rmtree, git_dir, ignore_errors=True)
@@ -265,13 +313,14 @@ class Mirror:
                 with contextlib.suppress(OSError):
                     self._lay_out()
             self._sound_at = time.monotonic()
+            self.objects.suspect = self._from_origin.suspect = False
 
     async def _keep_tidy(self) -> None:
         while True:
             await asyncio.sleep(TIDY_SECONDS)
             try:
                 await self.tidy()
-            except GitFailed as error:
+            except (GitFailed, OSError) as error:
                 log.warning("can't repack the mirror", error=str(error))
 
     async def tidy(self) -> None:
@@ -280,6 +329,9 @@ class Mirror:
             for git_dir in (self._fetched, self.git_dir):
                 packs, loose = (list(git_dir.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
                 if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
+                    # A fetch that was stopped early leaves its pack marked as in use.
+                    for mark in git_dir.glob("objects/pack/*.keep"):
+                        mark.unlink(missing_ok=True)
                     await git(git_dir, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
                     self._reopen()
                     if git_dir == self._fetched:

@@ -17,6 +17,8 @@ class Objects:
         self._git_dir = git_dir
         self._committer = repo.committer_name, repo.committer_email
         self._opened: pygit2.Repository | None = None
+        # Set by an error that damage may explain.
+        self.suspect = False
 
     def reopen(self) -> None:
         """Lets go of packs that have been deleted."""
@@ -24,7 +26,7 @@ class Objects:
 
     def kind(self, oid: str) -> str | None:
         """None if it is missing or unreadable."""
-        with contextlib.suppress(GitFailed), self._repository() as repository:
+        with contextlib.suppress(GitFailed), self._repository() as repository, contextlib.suppress(KeyError):
             return repository.odb.read_header(oid)[0].name.lower()
         return None
 
@@ -32,6 +34,10 @@ class Objects:
         with self._repository() as repository:
             found = repository.references.get(name)
             return str(found.target) if found else None
+
+    def set_ref(self, name: str, oid: str) -> None:
+        with self._repository() as repository:
+            repository.references.create(name, oid, force=True)
 
     def commit(self, oid: str) -> pygit2.Commit:
         with self._repository() as repository:
@@ -79,4 +85,5 @@ class Objects:
                 self._opened = pygit2.Repository(self._git_dir, RepositoryOpenFlag.NO_SEARCH)
             yield self._opened
         except (pygit2.GitError, OSError, KeyError, ValueError) as error:
+            self.suspect = True
             raise GitFailed(f"the mirror can't read or write an object: {error}") from None

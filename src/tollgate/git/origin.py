@@ -289,6 +289,8 @@ class Origin:
         self._seen = None
         await self._push(refspecs, leases)
         self._seen = _Seen(fence, commit, kept)
+        if move:
+            self._mirror.note_landing(move[1], commit)
 
     async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
         conditions = [f"--force-with-lease={ref}:{expected}" for ref, expected in (leases or {}).items()]

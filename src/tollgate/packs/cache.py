@@ -16,7 +16,7 @@ from msgspec import Struct, field
 
 from tollgate.errors import NotFound, TollgateError
 from tollgate.git.command import GitFailed, git, init_bare
-from tollgate.packs.folder import PackFolder
+from tollgate.packs.folder import FolderDamaged, PackFolder
 from tollgate.packs.format import Damaged
 from tollgate.packs.lock import machine_lock
 from tollgate.packs.ticket import FetchFailed, Ticket
@@ -81,9 +81,7 @@ class ObjectCache:
         """Empties a cache found damaged, unless another worker has done so since the last `ensure`."""
         async with self._exclusive():
             if self._generation in (None, self._read().generation):
-                self._holdings_file.unlink(missing_ok=True)
-                init_bare(self.git_dir)
-                self._packs.keep_only(())
+                self._empty()
 
     async def intact(self, tree: str) -> bool:
         """Whether every pack is sound and `tree` is complete. Reads the whole cache."""
@@ -93,6 +91,11 @@ class ObjectCache:
                 return await asyncio.to_thread(self._packs.intact)
         except (GitFailed, OSError):
             return False
+
+    def _empty(self) -> None:
+        self._holdings_file.unlink(missing_ok=True)
+        init_bare(self.git_dir)
+        self._packs.keep_only(())
 
     def _forget(self, fetch: asyncio.Task[None]) -> None:
         del self._fetches[fetch]
@@ -116,13 +119,19 @@ class ObjectCache:
         while True:
             try:
                 async with asyncio.timeout(DEADLINE_SECONDS), self._exclusive():
-                    return await self._fetch(f"{cell_url}/packs", ticket, fresh)
+                    try:
+                        return await self._fetch(f"{cell_url}/packs", ticket, fresh)
+                    except FolderDamaged:
+                        self._empty()
+                        raise
             except (Damaged, TollgateError) as error:
                 if time.monotonic() > give_up_at or self._session.closed:
                     raise FetchFailed(f"can't fetch tree {ticket.tree}: {error}") from None
                 fresh = isinstance(error, Damaged)
             except OSError as error:
-                raise FetchFailed(f"can't fetch tree {ticket.tree}: {error or 'it took too long'}") from None
+                raise FetchFailed(
+                    f"can't fetch tree {ticket.tree}: {str(error) or 'it took too long'}"
+                ) from None
             await asyncio.sleep(random.uniform(0.1, 0.5))
 
     async def _fetch(self, url: str, ticket: Ticket, fresh: bool) -> None:
@@ -145,12 +154,11 @@ class ObjectCache:
             self._drop_old_streams(holdings)
 
     async def _fetch_root(self, url: str, root: str, holdings: _Holdings, fresh: bool) -> None:
-        init_bare(self.git_dir)
         if holdings.roots:
             # The leader lacks the old root if main was rewritten. It then sends the whole tree.
             await self._receive(f"{url}/trees/{root}?have={holdings.roots[-1]}", ROOTS, fresh)
         else:
-            self._packs.keep_only(())
+            self._empty()
             await self._receive(f"{url}/trees/{root}", ROOTS, fresh)
         holdings.roots = [*holdings.roots[-KEPT_STREAMS:], root]
         self._write(holdings)

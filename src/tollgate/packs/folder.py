@@ -9,12 +9,17 @@ from pathlib import Path
 from aiohttp import StreamReader
 
 from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join
+from tollgate.packs.ticket import FetchFailed
 
 # A pack below this size is held in memory, and joined with others.
 SMALL_BYTES = 2**20
 JOINED_BYTES = 4 * SMALL_BYTES
 # Every reader opens every index, so small packs must not pile up.
 MOST_SMALL_PACKS = 24
+
+
+class FolderDamaged(FetchFailed):
+    """A pack that arrived whole is whole no longer."""
 
 
 class PackFolder:
@@ -90,16 +95,22 @@ class PackFolder:
     def _join_small(self, group: str) -> None:
         with os.scandir(self._path) as listing:
             own = [
-                entry for entry in listing if entry.name.startswith(group) and entry.name.endswith(".pack")
+                entry.path
+                for entry in listing
+                if entry.name.startswith(group) and entry.name.endswith(".idx")
             ]
         if len(own) <= MOST_SMALL_PACKS:
             return
-        small = [Path(entry) for entry in own if entry.stat().st_size < SMALL_BYTES]
-        if len(small) <= MOST_SMALL_PACKS:
-            return
-        packs = [
-            Pack(check(path.with_suffix(".idx").read_bytes()), check(path.read_bytes())) for path in small
-        ]
+        try:
+            paths = (Path(idx).with_suffix(".pack") for idx in own)
+            small = [path for path in paths if path.stat().st_size < SMALL_BYTES]
+            if len(small) <= MOST_SMALL_PACKS:
+                return
+            packs = [
+                Pack(check(path.with_suffix(".idx").read_bytes()), check(path.read_bytes())) for path in small
+            ]
+        except (Damaged, FileNotFoundError) as error:
+            raise FolderDamaged(f"the cache was damaged: {error}") from None
         self._write(group, join(packs))
         for path in small:
             path.with_suffix(".idx").unlink()

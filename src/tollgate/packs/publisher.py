@@ -24,10 +24,12 @@ Objects = dict[bytes, bytes]
 
 
 class _Stream:
-    def __init__(self, folder: Path, epoch: int, root: str) -> None:
+    def __init__(self, log: Log, epoch: int, root: str, generation: int) -> None:
         self.name = f"{epoch}-{secrets.token_hex(6)}"
         self.root = self.last_main = root
-        self.log = Log(folder)
+        self.log = log
+        # A mirror that was rebuilt lacks the trees that new ones would be compared with.
+        self.generation = generation
         self.sent: set[bytes] = set()
         # The length at which each tree is complete.
         self.trees = {root: 0}
@@ -81,10 +83,7 @@ class Publisher:
 
     async def _append(self, main: Main, parents: dict[str, str]) -> None:
         try:
-            if not self._streams or self._streams[-1].log.length > STREAM_BYTES:
-                fresh = _Stream(self._folder, self._epoch, main.tree)
-                self._streams = [*self._streams, fresh][-KEPT_STREAMS:]
-            stream = self._streams[-1]
+            stream = self._open_stream(main)
             # Each tree is compared with one that is complete in the stream, so the rest of it is there.
             bases = {} if main.tree in stream.trees else {main.tree: stream.last_main}
             for tree, parent in parents.items():
@@ -99,6 +98,14 @@ class Publisher:
         stream.sent.update(objects)
         stream.trees |= dict.fromkeys(bases, stream.log.length)
         stream.last_main = main.tree
+
+    def _open_stream(self, main: Main) -> _Stream:
+        for last in self._streams[-1:]:
+            if last.log.length <= STREAM_BYTES and last.generation == self._mirror.generation:
+                return last
+        fresh = _Stream(Log(self._folder), self._epoch, main.tree, self._mirror.generation)
+        self._streams = [*self._streams, fresh][-KEPT_STREAMS:]
+        return fresh
 
     async def _pack_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
         if not self._mirror.has(wanted.tree, "tree"):
@@ -121,7 +128,11 @@ class Publisher:
         if pairs:
             asked = "".join(f"{base} {tree}\n" for base, tree in pairs).encode()
             output = await self._mirror.git("diff-tree", "--stdin", "-r", "-t", "--no-renames", stdin=asked)
-            for line in output.splitlines():
+            lines = output.splitlines()
+            # Git passes over a pair that it can't read, and still succeeds.
+            if sum(not line.startswith(b":") for line in lines) != len(pairs):
+                raise GitFailed("the mirror lacks a tree that was to be published")
+            for line in lines:
                 # `:MODE MODE ID ID STATUS<tab>PATH`. Leave out deletions, and submodules' commits.
                 if line.startswith(b":") and line[8:14] not in (b"000000", b"160000"):
                     objects[line[56:96]] = line[99:299]
