@@ -1,0 +1,42 @@
+"""Runs many seeds: `python -m tests.simulation --seeds 10000`."""
+
+import sys
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+import click
+
+from tests.simulation.schedule import POLICY_NAMES, simulate
+
+
+def attempt(seed: int, policy: str) -> Counter[str]:
+    try:
+        return simulate(seed, policy)
+    except Exception as error:
+        place = traceback.extract_tb(error.__traceback__)[-1]
+        print(f"seed {seed}, {policy}: {error!r} in {place.name}, line {place.lineno}", flush=True)
+        return Counter({"FAILED": 1})
+
+
+@click.command()
+@click.option("--seeds", default=1000, help="How many seeds to run with each policy.")
+@click.option("--first", default=0, help="The first seed.")
+@click.option("--policy", "policies", multiple=True, type=click.Choice(POLICY_NAMES), default=POLICY_NAMES)
+@click.option("--jobs", type=int, help="Processes. Default: one for each core.")
+def main(seeds: int, first: int, policies: tuple[str, ...], jobs: int | None) -> None:
+    """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
+    runs = [(seed, policy) for seed in range(first, first + seeds) for policy in policies]
+    if len(runs) == 1:
+        seen = simulate(*runs[0])
+    else:
+        with ProcessPoolExecutor(jobs) as processes:
+            seen = sum(processes.map(attempt, *zip(*runs, strict=True), chunksize=20), Counter())
+    for kind, count in sorted(seen.items()):
+        print(f"{count:>12,}  {kind}")
+    print(f"{len(runs):,} runs, {seen['FAILED']} failed")
+    sys.exit(1 if seen["FAILED"] else 0)
+
+
+if __name__ == "__main__":
+    main()

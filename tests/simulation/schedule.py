@@ -1,0 +1,360 @@
+"""One seeded run: a storm of work and faults in random order, then a calm in which the queue must drain.
+
+Each seed draws its own configuration, and its own weight for each kind of event, zero included.
+"""
+
+import random
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from tests.simulation.hostile import Hostile
+from tests.simulation.origin import Patch
+from tests.simulation.workers import Run
+from tests.simulation.world import Leader, World
+from tollgate.config import Config, Job, Queue, Repo
+from tollgate.core.effects import Dispatch
+from tollgate.errors import TollgateError
+from tollgate.policy.registry import POLICIES
+
+POLICY_NAMES = (*sorted(POLICIES), "hostile")
+STORM_EVENTS = 800
+CALM_ROUNDS = 3000
+# In the calm, something must happen within this much time.
+PATIENCE_SECONDS = 300
+
+
+def draw_config(chance: random.Random, policy: str) -> Config:
+    return Config(
+        repo=Repo(url="origin", merge_method=chance.choice(("merge", "merge", "merge", "squash"))),
+        jobs=(Job(command="test", shards=chance.randint(1, 3)),),
+        queue=Queue(
+            policy=policy if policy in POLICIES else "classic",
+            max_carry=chance.choice((1, 2, 16)),
+            min_workers=chance.choice((None, None, 3)),
+            window_start=chance.choice((None, 3, 6)),
+            window_floor=chance.randint(1, 3),
+        ),
+    )
+
+
+class Simulation:
+    def __init__(self, seed: int, policy: str) -> None:
+        chance = self._chance = random.Random(seed)
+        self._calm = False
+        make_policy = POLICIES.get(policy) or partial(Hostile, chance, lambda: self._calm)
+        workers, machines = chance.choice((3, 6, 12, 30, 60)), chance.choice((1, 2, 3, 5))
+        self.world = World(draw_config(chance, policy), make_policy, workers, machines)
+        self._origin, self._workers = self.world.origin, self.world.workers
+        self._flake_rate = chance.choice((0, 0.02, 0.1, 0.3))
+        self._bad_rate = chance.choice((0, 0.1, 0.3))
+        self._outage = False
+        self._old_leaders: list[Leader] = []
+        self._old_orders: list[Dispatch] = []
+        self._keys: list[tuple[str, str]] = []
+
+    def run(self) -> Counter[str]:
+        """Raises on any breach. Returns what happened, by kind."""
+        self._storm()
+        self._settle_down()
+        self._drain()
+        self.world.take_snapshot()
+        self.world.referee.drained()
+        return self.world.referee.seen
+
+    def _storm(self) -> None:
+        chance, world = self._chance, self.world
+        work = {
+            self._approve: 3,
+            self._merge: 12,
+            self._place: 12,
+            self._run_shard: 30,
+            self._report: 30,
+            self._serve_origin: 12,
+            world.report_pool: 2,
+        }
+        mishaps = (
+            *(self._approve_again, self._withdraw, self._promote, self._pause, self._archive),
+            *(self._crash, self._crash, self._wake_old_leader, self._reconfigure, self._jump_clock),
+            *(
+                self._report_stale,
+                self._misaddress,
+                self._lose_worker,
+                self._resize_pool,
+                self._toggle_outage,
+            ),
+            *(self._push_from_outside, self._rewind, self._upset_origin, self._merge_differently),
+        )
+        weights = [weight * chance.uniform(0.5, 1.5) for weight in work.values()]
+        weights += [chance.choice((0, 0, 0.1, 0.3, 1)) for _ in mishaps]
+        # Steps that write a rare record are where a crash is the most telling.
+        crash_rate = chance.choice((0, 0.01, 0.1, 0.3))
+        for event in chance.choices((*work, *mishaps), weights, k=STORM_EVENTS):
+            world.time += chance.expovariate(0.2)
+            index = world.state.index
+            with suppress(TollgateError):
+                event()
+            if chance.random() < (crash_rate if event in mishaps else crash_rate / 20) * (
+                world.state.index > index
+            ):
+                self._crash()
+            elif event == self._serve_origin or chance.random() < 0.6:
+                world.step()
+
+    # People.
+
+    def _write_patch(self) -> Patch:
+        chance, recent = self._chance, list(self._origin.patches)[-4:]
+        patch = Patch(f"p{len(self._origin.patches)}")
+        if chance.random() < self._bad_rate:
+            patch.effect = chance.choice(("breaks", "breaks", "breaks", "hangs", "kills"))
+        for relation in ("on", "only_with", "repairs", "conflicts_with"):
+            if recent and chance.random() < (0.3 if relation == "only_with" else 0.1):
+                setattr(patch, relation, chance.choice(recent))
+        self._origin.patches[patch.name] = patch
+        return patch
+
+    def _any_change(self) -> int | None:
+        last = self.world.state.next_change - 1
+        return self._chance.randint(max(1, last - 8), last) if last else None
+
+    def _approve(self) -> None:
+        commit = self._write_patch().name
+        self._keys.append((commit, commit))
+        after = self._any_change() if self._chance.random() < 0.1 else None
+        self.world.approve(commit, commit, after, (f"project{self._chance.randrange(4)}/file",))
+
+    def _approve_again(self) -> None:
+        if self._keys:
+            commit, key = self._chance.choice(self._keys)
+            if self._chance.random() < 0.5:
+                self._keys.append((commit, key := f"key{len(self._keys)}"))
+            self.world.approve(commit, key)
+
+    def _withdraw(self) -> None:
+        if id := self._any_change():
+            self.world.withdraw(id)
+
+    def _promote(self) -> None:
+        world = self.world
+        if id := self._any_change():
+            world.gate.requests.promote(world.now, world.change(id), urgent=self._chance.random() < 0.5)
+
+    def _pause(self) -> None:
+        if self.world.state.paused is None:
+            self.world.gate.requests.pause(self.world.now, "an admin says so")
+        else:
+            self.world.gate.requests.resume(self.world.now)
+
+    # Leaders.
+
+    def _crash(self) -> None:
+        self._old_leaders.append(self.world.leader)
+        self._old_orders += self._workers.waiting.values()
+        self.world.step(keep=lambda count: self._chance.randint(0, count))
+        if self._chance.random() < 0.7:
+            self.world.report_pool()
+
+    def _wake_old_leader(self) -> None:
+        """The store refuses all that it appends, but it still carries out what it had stored."""
+        for leader in self._old_leaders:
+            if leader.push:
+                self.world.referee.seen["push by an old leader"] += 1
+                self.world.push(leader)
+        if self._old_orders:
+            self._workers.place(self._old_orders.pop(), self.world.time)
+
+    def _reconfigure(self) -> None:
+        chance, config = self._chance, self.world.config
+        drawn = draw_config(chance, config.queue.policy)
+        self.world.config = msgspec.structs.replace(
+            config,
+            **chance.choice(
+                (
+                    {"jobs": (Job(command=chance.choice(("test", "more")), shards=drawn.shards),)},
+                    {"repo": msgspec.structs.replace(drawn.repo, dry_run=chance.random() < 0.3)},
+                    {"queue": msgspec.structs.replace(drawn.queue)},
+                )
+            ),
+        )
+        self._crash()
+
+    def _jump_clock(self) -> None:
+        self.world.clock_offset += self._chance.choice((-86_400, -600, -5, 600, 86_400))
+
+    def _archive(self) -> None:
+        self.world.step()
+        self.world.take_snapshot()
+        self.world.archive_ended(self._chance.choice((1, 100)))
+
+    # Git.
+
+    def _merge(self) -> None:
+        merges = self.world.leader.merges
+        while merges and (self._calm or self._chance.random() < 0.8):
+            self.world.merge(merges.pop(self._chance.randrange(len(merges))))
+
+    def _merge_differently(self) -> None:
+        world = self.world
+        if merged := [candidate for candidate in world.state.candidates.values() if candidate.tree]:
+            world.gate.assembled(world.now, self._chance.choice(merged).id, "another tree")
+
+    def _serve_origin(self) -> None:
+        world, leader = self.world, self.world.leader
+        if leader.push:
+            world.push(leader)
+        elif leader.answer:
+            world.learn_outcome()
+        else:
+            world.read_main()
+        if not self._calm and self._chance.random() < 0.02:
+            self._origin.down, self._origin.refuses = False, set()
+
+    def _push_from_outside(self) -> None:
+        id = self._any_change() if self._chance.random() < 0.4 else None
+        queued = id and self._origin.patches[self.world.change(id).commit]
+        self.world.push_from_outside(queued or self._write_patch())
+
+    def _rewind(self) -> None:
+        if len(self._origin.line) > 1:
+            self._origin.line.pop()
+
+    def _upset_origin(self) -> None:
+        upset = self._chance.choice(("down", "*", *list(self._origin.patches)[-2:]))
+        if upset == "down":
+            self._origin.down = not self._origin.down
+        else:
+            self._origin.refuses ^= {upset}
+
+    # Workers.
+
+    def _place(self) -> None:
+        for run in self._workers.place_waiting(self.world.time):
+            if self._calm or self._chance.random() < 0.8:
+                self.world.report_start(run)
+
+    def _end_shard(self, run: Run, shard: int) -> None:
+        culprit, now = self._origin.culprit(self._origin.trees[run.tree]), self.world.time
+        # One shard holds the test that a bad patch breaks.
+        if culprit and shard == int(culprit.name[1:]) % len(run.seats):
+            if culprit.effect == "kills":
+                run.lost, run.lost_machine = True, run.seats[shard].machine
+            else:
+                run.end(shard, "timeout" if culprit.effect == "hangs" else "failed", now, culprit.name)
+        elif self._outage or self._chance.random() < self._flake_rate / len(run.seats):
+            outcome = self._chance.choice(("failed", "failed", "timeout"))
+            run.end(shard, outcome, now, self._chance.choice((None, "flaky", "other flaky")))
+        else:
+            run.end(shard, "passed", now)
+
+    def _run_shard(self) -> None:
+        if runs := [run for run in self._workers.runs if run.unfinished]:
+            run = self._chance.choice(runs[: self._chance.choice((3, 100))])
+            self._end_shard(run, self._chance.choice(run.unfinished))
+
+    def _send(self, run: Run, *, everything: bool = False) -> None:
+        world = self.world
+        if world.report_start(run) or everything:
+            for shard, result in run.results.items():
+                if everything or shard not in run.acknowledged:
+                    world.report_result(run, result)
+            if run.lost:
+                world.report_loss(run)
+
+    def _report(self) -> None:
+        """Whatever is not picked here is late or lost. A worker sends it again until it is stored."""
+        news = [run for run in self._workers.runs if run.lost or len(run.results) > len(run.acknowledged)]
+        if news:
+            self._send(self._chance.choice(news))
+
+    def _any_run(self) -> Run | None:
+        recent = list(self._workers.history.values())[-15:]
+        return self._chance.choice(self._chance.choice(recent)) if recent else None
+
+    def _report_stale(self) -> None:
+        """A run that may have been stopped long ago goes on, and says everything once more."""
+        if run := self._any_run():
+            for shard in run.unfinished:
+                self._end_shard(run, shard)
+            self._send(run, everything=True)
+            if run not in self._workers.runs:
+                # The pool answers for a placement that it has given up.
+                self.world.gate.build_lost(self.world.now, run.build, "no such run", None)
+
+    def _misaddress(self) -> None:
+        """A pass for a real shard, with one part of its address wrong."""
+        chance, world = self._chance, self.world
+        if not (run := self._any_run()):
+            return
+        shard = chance.randrange(len(run.seats))
+        forged = Run(run.build, run.tree, run.seats, 0).end(shard, "passed", 0)
+        wrong = chance.choice(({"worker": "stranger"}, {"tree": "other"}, {"shard": shard - 3}, {"shard": 3}))
+        world.gate.shard_ended(world.now, run.build, msgspec.structs.replace(forged, **wrong))
+        world.gate.shard_ended(world.now, world.state.next_build, forged)
+
+    def _lose_worker(self) -> None:
+        if runs := [run for run in self._workers.runs if run.unfinished]:
+            run = self._chance.choice(runs)
+            run.lost, run.lost_machine = True, self._chance.choice((None, run.seats[0].machine))
+
+    def _resize_pool(self) -> None:
+        self._workers.live = self._chance.choice((0, 1, 2, 4, *[len(self._workers.seats)] * 4))
+        self._workers.live = min(self._workers.live, len(self._workers.seats))
+        self.world.report_pool()
+
+    def _toggle_outage(self) -> None:
+        self._outage = not self._outage and self._chance.random() < 0.5
+
+    # The calm.
+
+    def _settle_down(self) -> None:
+        world, origin = self.world, self._origin
+        if world.config.repo.dry_run:
+            repo = msgspec.structs.replace(world.config.repo, dry_run=False)
+            world.config = msgspec.structs.replace(world.config, repo=repo)
+            self._crash()
+        self._calm, self._outage, self._flake_rate = True, False, 0
+        origin.down, origin.refuses = False, set()
+        self._workers.live = len(self._workers.seats)
+        world.report_pool()
+        world.gate.requests.resume(world.now)
+
+    def _drain(self) -> None:
+        world, last_progress = self.world, self.world.time
+        for _ in range(CALM_ROUNDS):
+            index = len(world.log)
+            self._act_as_admin()
+            for event in (self._merge, self._place, self._finish_runs, self._serve_origin):
+                event()
+                world.step()
+            if not (world.state.queue or world.state.live_builds or self._workers.runs):
+                return
+            if len(world.log) > index:
+                last_progress = world.time
+            elif world.time - last_progress > PATIENCE_SECONDS:
+                break
+            world.time += 10
+        raise AssertionError(
+            f"the queue does not drain: {world.state.queue}, paused: {world.state.shown_pause}"
+        )
+
+    def _act_as_admin(self) -> None:
+        """Does only what the gate's pauses ask for."""
+        world, state = self.world, self.world.state
+        if state.paused_over is not None and not state.landing:
+            world.withdraw(state.paused_over)
+        if culprit := self._origin.culprit(self._origin.content()):
+            world.push_from_outside(Patch(f"p{len(self._origin.patches)}", repairs=culprit.name))
+
+    def _finish_runs(self) -> None:
+        for run in list(self._workers.runs):
+            for shard in run.unfinished:
+                if not run.lost:
+                    self._end_shard(run, shard)
+            self._send(run)
+
+
+def simulate(seed: int, policy: str) -> Counter[str]:
+    return Simulation(seed, policy).run()

@@ -1,0 +1,231 @@
+"""The words that stories are told in.
+
+A change is one capital letter. A build is named by all that it adds to main as it was when the story
+began, or last moved from outside: "AC" is main plus A plus C, even once A has landed. "" is bare main.
+"""
+
+from collections.abc import Callable
+from itertools import pairwise
+from typing import Any
+
+import msgspec
+
+from tests.simulation.origin import Patch
+from tests.simulation.workers import Run
+from tests.simulation.world import World
+from tollgate.config import Config, Job, Queue, Repo
+from tollgate.core.model import Build, Change, Outcome
+from tollgate.core.planner import Planner
+from tollgate.core.records import Record, record_decoder
+from tollgate.policy.base import MakePolicy
+from tollgate.policy.registry import POLICIES
+
+
+class Story:
+    def __init__(
+        self,
+        policy: str | MakePolicy = "classic",
+        *,
+        workers: int = 60,
+        machines: int = 4,
+        shards: int = 2,
+        repo: dict[str, Any] | None = None,
+        **queue: Any,
+    ) -> None:
+        config = Config(
+            repo=Repo(url="origin", **repo or {}),
+            jobs=(Job(command="test", shards=shards),),
+            queue=Queue(policy=policy if isinstance(policy, str) else "classic", **queue),
+        )
+        self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)
+        self.origin, self.workers = self.world.origin, self.world.workers
+        self.ids: dict[str, int] = {}
+        # While set, a landing stops at its intent.
+        self.holding_pushes = False
+        self.world.report_pool()
+        self.settle()
+        self.planner.start(self.world.state.root, "main", 0, "stories begin on a main that has passed")
+        self.settle()
+        self.passes("")
+
+    def settle(self) -> None:
+        """Does all that takes no time: merges, placements, pushes and reads of main."""
+        world = self.world
+        for _ in range(10_000):
+            world.step()
+            leader = world.leader
+            if leader.merges:
+                while leader.merges:
+                    world.merge(leader.merges.pop(0))
+            elif leader.push and not self.holding_pushes:
+                world.push(leader)
+            elif leader.answer and not self.origin.down:
+                world.learn_outcome()
+            elif leader.wants_main and not self.origin.down and not world.state.landing:
+                world.read_main()
+            elif runs := self.workers.place_waiting(world.time):
+                for run in runs:
+                    world.report_start(run)
+            elif leader.wake_at is None or leader.wake_at > world.time:
+                return
+        raise AssertionError("the gate never comes to rest")
+
+    # People.
+
+    def write(self, name: str, **truth: Any) -> None:
+        self.origin.patches[name] = Patch(name, **truth)
+
+    def approve(self, *names: str, after: str | None = None, **truth: Any) -> None:
+        for name in names:
+            if truth or name not in self.origin.patches:
+                self.write(name, **truth)
+            key = f"{name}-{self.world.state.index}"
+            self.ids[name] = self.world.approve(name, key, after and self.ids[after], (f"{name}/file",)).id
+            self.settle()
+
+    def withdraw(self, name: str) -> None:
+        self.world.withdraw(self.ids[name])
+        self.settle()
+
+    def promote(self, name: str, *, urgent: bool = False) -> None:
+        self.world.gate.requests.promote(self.world.now, self.change(name), urgent=urgent)
+        self.settle()
+
+    def pause(self, reason: str = "release freeze") -> None:
+        self.world.gate.requests.pause(self.world.now, reason)
+        self.settle()
+
+    def resume(self) -> None:
+        self.world.gate.requests.resume(self.world.now)
+        self.settle()
+
+    def pushes_to_main(self, name: str, *, noticed: bool = True, **truth: Any) -> None:
+        self.world.push_from_outside(self.origin.patches.get(name) or Patch(name, **truth))
+        if noticed:
+            self.poll()
+
+    # Workers.
+
+    def run(self, name: str) -> Run:
+        """The oldest run of that name that still holds workers."""
+        runs = [run for run in self.workers.runs if self.name(run.build) == name]
+        assert runs, f"{name!r} is not among the running builds {self.running}"
+        return runs[0]
+
+    def shard_ends(self, run: Run, shard: int, outcome: Outcome, test: str | None = None) -> None:
+        self.world.report_result(run, run.end(shard, outcome, self.world.time, test))
+        self.settle()
+
+    def passes(self, *builds: str | Run) -> None:
+        for build in builds:
+            run = self.run(build) if isinstance(build, str) else build
+            for shard in run.unfinished:
+                self.shard_ends(run, shard, "passed")
+
+    def fails(self, *names: str, test: str | None = None) -> None:
+        for name in names:
+            self.shard_ends(self.run(name), 0, "failed", test)
+
+    def hangs(self, name: str) -> None:
+        self.shard_ends(self.run(name), 0, "timeout")
+
+    def loses(self, name: str, *, machine_died: bool = True) -> Run:
+        run = self.run(name)
+        run.lost, run.lost_machine = True, run.seats[0].machine if machine_died else None
+        self.world.report_loss(run)
+        self.settle()
+        return run
+
+    def has_workers(self, live: int) -> None:
+        self.workers.live = live
+        self.world.report_pool()
+        self.settle()
+
+    def play(self, flaky: Callable[[], bool] = lambda: False, *, rounds: int | None = None) -> None:
+        """Each round lets every running build end as its tree deserves. By default, until none runs."""
+        for _ in range(rounds or 1000):
+            if not (self.workers.runs or rounds or self.world.leader.wake_at):
+                return
+            self.wait(600)
+            for run in list(self.workers.runs):
+                culprit = self.origin.culprit(self.origin.trees[run.tree])
+                outcome = "timeout" if culprit and culprit.effect == "hangs" else "failed"
+                if run in self.workers.runs and (culprit or flaky()):
+                    self.shard_ends(run, run.unfinished[0], outcome, culprit.name if culprit else "flake")
+                if run in self.workers.runs:
+                    self.passes(run)
+        assert rounds, "builds never stop"
+
+    # The machinery.
+
+    def wait(self, seconds: float) -> None:
+        self.world.time += seconds
+        self.settle()
+
+    def poll(self) -> None:
+        self.world.read_main()
+        self.settle()
+
+    def fail_over(self, **changed: Any) -> None:
+        """A new leader takes over, with these fields of the configuration replaced."""
+        self.world.config = msgspec.structs.replace(self.world.config, **changed)
+        self.world.elect()
+        self.world.report_pool()
+        self.settle()
+
+    # What can be seen.
+
+    def name(self, build: int) -> str:
+        names = {id: self.world.change(id).commit for id in self.world.referee.builds[build].path}
+        return "" if self.world.referee.builds[build].kind == "main" else "".join(names.values())
+
+    def change(self, name: str) -> Change:
+        return self.world.change(self.ids[name])
+
+    def builds(self, name: str) -> list[Build]:
+        return [build for build in self.world.state.builds.values() if self.name(build.id) == name]
+
+    def records(self, kind: type[Record]) -> list[Any]:
+        return [record for record in map(record_decoder.decode, self.world.log) if isinstance(record, kind)]
+
+    @property
+    def running(self) -> list[str]:
+        return sorted(self.name(run.build) for run in self.workers.runs)
+
+    @property
+    def runs(self) -> int:
+        """How many builds of changes got workers."""
+        return sum(bool(self.name(build)) for build in self.workers.history)
+
+    @property
+    def commits(self) -> list[str]:
+        """What each commit of main brought in."""
+        line = [self.origin.content(commit) for commit in self.origin.line]
+        return ["".join(sorted(new - old)) for old, new in pairwise(line)]
+
+    @property
+    def paused(self) -> str | None:
+        return self.world.state.shown_pause
+
+    @property
+    def window(self) -> int:
+        return self.world.gate.policy.window
+
+    @property
+    def planner(self) -> Planner:
+        return self.world.gate.planner
+
+    def expect(self, *, merged: str = "", failed: str = "", withdrawn: str = "", queued: str = "") -> None:
+        """Every change by its state. The queued ones are in the queue's order."""
+        found = dict.fromkeys(("merged", "failed", "withdrawn"), "")
+        for name in self.ids:
+            if (state := self.change(name).state) != "queued":
+                found[state] += name
+        found["queued"] = "".join(self.world.change(id).commit for id in self.world.state.queue)
+        assert found == {"merged": merged, "failed": failed, "withdrawn": withdrawn, "queued": queued}, found
+
+    def the_end(self) -> None:
+        """The referee checked the promises at every step. Now all must have ended, and no worker be held."""
+        self.settle()
+        self.world.take_snapshot()
+        self.world.referee.drained()

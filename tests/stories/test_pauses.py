@@ -1,0 +1,282 @@
+"""When the gate can't decide safely it says why, blames nobody, and goes on by itself afterwards."""
+
+import pytest
+
+from tollgate.config import Job
+from tollgate.core import records as r
+from tollgate.core.main_health import likely_fix
+from tollgate.core.requests import LandingUnderWay
+
+
+def test_a_red_main_blames_nobody_and_shows_the_likely_fix(begin, policy):
+    gate = begin(policy)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve(*"AB")
+    gate.play(rounds=5)
+    assert "main itself fails" in gate.paused
+    assert likely_fix(gate.world.state) is None
+    gate.approve("F", repairs="X")
+    gate.play(rounds=2)
+    gate.expect(queued="ABF")
+    assert likely_fix(gate.world.state) is gate.change("F")
+    gate.promote("F")
+    gate.play()
+    gate.expect(merged="ABF")
+    assert (gate.commits[:2], gate.paused) == (["X", "F"], None)
+
+
+def test_a_fix_pushed_from_outside_ends_the_pause(begin, policy):
+    gate = begin(policy)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve(*"AB")
+    gate.play(rounds=5)
+    gate.pushes_to_main("Y", repairs="X")
+    gate.play()
+    gate.expect(merged="AB")
+
+
+def test_one_failure_of_bare_main_does_not_make_it_red(gate):
+    gate.approve("A")
+    gate.fails("A", "")
+    assert (gate.paused, gate.running) == (None, [""])
+    gate.passes("")
+    gate.passes("A")
+    gate.expect(merged="A")
+
+
+def test_a_failure_waits_for_a_pass_that_started_no_earlier(gate):
+    gate.approve("A")
+    gate.fails("A")
+    gate.expect(queued="A")
+    gate.passes("")
+    gate.expect(failed="A")
+
+
+def test_a_pass_on_a_main_in_doubt_clears_nothing(gate):
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("A")
+    gate.approve("F", repairs="X")
+    gate.fails("A")
+    gate.passes("F")
+    gate.expect(queued="AF")
+    gate.promote("F")
+    gate.play()
+    gate.expect(merged="AF")
+
+
+def test_a_timeout_fails_a_change_only_when_it_repeats_on_another_machine(gate):
+    gate.approve("A")
+    slow = gate.run("A").seats[0].machine
+    gate.hangs("A")
+    assert slow not in {seat.machine for seat in gate.run("A").seats}
+    gate.hangs("A")
+    gate.passes("")
+    gate.expect(failed="A")
+    assert gate.change("A").reason == "timeout"
+
+
+def test_timeouts_on_one_slow_machine_blame_nobody(begin):
+    gate = begin(workers=2, machines=2)
+    gate.approve("A")
+    for _ in range(3):
+        run = gate.run("A")
+        gate.shard_ends(run, [seat.machine for seat in run.seats].index("m0"), "timeout")
+    gate.passes("A")
+    gate.expect(merged="A")
+
+
+def test_with_one_machine_a_second_timeout_decides(begin):
+    gate = begin(machines=1)
+    gate.approve("A")
+    gate.hangs("A")
+    assert gate.running == ["A"]
+    gate.hangs("A")
+    gate.passes("")
+    gate.expect(failed="A")
+
+
+def test_a_change_that_keeps_killing_machines_is_named_and_can_be_withdrawn(begin, policy):
+    gate = begin(policy)
+    gate.approve(*"AKC")
+    while not gate.paused:
+        for name in [name for name in gate.running if "K" in name]:
+            if name in gate.running:
+                gate.loses(name)
+        gate.wait(30)
+        assert gate.world.time < 3600
+    assert f"change {gate.ids['K']} keep taking workers down" in gate.paused
+    gate.withdraw("K")
+    gate.play()
+    gate.expect(merged="AC", withdrawn="K")
+
+
+def test_too_few_workers_hold_back_a_pass(begin):
+    gate = begin(min_workers=10)
+    gate.approve("A")
+    gate.has_workers(9)
+    gate.passes("A")
+    gate.approve("B")
+    assert (gate.paused, gate.running) == ("too few workers: 9 live, 10 needed", [])
+    gate.expect(queued="AB")
+    gate.has_workers(10)
+    gate.passes("AB")
+    assert gate.paused is None
+
+
+def test_one_build_worth_of_workers_is_the_default_minimum(begin):
+    gate = begin(shards=4)
+    gate.has_workers(3)
+    gate.approve("A")
+    assert gate.paused == "too few workers: 3 live, 4 needed"
+    gate.has_workers(4)
+    gate.passes("A")
+
+
+def test_an_admins_pause_holds_verdicts_back_and_outlives_the_leader(gate):
+    gate.pause("release freeze")
+    gate.approve("A", effect="breaks")
+    gate.approve("B")
+    gate.fail_over()
+    gate.play()
+    gate.expect(queued="AB")
+    assert gate.paused == "release freeze"
+    gate.resume()
+    gate.expect(merged="B", failed="A")
+
+
+def test_only_an_urgent_promotion_lands_during_a_pause(gate):
+    gate.pause()
+    gate.approve(*"ABC")
+    gate.promote("B")
+    gate.play()
+    gate.expect(queued="BAC")
+    gate.promote("C", urgent=True)
+    gate.play()
+    gate.expect(merged="C", queued="BA")
+    gate.resume()
+
+
+def test_a_dry_run_builds_and_decides_nothing(begin, policy):
+    gate = begin(policy, repo={"dry_run": True})
+    gate.approve("A", effect="breaks")
+    gate.approve("B")
+    gate.promote("B", urgent=True)
+    gate.play()
+    gate.expect(queued="BA")
+    assert gate.paused.startswith("dry run")
+    assert gate.builds("B")[-1].state == "passed"
+    gate.fail_over(repo=type(gate.world.config.repo)(url="origin"))
+    gate.play()
+    gate.expect(merged="B", failed="A")
+
+
+def test_no_verdict_is_given_while_the_origin_is_down(gate):
+    gate.approve(*"AB")
+    gate.origin.down = True
+    gate.poll()
+    gate.passes("A")
+    assert (gate.paused, gate.world.state.landing) == ("no route", None)
+    gate.origin.down = False
+    gate.poll()
+    gate.passes("AB")
+    assert gate.runs == 2
+
+
+def test_withdraw_and_promote_wait_for_the_outcome_of_a_push(gate):
+    gate.approve(*"ABC")
+    gate.holding_pushes = True
+    gate.passes("A")
+    with pytest.raises(LandingUnderWay):
+        gate.withdraw("A")
+    with pytest.raises(LandingUnderWay):
+        gate.promote("B")
+    gate.withdraw("C")
+    gate.origin.refuses, gate.holding_pushes = {"A"}, False
+    gate.settle()
+    gate.withdraw("A")
+    gate.passes("B")
+    gate.expect(merged="B", withdrawn="AC")
+
+
+def test_changed_jobs_void_every_build_and_every_pass(begin, policy):
+    gate = begin(policy)
+    gate.approve(*"AB")
+    gate.pause()
+    gate.play()
+    gate.approve("C")
+    old = list(gate.workers.runs)
+    gate.fail_over(jobs=(Job(command="stricter test", shards=3),))
+    gate.resume()
+    gate.passes(*old)
+    gate.expect(queued="ABC")
+    assert {len(run.seats) for run in gate.workers.runs} == {3}
+    gate.play()
+    gate.expect(merged="ABC")
+
+
+def test_a_failure_is_not_reported_on_a_main_that_has_moved_unnoticed(gate):
+    gate.approve("A")
+    gate.fails("A")
+    gate.pushes_to_main("X", noticed=False)
+    gate.passes("")
+    gate.expect(queued="A")
+    gate.play()
+    gate.expect(merged="A")
+
+
+def test_a_pass_does_not_overwrite_a_main_that_has_moved_unnoticed(gate):
+    gate.approve("A")
+    gate.pushes_to_main("X", noticed=False)
+    gate.passes("A")
+    gate.expect(queued="A")
+    gate.play()
+    assert gate.commits == ["X", "A"]
+
+
+def test_an_equal_tree_reached_another_way_does_not_count(gate):
+    gate.approve("A")
+    gate.pause()
+    gate.passes("A")
+    gate.origin.commit(gate.origin.commits[gate.origin.main])
+    gate.poll()
+    gate.resume()
+    gate.expect(queued="A")
+    gate.play()
+    assert gate.runs == 2
+
+
+def test_a_queued_commit_that_is_pushed_from_outside_ends_as_merged_and_says_how(gate):
+    gate.approve("A")
+    gate.approve("B", on="A")
+    gate.pushes_to_main("A")
+    gate.expect(merged="A", queued="B")
+    assert "from outside the gate" in gate.change("A").note
+    assert gate.change("B").covers == ("B",)
+    gate.play()
+    gate.expect(merged="AB")
+
+
+def test_a_rewind_widens_what_a_stacked_change_covers(gate):
+    gate.approve("A")
+    gate.passes("A")
+    gate.approve("B", on="A")
+    gate.origin.line.pop()
+    gate.poll()
+    assert gate.change("B").covers == ("B", "A")
+    gate.play()
+    assert len(gate.records(r.MainMoved)) == 2
+
+
+@pytest.mark.parametrize("jump", [-86_400, 86_400])
+def test_a_clock_that_jumps_does_not_put_off_a_retry(gate, jump):
+    gate.origin.refuses = {"*"}
+    gate.approve(*"AB")
+    for _ in range(4):
+        gate.loses("AB", machine_died=False)
+    gate.passes("A")
+    gate.origin.refuses = set()
+    gate.world.clock_offset += jump
+    gate.wait(1)
+    gate.wait(30)
+    gate.expect(merged="A", queued="B")
+    gate.passes("AB")

@@ -1,0 +1,242 @@
+"""What a policy may and may not do. Here the policy proposes nothing, and the story proposes in its place."""
+
+import pytest
+
+from tollgate.core.rules import Refused
+
+
+class Idle:
+    window = 1
+
+    def __init__(self, config, state, memory):
+        self.memory = {}
+
+    def observe(self, record):
+        pass
+
+    def plan(self, planner):
+        pass
+
+    def suspicion(self, change):
+        return []
+
+
+@pytest.fixture
+def gate(begin):
+    story = begin(Idle, max_carry=2)
+    story.approve(*"ABC")
+    yield story
+    withdraw_the_rest(story)
+
+
+def withdraw_the_rest(gate):
+    gate.holding_pushes = False
+    gate.settle()
+    for name in gate.ids:
+        if gate.change(name).state == "queued":
+            gate.withdraw(name)
+
+
+def candidate(gate, names):
+    tip = gate.world.state.root
+    for name in names:
+        tip = gate.planner.extend(tip, gate.change(name))
+    return tip
+
+
+def start(gate, names, kind="chain", **options):
+    build = gate.planner.start(candidate(gate, names), kind, 0, "proposed", **options)
+    gate.settle()
+    return build
+
+
+def passed(gate, names, kind="chain"):
+    build = start(gate, names, kind)
+    gate.passes(gate.workers.history[build.id][0])
+    return build
+
+
+def failed(gate, names, kind="chain"):
+    """A build that failed, and a later pass of bare main that clears main of the blame."""
+    build = start(gate, names, kind)
+    gate.shard_ends(gate.workers.history[build.id][0], 0, "failed")
+    if "" not in gate.running:
+        start(gate, "", "main")
+    gate.passes("")
+    return build
+
+
+def land(gate, *builds):
+    landed = gate.planner.land(builds)
+    gate.settle()
+    return landed
+
+
+def reject(gate, build):
+    gate.world.read_main()
+    gate.planner.begin_pass(main_is_fresh=True)
+    rejected = gate.planner.reject(build)
+    gate.settle()
+    return rejected
+
+
+def test_a_pass_carries_a_change_whose_own_build_flaked(gate):
+    failed(gate, "A")
+    carrier, behind = passed(gate, "AB"), passed(gate, "ABC")
+    assert land(gate, carrier, behind)
+    assert gate.commits == ["AB", "C"]
+    assert gate.change("A").merged_as == gate.change("B").merged_as
+    assert (gate.change("A").build, gate.change("A").note) == (carrier.id, "carried by the pass of change 2")
+
+
+def test_a_carried_change_that_is_still_building_frees_its_workers(gate):
+    start(gate, "A")
+    land(gate, passed(gate, "AB"))
+    assert (gate.commits, gate.running) == (["AB"], [])
+
+
+def test_a_pass_carries_no_more_than_max_carry(gate):
+    with pytest.raises(Refused, match="too many changes"):
+        land(gate, passed(gate, "ABC"))
+
+
+@pytest.mark.parametrize("settings", [{"max_carry": 1}, {"repo": {"merge_method": "squash"}}])
+def test_carrying_can_be_off(begin, settings):
+    gate = begin(Idle, **settings)
+    gate.approve(*"AB")
+    with pytest.raises(Refused, match="too many changes"):
+        land(gate, passed(gate, "AB"))
+    withdraw_the_rest(gate)
+
+
+def test_a_landing_may_not_pass_a_queued_change(gate):
+    for names in ("B", "AC"):
+        with pytest.raises(Refused, match="may not pass"):
+            land(gate, passed(gate, names))
+
+
+def test_each_pass_of_a_landing_must_be_on_top_of_the_last(gate):
+    gate.withdraw("C")
+    gate.approve("D")
+    first = passed(gate, "A")
+    with pytest.raises(Refused, match="not on top"):
+        land(gate, first, first)
+    with pytest.raises(Refused, match="not on top"):
+        land(gate, passed(gate, "AB"), passed(gate, "ABD"), first)
+
+
+def test_a_pass_on_a_neighbours_branch_does_not_land_behind_the_head(begin):
+    gate = begin(Idle)
+    gate.approve(*"ABCD")
+    with pytest.raises(Refused, match="not on top"):
+        land(gate, passed(gate, "A"), passed(gate, "AB"), passed(gate, "ABC"), passed(gate, "BCD"))
+    withdraw_the_rest(gate)
+
+
+def test_only_a_passed_chain_build_lands(gate):
+    with pytest.raises(Refused, match="only a chain build"):
+        land(gate, passed(gate, "A", "scout"))
+    with pytest.raises(Refused, match="has not passed"):
+        land(gate, failed(gate, "A"))
+    with pytest.raises(Refused, match="has not passed"):
+        land(gate, start(gate, "A"))
+    with pytest.raises(Refused, match="needs a build"):
+        land(gate)
+
+
+def test_a_void_build_stays_void_when_the_old_order_returns(gate):
+    old_pass, old_failure = passed(gate, "A"), failed(gate, "A")
+    gate.promote("B")
+    gate.promote("A")
+    with pytest.raises(Refused, match="void"):
+        land(gate, old_pass)
+    with pytest.raises(Refused, match="void"):
+        reject(gate, old_failure)
+    for propose in (
+        lambda old: gate.planner.start(old, "chain", 0, ""),
+        lambda old: gate.planner.extend(old, gate.change("C")),
+    ):
+        with pytest.raises(Refused):
+            propose(gate.world.state.candidates[old_pass.candidate])
+
+
+def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
+    failure, first = failed(gate, "A"), passed(gate, "A")
+    gate.holding_pushes = True
+    assert land(gate, first)
+    assert not land(gate, first)
+    assert not reject(gate, failure)
+
+
+def test_only_the_head_is_failed_and_only_on_what_has_landed(gate):
+    with pytest.raises(Refused, match="earlier change has not ended"):
+        reject(gate, failed(gate, "B"))
+    on_a = failed(gate, "AB")
+    assert reject(gate, failed(gate, "A"))
+    with pytest.raises(Refused):
+        reject(gate, on_a)
+
+
+def test_only_a_failed_chain_build_fails_a_change(gate):
+    failed(gate, "A")
+    cancelled = start(gate, "A")
+    gate.planner.cancel(cancelled, "proposed")
+    for build in (failed(gate, "A", "scout"), passed(gate, "A"), cancelled, start(gate, "A")):
+        with pytest.raises(Refused, match="blames nobody"):
+            reject(gate, build)
+
+
+def test_a_candidate_keeps_the_queues_order_and_holds_only_queued_changes(gate):
+    for names in ("BA", "AA"):
+        with pytest.raises(Refused, match="order"):
+            candidate(gate, names)
+    gate.withdraw("C")
+    with pytest.raises(Refused, match="not queued"):
+        candidate(gate, "C")
+
+
+def test_nothing_is_built_on_a_conflict(gate):
+    gate.approve("D", conflicts_with="A")
+    gate.approve("E")
+    assert start(gate, "AD").reason == "conflict"
+    with pytest.raises(Refused, match="nothing can be built"):
+        candidate(gate, "ADE")
+
+
+def test_a_change_cannot_pose_as_bare_main(gate):
+    for names, kind in (("A", "main"), ("", "chain")):
+        with pytest.raises(Refused, match="bare main"):
+            start(gate, names, kind)
+
+
+def test_a_build_that_reads_on_after_a_failure_still_fails(gate):
+    build = start(gate, "A", fail_fast=False)
+    run = gate.run("A")
+    gate.shard_ends(run, 0, "failed")
+    assert build.state == "running"
+    gate.passes(run)
+    assert build.state == "failed"
+
+
+def test_a_placement_needs_its_own_worker_for_each_shard_and_the_first_one_wins(gate):
+    build = gate.planner.start(candidate(gate, "A"), "chain", 0, "proposed")
+    world, (first, second, third) = gate.world, gate.workers.seats[:3]
+    assert not world.gate.build_started(world.now, build.id, (first, second))
+    world.merge(build.candidate)
+    for seats in ((first,), (first, first), (first, second, third)):
+        assert not world.gate.build_started(world.now, build.id, seats)
+    gate.settle()
+    assert not world.gate.build_started(world.now, build.id, (second, third))
+    assert world.gate.build_started(world.now, build.id, gate.run("A").seats)
+
+
+@pytest.mark.parametrize("conflict", [False, True])
+def test_a_pass_is_void_if_a_new_leader_merges_it_differently(gate, conflict):
+    build = passed(gate, "A")
+    gate.fail_over()
+    if conflict:
+        gate.world.gate.conflicted(gate.world.now, build.candidate, ["both.txt"])
+    else:
+        gate.world.gate.assembled(gate.world.now, build.candidate, "another tree")
+    with pytest.raises(Refused, match="void"):
+        land(gate, build)
