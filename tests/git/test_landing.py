@@ -101,7 +101,7 @@ async def test_a_push_in_flight_fails_once_the_fence_has_moved(host, leaders, tm
         "pre-receive", f"grep -q heads/main || exit 0; touch {held}; until [ -e {go} ]; do sleep .02; done"
     )
     landing = asyncio.create_task(old.origin.land(old.mark, "one", base, steps))
-    while not held.exists():  # noqa: ASYNC110
+    while not held.exists():
         await asyncio.sleep(0.01)
     new = await leaders.standby()
     try:

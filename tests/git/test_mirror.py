@@ -96,10 +96,11 @@ async def test_landed_commits_are_in_main(host, leader):
 
 async def test_an_origin_that_is_down_is_not_the_authors_fault(host, leader):
     main, commit = await leader.origin.read_main(), host.change("a")
+    generation = leader.mirror.generation
     host.path.rename(host.path.with_name("away"))
     with pytest.raises(OriginDown):
         await leader.mirror.inspect([commit], main)
-    assert leader.mirror.generation == 0
+    assert leader.mirror.generation == generation
 
 
 async def test_a_missing_branch_is_named(leaders):
@@ -175,6 +176,16 @@ async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
     with pytest.raises(OriginDown):
         await leader.origin.read_main()
     assert isinstance((await leader.mirror.inspect([main.commit], main))[0], Conflict)
+
+
+async def test_old_merges_are_dropped_without_fetching_anything_again(host, leader, monkeypatch):
+    monkeypatch.setattr(mirror_module, "MOST_WORK_BYTES", -1)
+    commit = host.change("a")
+    merged, generation = await leader.merged(host.first, commit), leader.mirror.generation
+    await leader.mirror.tidy()
+    assert leader.mirror.generation > generation and not leader.mirror.has(merged.commit)
+    host.path.rename(host.path.with_name("away"))
+    assert (await leader.merged(host.first, commit)).tree == merged.tree
 
 
 async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch):

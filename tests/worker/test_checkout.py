@@ -81,7 +81,7 @@ async def test_a_checkout_killed_half_way_is_repaired(machine):
     await machine.build(machine.host.change("a"))
     many = machine.host.commit(machine.host.first, {f"many/{number}": "x" for number in range(3000)})
     building = asyncio.create_task(machine.build(many))
-    while not (machine.workdir / "many").exists():  # noqa: ASYNC110
+    while not (machine.workdir / "many").exists():
         await asyncio.sleep(0.001)
     building.cancel()
     await asyncio.wait([building])

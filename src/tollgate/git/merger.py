@@ -44,7 +44,7 @@ class Merger:
         `anchor` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it
         an ancestor gives the right merge base to a change that was written on top of a landing.
         """
-        objects = self._mirror.objects
+        objects, generation = self._mirror.objects, self._mirror.generation
         await self._mirror.require([commit])
         if anchor and anchor not in (onto, self._anchors.get(onto)):
             onto = objects.write_commit(objects.tree_of(onto), [onto, anchor], _MESSAGE)
@@ -60,6 +60,8 @@ class Merger:
                 except GitFailed:
                     await self._mirror.repair()
                     raise
+        if generation != self._mirror.generation:
+            raise GitFailed("the mirror dropped its merges during this one")
         if isinstance(result, Conflicted):
             return result
         merged = objects.write_commit(result, [onto, commit], _MESSAGE)

@@ -7,6 +7,7 @@ approved. `work` borrows those objects, and adds the gate's own merges.
 import asyncio
 import contextlib
 import re
+import secrets
 import shutil
 import time
 from collections.abc import Iterable, Mapping, Sequence
@@ -33,6 +34,8 @@ MOST_PACKS = 30
 # Of the 256 directories of loose objects, in one.
 MOST_LOOSE = 20
 MOST_FETCHED_AT_ONCE = 500
+# Past this, all speculative merges are dropped, and the leader makes the live ones again.
+MOST_WORK_BYTES = 2**28
 
 _SETTINGS = {
     # One pack a fetch, which appears whole or not at all. So a commit that is here has all its files.
@@ -71,7 +74,7 @@ class Mirror:
         self.scratch = self.git_dir / "scratch"
         self.objects = Objects(self.git_dir, repo)
         self._from_origin = Objects(self._fetched, repo)
-        # Rises when the mirror is rebuilt, which loses every speculative commit.
+        # Rises whenever the speculative commits are dropped.
         self.generation = 0
         self._refs_turn = asyncio.Lock()
         self._tidy_turn = asyncio.Lock()
@@ -83,8 +86,7 @@ class Mirror:
 
     async def open(self) -> None:
         """Needs no origin. Drops the speculative merges of the last run."""
-        await asyncio.to_thread(shutil.rmtree, self.git_dir, ignore_errors=True)
-        self._lay_out()
+        await self._start_over(self.git_dir)
         self._remove_partial_packs()
         for lock in lock_files(self._fetched):
             lock.unlink(missing_ok=True)
@@ -285,10 +287,10 @@ class Mirror:
         return self._main[1]
 
     def _lay_out(self) -> None:
+        self._reopen()
         init_bare(self._fetched)
         init_bare(self.git_dir, borrow_from=self._fetched)
         self.scratch.mkdir(exist_ok=True)
-        self._reopen()
 
     def _reopen(self) -> None:
         self.objects.reopen()
@@ -307,13 +309,21 @@ class Mirror:
                 if error.exit_status is None:
                     raise
                 log.warning("rebuilding a damaged mirror", found=str(error)[:300])
-                for git_dir in (self.git_dir, self._fetched):
-                    await asyncio.to_thread(shutil.rmtree, git_dir, ignore_errors=True)
-                self.generation += 1
                 with contextlib.suppress(OSError):
-                    self._lay_out()
+                    await self._start_over(self.git_dir, self._fetched)
             self._sound_at = time.monotonic()
             self.objects.suspect = self._from_origin.suspect = False
+
+    async def _start_over(self, *git_dirs: Path) -> None:
+        """Empties them in one step, so that nothing reads a repository that is half deleted."""
+        self.generation += 1
+        try:
+            for git_dir in filter(Path.exists, git_dirs):
+                git_dir.rename(git_dir.with_name(f"discarded-{secrets.token_hex(4)}"))
+            self._lay_out()
+        finally:
+            for discarded in list(self.git_dir.parent.glob("discarded-*")):
+                await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
 
     async def _keep_tidy(self) -> None:
         while True:
@@ -324,8 +334,13 @@ class Mirror:
                 log.warning("can't repack the mirror", error=str(error))
 
     async def tidy(self) -> None:
-        """Gathers small packs and loose objects. It drops nothing: a queued commit has no ref here."""
+        """Gathers small packs and loose objects. Nothing fetched is dropped: queued commits have no ref."""
         async with self._tidy_turn:
+            if (
+                sum(pack.stat().st_size for pack in self.git_dir.glob("objects/pack/*.pack"))
+                > MOST_WORK_BYTES
+            ):
+                await self._start_over(self.git_dir)
             for git_dir in (self._fetched, self.git_dir):
                 packs, loose = (list(git_dir.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
                 if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
