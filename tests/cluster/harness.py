@@ -18,6 +18,7 @@ from typing import Any
 
 from tollgate.local.cluster import LocalCluster
 
+ROOT = Path(__file__).parent.parent.parent
 DEADLINE_SECONDS = 120
 # Keeps the settings of whoever runs the tests away from git and from the command.
 ENVIRONMENT = {

@@ -1,13 +1,10 @@
 """The package works when installed as a user would, away from the checkout."""
 
 import sys
-from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import run
-
-ROOT = Path(__file__).parent.parent.parent
+from tests.cluster.harness import ROOT, run
 
 
 @pytest.mark.timeout(900)

@@ -90,7 +90,7 @@ async def kill(processes: Sequence[psutil.Process]) -> None:
 async def wait_gone(processes: Sequence[psutil.Process]) -> Sequence[psutil.Process]:
     """Returns those that did not end in time."""
     deadline = time.monotonic() + STOP_SECONDS
-    while (processes := list(filter(_alive, processes))) and time.monotonic() < deadline:  # noqa: ASYNC110
+    while (processes := list(filter(_alive, processes))) and time.monotonic() < deadline:
         await asyncio.sleep(0.02)
     return processes
 
