@@ -25,7 +25,16 @@ from tollgate.store.connect import open_backend, open_store
 from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.store.status import read_status
 
-ROW_BYTES = 500
+ROWS_PER_CHANGE = 3
+
+
+def change_rows(number: int) -> dict[str, bytes]:
+    """Shaped like the coordinator's: the change, its deciding build, and the look-up of its key."""
+    return {
+        f"change/{number:012}": os.urandom(500),
+        f"decider/{number:012}": os.urandom(300),
+        f"key/{os.urandom(16).hex()}": b"%d" % number,
+    }
 
 
 async def timed(work: Awaitable) -> float:
@@ -102,15 +111,16 @@ async def grow_archive(config: Config, rows: int) -> None:
     writer = Writer(store, term := await lead(store))
 
     async def measure(held: int) -> None:
-        keys = [f"change/{random.randrange(held):012}" for _ in range(1000)]
+        keys = [f"change/{random.randrange(held // ROWS_PER_CHANGE):012}" for _ in range(1000)]
         show(f"{held:,} rows, look-up", [await timed(store.get([key])) for key in keys])
         show(f"{held:,} rows, append", [await timed(writer.write()) for _ in range(1000)])
         show(f"{held:,} rows, open and read", [await timed(open_and_read(config)) for _ in range(10)])
 
     async def fill(first: int, end: int) -> None:
-        for start in range(first, end, 1000):
-            numbers = range(start, min(start + 1000, end))
-            await store.put(term, {f"change/{number:012}": os.urandom(ROW_BYTES) for number in numbers})
+        changes = range(first // ROWS_PER_CHANGE, end // ROWS_PER_CHANGE)
+        for start in range(0, len(changes), 1000):
+            made = map(change_rows, changes[start : start + 1000])
+            await store.put(term, {key: value for change in made for key, value in change.items()})
 
     await fill(0, 1000)
     await measure(1000)

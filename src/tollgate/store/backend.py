@@ -1,16 +1,19 @@
 """The little that SQLite and etcd each have to provide: sorted rows, and one conditional write."""
 
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Protocol
 
 import msgspec
 
 Row = tuple[bytes, bytes]
+Scan = Callable[[bytes, bytes, int], Awaitable[list[Row]]]
 
 # etcd takes 128 operations in a transaction. A large one also holds up the writes behind it.
 BATCH_ROWS = 120
 BATCH_BYTES = 512 * 2**10
 MAX_VALUE_BYTES = 4 * 2**20
+DELETE_ROWS = 2000
 EVERY_KEY = (b"\x00", b"\xff")
 
 
@@ -55,3 +58,31 @@ def batches(rows: Iterable[Row]) -> Iterator[list[Row]]:
 
 def just_after(key: bytes) -> bytes:
     return key + b"\x00"
+
+
+async def pages(scan: Scan, start: bytes, end: bytes, rows: int) -> AsyncIterator[list[Row]]:
+    """Walks a range. etcd visits every key that a scan spans, whatever its limit, and holds up writes
+    meanwhile. So each scan spans only the keys with the prefix that the last full page had in common.
+    """
+    prefix = b""
+    while start < end:
+        # Keys are UTF-8, so no byte is 0xff.
+        stop = min(end, prefix + b"\xff")
+        if page := await scan(start, stop, rows):
+            yield page
+        if len(page) == rows:
+            start, prefix = just_after(page[-1][0]), _common_prefix(page[0][0], page[-1][0])
+        else:
+            start, prefix = stop, prefix[:-1]
+
+
+async def spans_to_delete(backend: Backend, start: bytes, end: bytes) -> AsyncIterator[tuple[bytes, bytes]]:
+    """Cuts a range into parts so small that deleting one does not hold up the lease."""
+    async for page in pages(partial(backend.scan, values=False), start, end, DELETE_ROWS):
+        yield page[0][0], just_after(page[-1][0])
+
+
+def _common_prefix(first: bytes, last: bytes) -> bytes:
+    while not last.startswith(first):
+        first = first[:-1]
+    return first

@@ -15,9 +15,8 @@ import msgspec
 
 from tollgate.errors import Conflict, TollgateError
 from tollgate.store import layout
-from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after
+from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after, spans_to_delete
 from tollgate.store.disk import sync
-from tollgate.store.fenced import DELETE_ROWS
 from tollgate.store.interface import RESTORED_KEY
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, TERM, decode, encode
 
@@ -59,7 +58,7 @@ async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
                 data = encode(page)
                 file.write(len(data).to_bytes(8) + data)
                 summary.count(page)
-                progress(f"copied {summary.rows // 100_000 * 100_000:,} rows")
+                progress(f"copying rows, from number {summary.rows // 100_000 * 100_000:,}")
         sync(partial)
         require_new(path)
         partial.rename(path)
@@ -83,12 +82,13 @@ async def restore(backend: Backend, path: Path, replace: bool, progress: Progres
 
     progress("removing the old rows")
     for start, end in ((EVERY_KEY[0], IDENTITY), (just_after(IDENTITY), EVERY_KEY[1])):
-        while rows := await backend.scan(start, end, DELETE_ROWS, values=False):
-            await write([], (rows[0][0], start := just_after(rows[-1][0])))
-    for number, batch in enumerate(batches(_restored_rows(path))):
+        async for span in spans_to_delete(backend, start, end):
+            await write([], span)
+    written = 0
+    for batch in batches(_restored_rows(path)):
         await write(batch)
-        if number % 1000 == 0:
-            progress(f"writing rows: {100 * number * len(batch) // max(summary.rows, 1)}%")
+        written += len(batch)
+        progress(f"writing rows: {10 * written // summary.rows * 10}%")
     await write([(layout.archive_key(RESTORED_KEY), b"1"), (IDENTITY, _identity(restoring=False))])
     return summary
 
@@ -102,7 +102,7 @@ async def _claim(backend: Backend, replace: bool, progress: Progress) -> bytes:
     if lease:
         progress("checking that no coordinator leads")
         deadline = time.monotonic() + decode(lease, type=layout.Lease).seconds
-        while time.monotonic() < deadline and await backend.get(keys) == seen:  # noqa: ASYNC110
+        while time.monotonic() < deadline and await backend.get(keys) == seen:
             await asyncio.sleep(0.1)
     marker = _identity(restoring=True)
     await _swap(backend, list(zip(keys, seen, strict=True)), [(IDENTITY, marker)], [(TERM, just_after(TERM))])

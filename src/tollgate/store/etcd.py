@@ -10,7 +10,7 @@ import msgspec
 
 from tollgate.config import Security
 from tollgate.net import client_session
-from tollgate.store.backend import EVERY_KEY, Row, Write, just_after
+from tollgate.store.backend import EVERY_KEY, Row, Write, pages
 from tollgate.store.interface import StoreUnavailable
 from tollgate.tokens import Tokens
 
@@ -20,7 +20,7 @@ T = TypeVar("T")
 HEDGE_SECONDS = 0.5
 RETRY_SECONDS = 0.03
 CALL_SECONDS = 4.0
-DUMP_ROWS = 5000
+DUMP_ROWS = 2000
 DUMP_PAGE_SECONDS = 60.0
 
 
@@ -137,15 +137,14 @@ class EtcdBackend:
         return reply.succeeded
 
     async def dump(self) -> AsyncIterator[list[Row]]:
-        start, end = EVERY_KEY
-        revision = (await self.call("/v3/kv/range", {"key": start}, RangeReply)).header.revision
-        while True:
-            body = {"key": start, "range_end": end, "limit": DUMP_ROWS, "revision": revision}
-            rows = _rows(await self.call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
-            if not rows:
-                return
-            yield rows
-            start = just_after(rows[-1][0])
+        revision = (await self.call("/v3/kv/range", {"key": EVERY_KEY[0]}, RangeReply)).header.revision
+
+        async def scan(start: bytes, end: bytes, limit: int) -> list[Row]:
+            body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
+            return _rows(await self.call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
+
+        async for page in pages(scan, *EVERY_KEY, DUMP_ROWS):
+            yield page
 
     async def close(self) -> None:
         await self._members.close()
@@ -172,7 +171,7 @@ class EtcdBackend:
                     await asyncio.sleep(RETRY_SECONDS if done else 0)
         except TimeoutError:
             details = "; ".join(f"{name}: {reason}" for name, reason in reasons.items())
-            raise StoreUnavailable(f"no store member can answer with a quorum ({details})") from None
+            raise StoreUnavailable(f"no quorum of the store can serve ({details})") from None
         finally:
             for task in asked:
                 if not task.cancel() and not task.cancelled():

@@ -19,11 +19,11 @@ from tollgate.store.backend import (
     Write,
     batches,
     just_after,
+    spans_to_delete,
 )
 from tollgate.store.interface import Deposed, StoreUnavailable, Term
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 
-DELETE_ROWS = 2000
 ATTEMPTS = 5
 
 
@@ -189,11 +189,9 @@ class FencedStore:
         raise StoreUnavailable(f"another process is writing to the store in epoch {term.epoch}")
 
     async def _delete(self, term: Term, start: bytes, end: bytes) -> None:
-        """In pages, so that no one write keeps the store from renewing the lease."""
         await self._write_in_order(term)
-        while start < end and (rows := await self._backend.scan(start, end, DELETE_ROWS, values=False)):
-            start = just_after(rows[-1][0])
-            await self._write_in_order(term, delete=[(rows[0][0], start)])
+        async for span in spans_to_delete(self._backend, start, end):
+            await self._write_in_order(term, delete=[span])
 
 
 def _fence(term: Term) -> Row:

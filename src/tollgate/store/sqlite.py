@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from tollgate.store import sqlite_engine as engine
-from tollgate.store.backend import EVERY_KEY, Row, Write, just_after
+from tollgate.store.backend import EVERY_KEY, Row, Write, pages
 from tollgate.store.interface import StoreUnavailable
 
 CALL_SECONDS = 15.0
@@ -36,13 +36,11 @@ class SqliteBackend:
         return (await self._call(request)).committed
 
     async def dump(self) -> AsyncIterator[list[Row]]:
-        start, end = EVERY_KEY
         frozen = SqliteBackend(self._path)
         try:
             await frozen._call(engine.Freeze())
-            while rows := await frozen.scan(start, end, DUMP_ROWS):
-                yield rows
-                start = just_after(rows[-1][0])
+            async for page in pages(frozen.scan, *EVERY_KEY, DUMP_ROWS):
+                yield page
         finally:
             await frozen.close()
 

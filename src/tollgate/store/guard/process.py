@@ -82,8 +82,11 @@ def clear_disk() -> None:
         DATA.rename(SET_ASIDE)
     DATA.mkdir()
     (DATA / "member").mkdir()
-    for folder in (DATA, Path(), Path("..")):
-        sync(folder)
+    sync(DATA)
+    sync(Path())
+    # A parent that can't be read was not changed by this process.
+    with contextlib.suppress(PermissionError):
+        sync(Path(".."))
 
 
 def arguments(name: str, names: Sequence[str], quota_bytes: int, founding: str | None = None) -> list[str]:

@@ -60,7 +60,7 @@ class Tunnels:
 
         # A member can be let in before this guard has read its nonce, and etcd is slow to retry its greeting.
         deadline = time.monotonic() + NEWS_SECONDS
-        while ours and not allowed() and time.monotonic() < deadline:  # noqa: ASYNC110
+        while ours and not allowed() and time.monotonic() < deadline:
             await asyncio.sleep(0.02)
         if request.query.get("to") != self._name or not allowed():
             raise Unavailable(f"{self._name} does not carry traffic for that member now")
