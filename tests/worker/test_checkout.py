@@ -3,6 +3,7 @@ import os
 import pwd
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -87,6 +88,23 @@ async def test_a_checkout_killed_half_way_is_repaired(machine):
     await asyncio.wait([building])
     assert not [each for each in psutil.Process().children() if "read-tree" in each.cmdline()]
     machine.require_exactly(await machine.build(machine.host.change("b")))
+
+
+async def test_the_git_of_a_killed_worker_ends_before_the_next_checkout_starts(machine):
+    many = machine.host.commit(machine.host.first, {f"many/{number}": "x" for number in range(5000)})
+    tree = await machine.network.deliver(machine.cache, many)
+    script = (
+        "import asyncio, pathlib, sys; from tollgate.packs.cache import ObjectCache;"
+        "from tollgate.worker.checkout import check_out; cache, workdir = map(pathlib.Path, sys.argv[1:3]);"
+        "asyncio.run(check_out(ObjectCache(cache, None, None), workdir, sys.argv[3]))"
+    )
+    small = await machine.network.deliver(machine.cache, machine.host.change("b"))
+    with psutil.Popen([sys.executable, "-c", script, machine.cache.git_dir, machine.workdir, tree]) as worker:
+        while not (machine.workdir / "many").exists():
+            await asyncio.sleep(0.001)
+        worker.kill()
+    await check_out(machine.cache, machine.workdir, small)
+    machine.require_exactly(small)
 
 
 async def test_a_damaged_cache_fails_one_build_and_is_fetched_again(machine):

@@ -7,7 +7,7 @@ import pwd
 import re
 import signal
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
@@ -89,6 +89,7 @@ async def git(
     env: Mapping[str, str] | None = None,
     timeout: float = LOCAL_TIMEOUT_SECONDS,
     account: pwd.struct_passwd | None = None,
+    inherit: Sequence[int] = (),
 ) -> bytes:
     """Returns standard output. Gives up once git has shown no progress for `timeout` seconds."""
     try:
@@ -100,6 +101,7 @@ async def git(
             stderr=subprocess.PIPE,
             env=env or environment(),
             start_new_session=True,
+            pass_fds=inherit,
             user=account.pw_uid if account else None,
             group=account.pw_gid if account else None,
             extra_groups=[] if account else None,

@@ -6,13 +6,14 @@ and the index that says which files are still good is kept outside it.
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import pwd
 import re
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -30,27 +31,65 @@ async def check_out(cache: ObjectCache, workdir: Path, tree: str, user: str | No
 
     With `user`, git runs as that account, which then owns the checkout.
     """
-    checkout = _Checkout(workdir.absolute(), cache.git_dir, pwd.getpwnam(user) if user else None)
+    try:
+        async with _alone_in(workdir) as lock:
+            account = pwd.getpwnam(user) if user else None
+            return await _reuse_or_replace(
+                _Checkout(workdir.absolute(), cache.git_dir, account, lock), cache, tree
+            )
+    except (GitFailed, OSError) as error:
+        raise FetchFailed(f"can't check out tree {tree}: {error}") from None
+
+
+@contextlib.asynccontextmanager
+async def _alone_in(workdir: Path) -> AsyncIterator[int]:
+    """Git inherits the lock. So the git of a worker that was killed can't write into the next checkout."""
+    workdir.parent.mkdir(parents=True, exist_ok=True)
+    with workdir.with_name(f"{workdir.name}.lock").open("w") as lock:
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            await asyncio.sleep(0.1)
+        yield lock.fileno()
+
+
+async def _to_the_end(work: Callable[[], None]) -> None:
+    """A thread can't be cancelled, and must not go on deleting files during the next checkout."""
+    running = asyncio.get_running_loop().run_in_executor(None, work)
+    cancelled = None
+    while not running.done():
+        try:
+            await asyncio.wait([running])
+        except asyncio.CancelledError as error:
+            cancelled = error
+    if cancelled:
+        raise cancelled
+    running.result()
+
+
+async def _reuse_or_replace(checkout: "_Checkout", cache: ObjectCache, tree: str) -> str:
     if checkout.index.exists():
         with contextlib.suppress(GitFailed, OSError):
             return await checkout.update(tree)
     try:
-        await asyncio.to_thread(checkout.erase)
+        await _to_the_end(checkout.erase)
         return await checkout.update(tree)
-    except (GitFailed, OSError) as error:
+    except (GitFailed, OSError):
         with contextlib.suppress(OSError):
             # Half a checkout is of no use, and the disk may be full.
-            await asyncio.to_thread(checkout.erase)
+            await _to_the_end(checkout.erase)
             if not await cache.intact(tree):
                 await cache.discard()
-        raise FetchFailed(f"can't check out tree {tree}: {error}") from None
+        raise
 
 
 class _Checkout:
-    def __init__(self, workdir: Path, cache_dir: Path, account: pwd.struct_passwd | None) -> None:
+    def __init__(self, workdir: Path, cache_dir: Path, account: pwd.struct_passwd | None, lock: int) -> None:
         self._workdir = workdir
         self._cache_dir = cache_dir
         self._account = account
+        self._lock = lock
         # Filled out of the reach of jobs, and moved into the checkout last.
         self._git_dir = workdir.with_name(f"{workdir.name}.git")
         self.index = workdir.with_name(f"{workdir.name}.state") / "index"
@@ -68,9 +107,15 @@ class _Checkout:
         self.index.with_suffix(".lock").unlink(missing_ok=True)
         self._init(tree)
         places = {"GIT_INDEX_FILE": str(self.index), "GIT_WORK_TREE": str(self._workdir)}
-        run = partial(git, self._git_dir, env=environment(_SETTINGS) | places, account=self._account)
+        run = partial(
+            git,
+            self._git_dir,
+            env=environment(_SETTINGS) | places,
+            account=self._account,
+            inherit=[self._lock],
+        )
         listing = await run("ls-tree", "-r", "-t", "-z", "--full-tree", tree)
-        await asyncio.to_thread(_remove_strays, self._workdir, listing)
+        await _to_the_end(partial(_remove_strays, self._workdir, listing))
         self._follow_attributes(listing)
         await run("read-tree", "--reset", "-u", tree)
         found = (await run("write-tree")).decode().strip()
