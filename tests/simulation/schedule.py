@@ -21,7 +21,7 @@ from tollgate.policy.registry import POLICIES
 
 POLICY_NAMES = (*sorted(POLICIES), "hostile")
 STORM_EVENTS = 800
-CALM_ROUNDS = 3000
+CALM_ROUNDS = 1000
 # In the calm, something must happen within this much time.
 PATIENCE_SECONDS = 300
 

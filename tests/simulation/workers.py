@@ -69,7 +69,9 @@ class Workers:
         if len(free) < order.shards:
             return None
         free.sort(key=lambda seat: seat.machine in order.avoid)
-        run = Run(order.build, order.tree, tuple(free[: order.shards]), now)
+        # Where a build needs every machine, its shards still change places from one try to the next.
+        seats = (free[(shard + order.attempt - 1) % order.shards] for shard in range(order.shards))
+        run = Run(order.build, order.tree, tuple(seats), now)
         self.runs.append(run)
         self.history.setdefault(order.build, []).append(run)
         return run

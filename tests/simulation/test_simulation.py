@@ -1,0 +1,33 @@
+from collections import Counter
+
+import pytest
+
+from tests.simulation.schedule import POLICY_NAMES, simulate
+
+SEEDS = 200
+SEEDS_PER_TEST = 50
+# A schedule that no longer reaches these has lost its bite.
+LANDMARKS = (
+    *("landed", "landing_cancelled", "arrived", "archived", "promoted", "withdrawn", "voided", "key_added"),
+    *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout")),
+)
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
+def test_the_promises_hold_through_a_storm_and_the_queue_then_drains(policy, first):
+    seen = Counter[str]()
+    for seed in range(first, first + SEEDS_PER_TEST):
+        try:
+            seen += simulate(seed, policy)
+        except Exception as error:
+            error.add_note(
+                f"Replay it: python -m tests.simulation --first {seed} --seeds 1 --policy {policy}"
+            )
+            raise
+    assert not [landmark for landmark in LANDMARKS if not seen[landmark]]
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_a_seed_always_plays_out_the_same_way(policy):
+    assert simulate(7, policy) == simulate(7, policy)
