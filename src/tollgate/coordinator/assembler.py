@@ -122,6 +122,8 @@ class Assembler:
             self._merges_due.clear()
             while self._to_merge:
                 candidate = self._to_merge.popleft()
+                if self._abandoned(candidate):
+                    continue
                 try:
                     if not await self.tree_of(candidate):
                         self._give_up(candidate)
@@ -129,6 +131,12 @@ class Assembler:
                 except Unavailable as error:
                     self._to_merge.append(candidate)
                     await self._back_off(error)
+
+    def _abandoned(self, candidate_id: int) -> bool:
+        """A second cut cancels builds whose candidates are not void. A new build asks for its merge anew."""
+        candidate = self._state.candidates.get(candidate_id)
+        builds = list(self._state.builds_of(candidate)) if candidate and not candidate.tree else []
+        return bool(builds) and not any(build.live for build in builds)
 
     async def keep_dispatching(self) -> None:
         await self._main_known.wait()
