@@ -1,0 +1,79 @@
+// One build: what it tested, its shards, and the log of one of them.
+
+import { get, now } from "./api.js";
+import { h, patch } from "./dom.js";
+import { duration, moment, sentence } from "./format.js";
+import { logView } from "./log.js";
+import { changeLink, facts, hash, heading, pill, several, tone } from "./parts.js";
+
+const MOST_AHEAD = 20;
+const MOST_CONFLICTS = 50;
+
+export const kindOf = (build) => (build.kind === "main" ? "main alone" : build.kind);
+export const runTime = (build) => build.started_at && duration((build.ended_at ?? now()) - build.started_at);
+
+export function buildPage(id) {
+  const panel = buildPanel((build, shard) => `#/builds/${build}?shard=${shard}`);
+
+  async function load(status, parameters) {
+    const build = await get(`builds/${id}`);
+    return () => {
+      document.title = `Build ${build.id} · Tollgate`;
+      panel.show(build, parameters.get("shard"));
+    };
+  }
+
+  return { element: panel.element, load };
+}
+
+export function buildPanel(shardUrl) {
+  const [details, log] = [h("div.stack"), logView()];
+  const element = h("section.card.build", { hidden: "" }, details, log.element);
+
+  function show(build, wanted) {
+    element.hidden = !build;
+    const shards = build?.shards ?? [];
+    const failed = shards.find((each) => each.outcome && each.outcome !== "passed");
+    const shard = shards.find((each) => String(each.shard) === wanted) ?? failed ?? shards[0];
+    const tab = (each) =>
+      h(
+        "a.button",
+        { href: shardUrl(build.id, each.shard), "aria-current": each === shard && "true", title: outcomeOf(build, each) },
+        h(`i.${tone(outcomeOf(build, each))}`),
+        `${each.job} ${each.shard}`,
+      );
+    if (build) patch(details, describe(build), shard && h("nav.shards", {}, shards.map(tab), describeShard(build, shard)));
+    log.follow(build, shard);
+  }
+
+  return { element, show };
+}
+
+function outcomeOf(build, shard) {
+  return shard.outcome ?? (build.state === "running" ? "running" : "stopped");
+}
+
+function describeShard(build, shard) {
+  const took = shard.seconds === null ? "" : ` after ${duration(shard.seconds)}`;
+  return h("span.dim", {}, `${sentence(outcomeOf(build, shard))}${took}, on ${shard.worker} of ${shard.machine}`);
+}
+
+function describe(build) {
+  const code = (text) => h("code", {}, text);
+  return [
+    heading([`Build ${build.id} `, pill(build.state)], build.started_at && `started ${moment(build.started_at)}`),
+    facts({
+      Kind: kindOf(build),
+      Change: build.change && changeLink(build.change),
+      Base: hash(build.base),
+      Tree: hash(build.tree),
+      Attempt: build.attempt,
+      Ran: runTime(build),
+      "Failing test": build.test && code(build.test),
+      "Why it was built": build.why,
+      Note: build.note,
+      Conflicts: several(build.conflicts, MOST_CONFLICTS, code),
+      "Changes ahead, nearest first": several(build.ahead.toReversed(), MOST_AHEAD, changeLink),
+    }),
+  ];
+}

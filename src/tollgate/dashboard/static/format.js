@@ -1,0 +1,28 @@
+// Numbers and times, as people read them.
+
+import { now } from "./api.js";
+
+const NUMBERS = new Intl.NumberFormat("en");
+
+export const count = (number) => NUMBERS.format(Math.round(number));
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const percent = (part, whole) => `${whole ? Math.round((100 * part) / whole) : 0}%`;
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+
+export function duration(seconds) {
+  const whole = Math.max(0, Math.round(seconds));
+  const minutes = Math.round(whole / 60);
+  if (whole < 100) return `${whole} s`;
+  if (minutes < 100) return `${minutes} min`;
+  return minutes < 48 * 60 ? `${+(minutes / 60).toFixed(1)} h` : `${+(minutes / 1440).toFixed(1)} days`;
+}
+
+export const ago = (at) => `${duration(now() - at)} ago`;
+export const soon = (at) => (at - now() < 1 ? "any moment" : `in ${duration(at - now())}`);
+export const moment = (at) => new Date(at * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
+
+export function clock(at, withSeconds) {
+  const second = withSeconds ? "2-digit" : undefined;
+  return new Date(at * 1000).toLocaleTimeString([], { hour: "2-digit", minute: "2-digit", second, hourCycle: "h23" });
+}

@@ -1,0 +1,60 @@
+// Pieces that several pages share.
+
+import { query } from "./api.js";
+import { h } from "./dom.js";
+
+// The colour of each state of a change, a build or a shard.
+const TONES = {
+  waiting: "grey", scouting: "violet", building: "blue", running: "blue", landing: "teal", suspect: "amber",
+  passed: "green", merged: "green", failing: "red", failed: "red", timeout: "red", lost: "amber",
+};
+
+export const tone = (state) => TONES[state] ?? "grey";
+export const pill = (state) => h(`span.pill.${tone(state)}`, {}, state);
+export const hash = (id) => id && h("code", { title: id }, id.slice(0, 10));
+export const empty = (text) => h("p.empty", {}, text);
+export const changeUrl = (id, parameters = {}) => `#/changes/${id}${query(parameters)}`;
+export const changeLink = (id) => h("a", { href: changeUrl(id) }, id);
+export const authorLink = (author) => h("a.quiet", { href: `#/${query({ author })}` }, author);
+export const titleOf = (change) => change.title || change.commit.slice(0, 10);
+
+export function standing(change) {
+  if (change.state !== "queued") return change.state;
+  return change.suspect ? "suspect" : change.phase;
+}
+
+export function titleLink(change) {
+  return h("a.title", { href: changeUrl(change.id), title: change.title }, h("span.id", {}, change.id), h("bdi", {}, titleOf(change)));
+}
+
+export function heading(title, aside) {
+  return h("div.heading", {}, h("h2", {}, title), h("div.aside", {}, aside));
+}
+
+export function card(name, title, aside, ...body) {
+  return h(`section.card.${name}`, {}, heading(title, aside), body);
+}
+
+export function table(heads, rows) {
+  return h("table", {}, h("thead", {}, h("tr", {}, heads.map((head) => h("th", {}, head)))), h("tbody", {}, rows));
+}
+
+export function row(cells, attributes = {}) {
+  return h("tr", attributes, cells.map((cell) => h("td", {}, cell)));
+}
+
+// Entries without a value are left out.
+export function facts(entries) {
+  const known = Object.entries(entries).filter(([, value]) => value);
+  return h("dl.facts", {}, known.map(([name, value]) => h("div", {}, h("dt", {}, name), h("dd", {}, value))));
+}
+
+// The first `most` of `items`, with commas, and how many more there are.
+export function several(items, most, show) {
+  const more = items.length > most && ` and ${items.length - most} more`;
+  return items.length > 0 && [items.slice(0, most).map((item, index) => [index > 0 && ", ", show(item)]), more];
+}
+
+export function legend(entries) {
+  return h("ul.legend", {}, entries.map(([colour, ...label]) => h("li", {}, h(`i.${colour}`), label)));
+}
