@@ -60,7 +60,7 @@ def show(what, **figures):
 
 async def until(condition):
     async with asyncio.timeout(GIVE_UP_SECONDS):
-        while not condition():  # noqa: ASYNC110
+        while not condition():
             await asyncio.sleep(0.005)
 
 
@@ -198,7 +198,7 @@ async def time_faults(leader, running, workers, cells):
     show("new leader", adopted_s=time.time() - began, leader_cpu_s=leader.cpu() - cpu, longest_stall_s=stall)
     began = time.time()
     cells[0].kill()
-    while any(machine.cell in ("cell0", None) for machine in leader.pool.summary()):  # noqa: ASYNC110
+    while any(machine.cell in ("cell0", None) for machine in leader.pool.summary()):
         await asyncio.sleep(0.1)
     moved = time.time() - began
     await asyncio.sleep(leader.config.cluster.worker_lease_seconds + 1)

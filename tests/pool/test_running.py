@@ -23,7 +23,7 @@ async def test_a_log_can_be_followed_and_read_after_the_end(rig):
     await rig.up(cells=2)
     await rig.run(1)
     async with asyncio.timeout(60):
-        while not (live := await rig.log(1, 1)).text:  # noqa: ASYNC110
+        while not (live := await rig.log(1, 1)).text:
             await asyncio.sleep(0.05)
     assert (live.text, live.done) == ("build 1 shard 1\n", False)
     await rig.expect_pass(1)

@@ -17,6 +17,7 @@ from tollgate.pool.link import (
     describe,
     hang_up,
     jittered,
+    patience,
     silence_seconds,
 )
 from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, Forward, Gone, Report, Start, Stop, Synced
@@ -60,7 +61,7 @@ class Cells:
 
     async def _converse(self, cell: str, heard: Callable[[str, News], None]) -> None:
         lease = self._cluster.worker_lease_seconds
-        async with asyncio.timeout(silence_seconds(lease)):
+        async with patience(silence_seconds(lease)):
             socket = await self._session.ws_connect(
                 self._cluster.cells[cell] + LEADER_PATH,
                 params=self._identity,

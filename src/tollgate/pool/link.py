@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, TypeVar
 
 import aiohttp
@@ -19,6 +19,7 @@ MAX_BATCH_BYTES = 64 * 2**20
 MAX_BATCH_MESSAGES = 1000
 MAX_OUTBOX_MESSAGES = 200_000
 CLOSE_SECONDS = 0.2
+PATIENCE_TURNS = 30
 # What a peer that is down, cut off, refusing or speaking another version looks like.
 LINK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 
@@ -46,6 +47,30 @@ async def race(*contenders: Coroutine[Any, Any, T]) -> T:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
     return next(task for task in tasks if task in done).result()
+
+
+@contextlib.asynccontextmanager
+async def patience(seconds: float) -> AsyncIterator[None]:
+    """A timeout that also lasts a number of turns of the event loop.
+
+    In a starved process a plain one ends each dial before its answer is read, and redials keep it starved.
+    """
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def count_down(turns: int) -> None:
+        nonlocal timer
+        if turns:
+            timer = loop.call_later(seconds / PATIENCE_TURNS, count_down, turns - 1)
+        else:
+            deadline.reschedule(loop.time())
+
+    async with asyncio.timeout(None) as deadline:
+        timer = loop.call_later(seconds / PATIENCE_TURNS, count_down, PATIENCE_TURNS - 1)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 async def hang_up(socket: Socket) -> None:

@@ -20,6 +20,7 @@ from tollgate.pool.link import (
     describe,
     hang_up,
     jittered,
+    patience,
     race,
     silence_seconds,
 )
@@ -117,7 +118,7 @@ class Uplink:
     async def _dial(self, cell: str, me: Report) -> aiohttp.ClientWebSocketResponse | None:
         socket = None
         try:
-            async with asyncio.timeout(silence_seconds(self.lease_seconds) / 2):
+            async with patience(silence_seconds(self.lease_seconds) / 2):
                 socket = await self._session.ws_connect(
                     cell + WORKER_PATH,
                     params={"worker": me.worker, "boot": me.boot},
