@@ -12,6 +12,7 @@ class Brakes:
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self.workers = 0
         self.machines = 0
+        self.pool_counted = False
         # Until the origin was read in this term, main may not be what the state says.
         self.origin_down: str | None = "the origin has not been read yet"
         self.main_seen = False
@@ -49,6 +50,8 @@ class Brakes:
             return state.paused
         if self.origin_down:
             return self.origin_down
+        if not self.pool_counted:
+            return "the new leader is counting the workers"
         if self.workers < self.min_workers:
             return f"too few workers: {self.workers} live, {self.min_workers} needed"
         if self.refusal:

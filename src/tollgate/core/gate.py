@@ -182,6 +182,7 @@ class Gate:
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
         self.brakes.workers, self.brakes.machines = live_workers, machines
+        self.brakes.pool_counted = True
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""

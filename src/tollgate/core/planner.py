@@ -12,7 +12,7 @@ from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
-MAX_STEPS_PER_PUSH = 64
+MAX_STEPS_PER_PUSH = 500
 
 
 class Planner:

@@ -1,0 +1,46 @@
+"""What a verdict's control pass costs and buys, against trusting that main's tree once passed.
+
+`outage` is `quiet` with every build failing for two hours, as when a service that the tests use is down.
+
+    python experiments/main_control.py
+"""
+
+import contextlib
+import itertools
+import statistics
+from unittest import mock
+
+from tollgate.config import Queue
+from tollgate.core import rules
+from tollgate.lab.generate import generate
+from tollgate.lab.sim import Simulation, sim_config
+from tollgate.lab.workload import FlakeRate, Workload
+
+SEEDS = range(1, 6)
+
+
+def workload(name: str, seed: int) -> Workload:
+    if name != "outage":
+        return generate(name, seed)
+    quiet = generate("quiet", seed)
+    outage = (FlakeRate(at=2 * 3600, rate=1.0), FlakeRate(at=4 * 3600, rate=0.02))
+    return Workload(quiet.header, tuple(sorted((*quiet.events, *outage), key=lambda event: event.at)))
+
+
+def trusting(state, candidate, machines) -> bool:
+    return bool(candidate.broken) or state.health == "green"
+
+
+for policy, name in itertools.product(("classic", "scouted"), ("quiet", "midday", "outage")):
+    for rule, patch in (("control", None), ("trusting", trusting)):
+        with mock.patch.object(rules, "main_is_cleared", patch) if patch else contextlib.nullcontext():
+            loads = [workload(name, seed) for seed in SEEDS]
+            reports = [Simulation(each, sim_config(each, Queue(policy=policy))).run() for each in loads]
+        p99, runs = (
+            [getattr(each, figure) for each in reports] for figure in ("wait_p99", "runs_per_change")
+        )
+        wrong = statistics.mean(report.wrongly_failed for report in reports)
+        print(
+            f"{policy} {name:7} {rule:9} p99 median {statistics.median(p99):.0f}, worst {max(p99):.0f};"
+            f" runs per change {statistics.median(runs):.2f}; wrongly failed {wrong:.2%}"
+        )
