@@ -146,7 +146,7 @@ class Bench:
         return list(zip(approvals, pins, strict=True))
 
     async def storm(self, queue):
-        """Merges, publishes and fetches in batches that overlap, as a leader does."""
+        """Publishing overlaps with merging, as in a leader. The machines start only when both are done."""
         onto, trees, deliveries = self.main.history, [self.main.tree], []
 
         async def deliver(first, last):

@@ -86,7 +86,7 @@ async def test_a_checkout_killed_half_way_is_repaired(machine):
         await asyncio.sleep(0.001)
     building.cancel()
     await asyncio.wait([building])
-    assert not [each for each in psutil.Process().children() if "read-tree" in each.cmdline()]
+    assert not [each for each in psutil.Process().children() if "checkout" in each.cmdline()]
     machine.require_exactly(await machine.build(machine.host.change("b")))
 
 

@@ -117,7 +117,8 @@ class _Checkout:
         listing = await run("ls-tree", "-r", "-t", "-z", "--full-tree", tree)
         await _to_the_end(partial(_remove_strays, self._workdir, listing))
         self._follow_attributes(listing)
-        await run("read-tree", "--reset", "-u", tree)
+        # HEAD already has the new tree. Unlike `read-tree`, this looks at the files in parallel.
+        await run("checkout", "--force", "--quiet")
         found = (await run("write-tree")).decode().strip()
         if found != tree:
             raise GitFailed(f"the checkout holds tree {found}")
