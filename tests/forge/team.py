@@ -107,11 +107,14 @@ class Team:
             name, "write:repository", "write:issue", "read:user", "read:organization"
         )
 
-    def start(self, *options: object, method: str = "merge", sync_seconds: float = 0.5) -> None:
+    def start(
+        self, *options: object, method: str = "merge", sync_seconds: float = 0.5, job: str = ""
+    ) -> None:
         settings = self.gate.folder.parent / "settings.toml"
         settings.write_text(
             f'[repo]\nurl = "{self.bot.git_url(self.repo)}"\nmerge_method = "{method}"\n'
             f'[gitea]\nurl = "{self.server.url}"\nrepo = "{self.repo}"\nsync_seconds = {sync_seconds}\n'
+            f"[[jobs]]\n{job}\n"
         )
         self.gate.cli("up", "--config", settings, "--job", self.gate.job, *options)
         (self.gate.folder / "tokens" / "gitea").write_text(self._token)

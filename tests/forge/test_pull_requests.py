@@ -149,6 +149,15 @@ def test_an_approved_pull_request_waits_for_its_dependency(team):
     assert pull.queued()["commit"] == pull.commit
 
 
+def test_a_stack_approved_from_the_top_waits_for_its_bottom(team):
+    bottom = team.open("bottom")
+    top = team.open("top", on=bottom.commit)
+    top.review()
+    top.shows(f"Not queued: it is built on #{bottom.number}")
+    bottom.review()
+    assert (bottom.queued()["position"], top.queued()["position"]) == (1, 2)
+
+
 def test_a_pull_request_from_a_fork_lands(team):
     fork = team.reader.call("POST", f"/repos/{team.repo}/forks", {})["full_name"]
     commit = team.project.branch("forked", push=False)
@@ -159,3 +168,22 @@ def test_a_pull_request_from_a_fork_lands(team):
     team.gate.release()
     until(lambda: team.call(team.owner, "GET", f"/pulls/{number}")["merged"])
     assert team.project.git("show", f"{commit}:forked") == team.main()["forked"]
+
+
+def test_a_suspect_is_warned_before_its_verdict(new_team):
+    team = new_team
+    team.gate.job = f"test -e broken && echo FAILED test_tolls && exit 1; {team.gate.job}"
+    team.start("--policy", "scouted", job='failure_pattern = "^FAILED (?P<test>.+)"')
+    team.connect()
+    team.gate.hold()
+    slow, broken = team.open("slow"), team.open("doubtful", {"broken": "yes"})
+    slow.review()
+    slow.queued()
+    broken.review()
+    assert broken.shows("Likely to fail: position 2")["status"] == "warning"
+    broken.is_told("**Likely to fail.**")
+    team.gate.release()
+    assert "The failing test:\n\n```text\ntest_tolls\n```" in broken.is_told("**Failed.**")
+    broken.shows("Failed: test_tolls")
+    slow.merged()
+    assert len(broken.comments()) == 2

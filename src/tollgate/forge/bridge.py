@@ -118,6 +118,8 @@ class Bridge:
                 with self._noting(f"#{number}"):
                     settled = await self._reconciler.reconcile(number)
                 (self._unsettled.discard if settled else self._unsettled.add)(number)
+                held = self._reconciler.held
+                self._add(self._due, [child for child, parent in held.items() if parent == number])
 
     def _add(self, lane: dict[int, None], numbers: Iterable[int]) -> None:
         lane.update(dict.fromkeys(numbers))

@@ -64,6 +64,9 @@ class Forge(Protocol):
     async def pull(self, number: int) -> Pull:
         """One that was deleted counts as closed."""
 
+    async def parent(self, pull: Pull) -> int | None:
+        """The nearest open pull request for the gate's branch that this one is built on."""
+
     async def set_status(self, commit: str, status: CommitStatus) -> None: ...
 
     async def comment(self, number: int, text: str) -> None: ...

@@ -20,6 +20,8 @@ class Reconciler:
         self._turns: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
         # By change id, the pull requests that have yet to be told of an ending.
         self.watched: dict[int, int] = {}
+        # Approved pull requests, each with the one beneath it that must be queued first.
+        self.held: dict[int, int] = {}
 
     def number_of(self, change: ChangeView) -> int | None:
         """The pull request that the change was queued for."""
@@ -34,11 +36,11 @@ class Reconciler:
         """False if it waits for something that may change without a word from the forge."""
         async with self.turn(number):
             pull = await self._forge.pull(number)
+            self.held.pop(number, None)
             spent = {
                 signal.id: await self._desk.by_key(self._key(pull, signal.id)) for signal in pull.signals
             }
-            ids = {change.id for change in spent.values() if change}
-            ids.update(id for id, watcher in self.watched.items() if watcher == number)
+            ids = {*self._watched_for(number), *(change.id for change in spent.values() if change)}
             changes = {id: await self._desk.change(id) for id in sorted(ids)}
             settled = await self._withdraw_outdated(pull, changes)
             fresh = [each.id for each in pull.signals if not (each.void or each.early or spent[each.id])]
@@ -86,6 +88,10 @@ class Reconciler:
             return ""
         if pull.blocker:
             return pull.blocker
+        # Queued first, it would take the other's commits along, whether those are approved or not.
+        if (parent := await self._forge.parent(pull)) and not await self._is_queued(parent):
+            self.held[pull.number] = parent
+            return f"it is built on #{parent}, which must be queued first"
         for signal in signals:
             request = ApprovalRequest(
                 commit=pull.head,
@@ -103,6 +109,12 @@ class Reconciler:
             changes[change.id] = change
             self.watched[change.id] = pull.number
         return ""
+
+    async def _is_queued(self, number: int) -> bool:
+        return any([(await self._desk.change(id)).state == "queued" for id in self._watched_for(number)])
+
+    def _watched_for(self, number: int) -> list[int]:
+        return [id for id, watcher in self.watched.items() if watcher == number]
 
     async def _tell(self, pull: Pull, change: ChangeView) -> None:
         queued = change.state == "queued"

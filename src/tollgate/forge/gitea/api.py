@@ -21,6 +21,7 @@ Item = TypeVar("Item")
 
 TOKEN_FILE = "gitea"
 TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
+PAGE = 50
 MOST_PAGES = 10_000
 
 
@@ -55,7 +56,7 @@ class GiteaApi:
         try:
             headers = {"Authorization": f"token {self._tokens.own(TOKEN_FILE)}"}
         except TollgateError as error:
-            raise ForgeError(f"{error}, or run `tollgate gitea connect`") from None
+            raise ForgeError(str(error)) from None
         url = URL(f"{self._url}/api/v1{path}", encoded=True)
         try:
             async with self._session.request(
@@ -97,7 +98,7 @@ class GiteaApi:
         return [] if reply.strip() == b"null" else _decode(reply, kind, path)
 
     async def paged(
-        self, path: str, kind: type[T], items: Callable[[T], list[Item] | None], size: int = 50
+        self, path: str, kind: type[T], items: Callable[[T], list[Item] | None], size: int = PAGE
     ) -> AsyncIterator[Item]:
         """Reads up to the first empty page: a short one is not the last, if the server's limit is lower."""
         for page in range(1, MOST_PAGES):

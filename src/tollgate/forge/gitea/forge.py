@@ -9,7 +9,7 @@ import msgspec
 
 from tollgate.config import Config, Gitea
 from tollgate.forge.gitea import rules, wire
-from tollgate.forge.gitea.api import GiteaApi, Refused, segment
+from tollgate.forge.gitea.api import PAGE, GiteaApi, Refused, segment
 from tollgate.forge.gitea.settings import SECRET_FILE, Standing, read_standing
 from tollgate.forge.interface import CommitStatus, ForgeError, Pull
 from tollgate.tokens import Tokens, Unauthorized
@@ -29,6 +29,8 @@ class GiteaForge:
     ) -> None:
         self._api = GiteaApi(settings, config.security, tokens, session)
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
+        # Of the open pull requests for the branch, as last seen. Gitea can't look one up by its commit.
+        self._heads: dict[int, str] = {}
 
     async def check(self) -> list[str]:
         self._standing = await read_standing(self._api, self._branch)
@@ -46,17 +48,18 @@ class GiteaForge:
     async def updated(self, since: float | None) -> tuple[list[int], float]:
         # With the latest first, an update during the listing repeats an entry, and never hides one.
         path = f"{self._repo}/pulls?sort=recentupdate&state={'open' if since is None else 'all'}"
-        found, began = {}, None
-        async for pull in self._api.paged(path, list[wire.Issue], list, 50 if since is None else RECENT_PAGE):
+        found, began, size = {}, None, PAGE if since is None else RECENT_PAGE
+        async for pull in self._api.paged(path, list[wire.PullRequest], list, size):
             began = began or self._api.clock
             if since is not None and pull.updated_at.timestamp() < since:
                 break
+            self._note_head(pull.number, pull)
             found[pull.number] = (pull.updated_at, pull.number)
         return sorted(found, key=found.__getitem__), (began or self._api.clock) - OVERLAP_SECONDS
 
     async def pull(self, number: int) -> Pull:
         # The head is read first. A push after that shows in the timeline, or at the next look.
-        pull = await self._api.find(f"{self._repo}/pulls/{number}", wire.PullRequest)
+        pull = await self._read(number)
         if pull is None:
             return Pull(number=number, state="closed")
         # Asked for in pages, the timeline is filtered after it is cut, so an empty page is not its end.
@@ -88,6 +91,16 @@ class GiteaForge:
             status=own and CommitStatus(own.state, own.description, own.target_url),
         )
 
+    async def parent(self, pull: Pull) -> int | None:
+        numbers = {head: number for number, head in self._heads.items() if head != pull.head}
+        path = f"{self._repo}/pulls/{pull.number}/commits?verification=false&files=false"
+        async for commit in self._api.paged(path, list[wire.Commit], list):
+            if number := numbers.get(commit.sha):
+                await self._read(number)
+                if self._heads.get(number) == commit.sha:
+                    return number
+        return None
+
     async def set_status(self, commit: str, status: CommitStatus) -> None:
         body = {"state": status.state, "description": status.text, "target_url": status.link}
         await self._api.send("POST", f"{self._repo}/statuses/{commit}", body | {"context": rules.CONTEXT})
@@ -103,6 +116,17 @@ class GiteaForge:
             # Gitea may have noticed the merge by itself.
             if not (await self._api.get(path, wire.PullRequest)).merged:
                 raise
+
+    async def _read(self, number: int) -> wire.PullRequest | None:
+        pull = await self._api.find(f"{self._repo}/pulls/{number}", wire.PullRequest)
+        self._note_head(number, pull)
+        return pull
+
+    def _note_head(self, number: int, pull: wire.PullRequest | None) -> None:
+        if pull and pull.state == "open" and pull.base.label == self._branch:
+            self._heads[number] = pull.head.sha
+        else:
+            self._heads.pop(number, None)
 
     async def _protection(self) -> wire.Protection:
         branch = await self._api.get(f"{self._repo}/branches/{segment(self._branch)}", wire.Branch)

@@ -62,10 +62,14 @@ class End(Struct):
 class Issue(Struct):
     number: int
     state: str
-    updated_at: datetime
+
+
+class Commit(Struct):
+    sha: str
 
 
 class PullRequest(Issue):
+    updated_at: datetime
     title: str
     merged: bool
     draft: bool
