@@ -123,7 +123,7 @@ async def time_pages(cluster: LocalCluster, last: int) -> Timings:
 
         await load("")
         return await time_each(
-            {"page: queue": partial(load, ""), "page: change": partial(load, f"change={last}&")}
+            {"page: queue": partial(load, ""), "page: change": partial(load, f"/changes/{last}?")}
         )
 
 

@@ -24,8 +24,9 @@ let page, pagePath, timer, typing;
 // Only the latest refresh may draw.
 let turn = 0;
 
+// #/PATH?PARAMETERS, or #PARAMETERS for the front page.
 function address() {
-  const [, path, search] = location.hash.match(/^#?([^?]*)(.*)$/s);
+  const [, path = "/", search] = location.hash.match(/^#?(\/[^?]*)?(.*)$/s);
   return { path, parameters: new URLSearchParams(search) };
 }
 
@@ -35,12 +36,12 @@ function pageAt(path) {
 }
 
 function navigate() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (given) {
-    token.set(given);
-    history.replaceState(null, "", "#/");
-  }
   const { path, parameters } = address();
+  if (parameters.has("token")) {
+    token.set(parameters.get("token"));
+    parameters.delete("token");
+    history.replaceState(null, "", `#${path}${query(Object.fromEntries(parameters))}`);
+  }
   if (document.activeElement !== author) author.value = parameters.get("author") ?? "";
   if (path !== pagePath) {
     [page, pagePath] = [pageAt(path), path];
