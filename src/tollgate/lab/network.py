@@ -12,7 +12,7 @@ from collections.abc import Iterable, Sequence
 
 from tollgate.errors import TollgateError
 
-SUBNET = ipaddress.ip_network("10.77.0.0/16")
+SUBNET = ipaddress.ip_network("10.213.0.0/16")
 HUB = str(SUBNET[1])
 _INSIDE = "TOLLGATE_BENCH_NETWORK"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
