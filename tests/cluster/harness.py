@@ -231,6 +231,10 @@ class Gate:
         """The build of each job that has begun, by the jobs' own account."""
         return [int(line) for line in self._runs.read_text().split()]
 
+    def change_runs(self) -> list[int]:
+        """The same, in order of id, without the builds of bare main."""
+        return sorted(build for build in self.runs() if self.api.get(f"/v1/builds/{build}")["kind"] != "main")
+
     def chain_builds(self, count: int) -> dict[int, int]:
         """Waits until that many changes have a chain build running. Returns the builds, by change."""
         api = self.api

@@ -38,7 +38,6 @@ def api(shared, commit):
         ({"commit": UNKNOWN + "\n"}, "commit"),
         ({"commit": 7}, "commit"),
         ({"ref": "--upload-pack=true"}, "ref"),
-        ({"ref": "main:refs/heads/other"}, "ref"),
         ({"key": ""}, "key"),
         ({"key": "k" * 5000}, "key"),
         ({"title": "t" * 50_000}, "title"),

@@ -35,7 +35,7 @@ def test_a_new_leader_adopts_the_running_builds(gate, project, store):
     gate.release()
 
     assert api.endings(*changes) == ["merged"] * 3
-    assert sorted(gate.runs()) == sorted(builds.values())
+    assert gate.change_runs() == sorted(builds.values())
     assert project.files() == {"a", "b", "c"}
     gate.check_promises()
 
@@ -72,7 +72,7 @@ def test_results_that_came_while_no_coordinator_ran_are_not_lost(gate):
     gate.cli("up")
 
     assert api.endings(*changes) == ["merged"] * 2
-    assert sorted(gate.runs()) == sorted(builds.values())
+    assert gate.change_runs() == sorted(builds.values())
     gate.check_promises()
 
 
@@ -151,7 +151,7 @@ def test_a_refused_push_pauses_with_the_hosts_words_and_keeps_the_pass(gate, pro
     assert api.change(change)["state"] == "queued"
     hook.unlink()
 
-    assert gate.runs() == [api.verdict(change)["build"]]
+    assert [api.verdict(change)["build"]] == gate.change_runs()
     assert project.files() == {"a"}
     gate.check_promises()
 

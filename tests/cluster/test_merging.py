@@ -99,7 +99,7 @@ def test_a_dry_run_builds_and_never_moves_main(gate, project):
     api = gate.up(settings="[repo]\ndry_run = true")
     change = api.approve(project.branch("a"))
 
-    until(lambda: any(api.get(f"/v1/builds/{build}")["state"] == "passed" for build in gate.runs()))
+    until(lambda: any(api.get(f"/v1/builds/{build}")["state"] == "passed" for build in gate.change_runs()))
 
     assert "dry run" in gate.cli("status").stdout.lower()
     assert api.change(change)["state"] != "merged"

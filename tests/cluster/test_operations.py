@@ -72,7 +72,7 @@ def test_a_rolling_restart_under_a_live_queue_refuses_nothing_and_restarts_no_bu
     gate.release()
 
     assert api.endings(*changes) == ["merged"] * 10
-    assert sorted(gate.runs()) == sorted(api.change(number)["build"] for number in changes)
+    assert gate.change_runs() == sorted(api.change(number)["build"] for number in changes)
     gate.check_promises()
 
 
@@ -80,7 +80,7 @@ def test_an_edited_configuration_is_taken_on_while_the_gate_keeps_answering(gate
     api = gate.up("--coordinators", 2)
     before, answers, done = gate.pids(), [], threading.Event()
     path = gate.folder / "tollgate.toml"
-    path.write_text(path.read_text() + "\n# Small commits.\n[queue]\nmax_carry = 1\n")
+    path.write_text(path.read_text().replace("[repo]", "[repo]\n# A slow host.\ntimeout_seconds = 300"))
 
     def watch():
         while not done.wait(0.05):
@@ -99,7 +99,7 @@ def test_an_edited_configuration_is_taken_on_while_the_gate_keeps_answering(gate
         "coordinator-2",
     }
     assert answers and 0 not in answers
-    assert "# Small commits." in path.read_text()
+    assert "# A slow host." in path.read_text()
 
 
 def test_every_token_is_rotated_without_a_restart(gate, project):

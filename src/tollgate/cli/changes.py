@@ -44,7 +44,7 @@ async def approve(
         try:
             change = await client.call("POST", "/v1/changes", body | {"commit": commit, "key": key})
         except Unavailable as error:
-            raise Unavailable(f"{error}. It may have been queued: try again with --key {key}") from None
+            raise type(error)(f"{error}. It may have been queued: try again with --key {key}") from None
     if not gate.as_json:
         covers = len(change["covers"])
         size = "" if covers == 1 else f" ({covers} commits)"

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import click
 
 from tollgate.cli.options import json_option
-from tollgate.client import Client
+from tollgate.client import Client, NoAnswer
 from tollgate.errors import TollgateError
 from tollgate.tokens import Tokens
 
@@ -49,8 +49,8 @@ def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
     return Gate(urls, token, os.environ.get("TOLLGATE_TLS_CA") or None, None, as_json)
 
 
-def gate_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Adds --dir and --json to a command, which gets them as `gate`."""
+def gate_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    """Adds --dir and --json to a coroutine, which gets them as `gate`."""
 
     @click.option(
         "--dir",
@@ -61,16 +61,10 @@ def gate_options(command: Callable[..., None]) -> Callable[..., None]:
     @json_option
     @functools.wraps(command)
     def connected(folder: Path | None, as_json: bool, **arguments: Any) -> None:
-        command(gate=find_gate(folder, as_json), **arguments)
+        try:
+            asyncio.run(command(gate=find_gate(folder, as_json), **arguments))
+        except NoAnswer as error:
+            hint = f"start it with `tollgate up --dir {folder}`" if folder else "check TOLLGATE_URL"
+            raise NoAnswer(f"can't reach the gate: {hint} ({error})") from None
 
     return connected
-
-
-def gate_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
-    """`gate_options` for a coroutine."""
-
-    @functools.wraps(command)
-    def run(**arguments: Any) -> None:
-        asyncio.run(command(**arguments))
-
-    return gate_options(run)

@@ -107,7 +107,10 @@ def _waited(change: Mapping[str, Any]) -> str | None:
 
 
 def _expected(change: Mapping[str, Any]) -> str | None:
-    return f"in {duration(change['expected_at'] - time.time())}" if change["expected_at"] else None
+    if not change["expected_at"]:
+        return None
+    left = change["expected_at"] - time.time()
+    return f"in {duration(left)}" if left >= 1 else "any moment"
 
 
 def _facts(change: Mapping[str, Any]) -> dict[str, object]:

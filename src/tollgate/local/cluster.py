@@ -22,6 +22,7 @@ from tollgate.tokens import Right, Tokens, create_tokens
 
 # `up` gives up after this long without any sign of progress.
 STALL_SECONDS = 120.0
+HEADING = b"# `tollgate up --dir DIR` applies your edits. It keeps the lists of nodes itself.\n"
 LOOPBACK = Wiring()
 VERSION = version("tollgate")
 
@@ -245,7 +246,7 @@ class LocalCluster:
         create_tokens(Path(security.tokens_dir))
         # An unchanged file keeps the comments that someone put in it.
         if not (self.folder / CONFIG_FILE).exists() or config != self.config:
-            write_private(self.folder / CONFIG_FILE, msgspec.toml.encode(config))
+            write_private(self.folder / CONFIG_FILE, HEADING + msgspec.toml.encode(config))
         self._write_manifest(config)
 
     def _write_manifest(self, config: Config) -> None:
