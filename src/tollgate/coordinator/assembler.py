@@ -1,8 +1,8 @@
 """Turns candidates into real merges, each made once, and builds into tickets for the pool."""
 
 import asyncio
-from collections import deque
 from collections.abc import Iterator
+from weakref import WeakValueDictionary
 
 import structlog
 
@@ -13,11 +13,14 @@ from tollgate.errors import Unavailable
 from tollgate.git.merger import Merged, Merger
 from tollgate.git.mirror import Main, Mirror
 from tollgate.packs.publisher import Publisher
+from tollgate.pool.link import race
 from tollgate.pool.pool import Pool
 
 log = structlog.get_logger()
 
 RETRY_SECONDS = 1.0
+# The chain can only be merged in order. Scouts don't depend on each other, and must not hold it up.
+SCOUT_LANES = 3
 
 
 class Assembler:
@@ -33,13 +36,13 @@ class Assembler:
         self._main_known = asyncio.Event()
         self._generation = mirror.generation
         self._merged: dict[int, Merged] = {}
-        self._turn = asyncio.Lock()
+        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._chain_lane, self._scout_lane = asyncio.Queue[int](), asyncio.Queue[int]()
         # A new leader has none of the merges that the live builds and their successors stand on.
-        live = sorted(self._state.live_builds)
-        self._to_merge = deque(self._state.builds[build].candidate for build in live)
+        for build in sorted(self._state.live_builds):
+            self.assemble(self._state.builds[build].candidate)
         self._to_dispatch: list[Dispatch] = []
-        self._merges_due, self._dispatches_due = asyncio.Event(), asyncio.Event()
-        self._merges_due.set()
+        self._dispatches_due = asyncio.Event()
 
     @property
     def main(self) -> Main | None:
@@ -57,9 +60,11 @@ class Assembler:
         self._merged[self._state.root_id] = Merged(main.history, main.tree)
         self._main_known.set()
 
-    def assemble(self, candidate: int) -> None:
-        self._to_merge.append(candidate)
-        self._merges_due.set()
+    def assemble(self, candidate_id: int) -> None:
+        candidate = self._state.candidates.get(candidate_id)
+        builds = self._state.builds_of(candidate) if candidate else ()
+        for_scouts = {build.kind for build in builds if build.live} == {"scout"}
+        (self._scout_lane if for_scouts else self._chain_lane).put_nowait(candidate_id)
 
     def dispatch(self, dispatch: Dispatch) -> None:
         self._to_dispatch.append(dispatch)
@@ -72,12 +77,9 @@ class Assembler:
         if candidate is None:
             return None
         for step in reversed(list(self._unmerged(candidate))):
-            async with self._turn:
+            async with self._turns.setdefault(step.id, asyncio.Lock()):
                 # In a storm, a second failure makes the rest of the first one's merges pointless.
-                unwanted = candidate.void and not any(
-                    build.live for build in self._state.builds_of(candidate)
-                )
-                if unwanted or not await self._merge(step):
+                if self._abandoned(candidate) or not await self._merge(step):
                     return None
         merged = self._merged.get(candidate_id)
         if merged and merged.tree != candidate.tree:
@@ -117,26 +119,24 @@ class Assembler:
 
     async def keep_merging(self) -> None:
         await self._main_known.wait()
-        while True:
-            await self._merges_due.wait()
-            self._merges_due.clear()
-            while self._to_merge:
-                candidate = self._to_merge.popleft()
-                if self._abandoned(candidate):
-                    continue
-                try:
-                    if not await self.tree_of(candidate):
-                        self._give_up(candidate)
-                    self.trouble = None
-                except Unavailable as error:
-                    self._to_merge.append(candidate)
-                    await self._back_off(error)
+        await race(*map(self._serve, [self._chain_lane, *[self._scout_lane] * SCOUT_LANES]))
 
-    def _abandoned(self, candidate_id: int) -> bool:
-        """A second cut cancels builds whose candidates are not void. A new build asks for its merge anew."""
-        candidate = self._state.candidates.get(candidate_id)
-        builds = list(self._state.builds_of(candidate)) if candidate and not candidate.tree else []
-        return bool(builds) and not any(build.live for build in builds)
+    async def _serve(self, lane: asyncio.Queue[int]) -> None:
+        while True:
+            candidate = await lane.get()
+            try:
+                if not await self.tree_of(candidate):
+                    self._give_up(candidate)
+                self.trouble = None
+            except Unavailable as error:
+                lane.put_nowait(candidate)
+                await self._back_off(error)
+
+    def _abandoned(self, candidate: Candidate) -> bool:
+        """A cut also cancels builds whose candidates are not void. A new build asks for its merge anew."""
+        builds = list(self._state.builds_of(candidate))
+        cancelled = bool(builds) and not candidate.tree
+        return bool(candidate.void or cancelled) and not any(build.live for build in builds)
 
     async def keep_dispatching(self) -> None:
         await self._main_known.wait()
