@@ -54,6 +54,13 @@ async def test_a_cancelled_merge_does_not_answer_the_next(host, leader):
     assert (await leader.merged(host.first, second)).tree == host.tree(second)
 
 
+async def test_merges_that_overlap_each_get_their_own_answer(host, leader):
+    commits = [host.change(name) for name in "abcdefghij"]
+    await leader.mirror.require(commits)
+    results = await asyncio.gather(*(leader.merged(host.first, commit) for commit in commits))
+    assert [each.tree for each in results] == [host.tree(commit) for commit in commits]
+
+
 async def test_a_lost_merge_is_an_error_and_not_a_conflict(host, leader):
     with pytest.raises(GitFailed):
         await leader.merger.merge("1" * 40, host.change("a"))

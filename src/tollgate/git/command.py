@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import pwd
 import re
 import signal
 import subprocess
+import zlib
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -147,6 +149,22 @@ def init_bare(git_dir: Path, borrow_from: Path | None = None) -> None:
         scratch = git_dir / f"init-{os.getpid()}"
         scratch.write_text(content)
         scratch.replace(git_dir / name)
+
+
+def write_loose(git_dir: Path, kind: str, text: str) -> str:
+    """Returns the object's id. pygit2 would first look for it in every pack, and rescan them on the miss."""
+    body = text.encode()
+    content = b"%s %d\0%s" % (kind.encode(), len(body), body)
+    oid = hashlib.sha1(content).hexdigest()
+    folder = git_dir / "objects" / oid[:2]
+    scratch = folder / f"tmp_obj_{os.getpid()}"
+    try:
+        folder.mkdir(exist_ok=True)
+        scratch.write_bytes(zlib.compress(content, 0))
+        scratch.replace(folder / oid[2:])
+    except OSError as error:
+        raise GitFailed(f"can't write an object: {error}") from None
+    return oid
 
 
 def lock_files(git_dir: Path) -> list[Path]:

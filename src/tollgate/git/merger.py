@@ -1,10 +1,11 @@
-"""Speculative merges, made by one long-lived `git merge-tree --stdin`."""
+"""Speculative merges, made by long-lived `git merge-tree --stdin` processes."""
 
 import asyncio
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -15,8 +16,8 @@ MOST_CONFLICTS = 100
 MERGE_SECONDS = 300.0
 # Git keeps every object that it has parsed.
 MERGES_PER_PROCESS = 5000
-REMEMBERED_ANCHORS = 20_000
-_MESSAGE = "A speculative merge\n"
+REMEMBERED = 50_000
+LANES = 4
 
 
 class Merged(Struct, frozen=True):
@@ -29,14 +30,23 @@ class Conflicted(Struct, frozen=True):
     paths: tuple[str, ...]
 
 
+class _Known(NamedTuple):
+    tree: str
+    # A `Main.history` among its ancestors.
+    anchor: str | None
+
+
 class Merger:
+    """Up to `LANES` merges run at once, each in a process of its own."""
+
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
-        self._process: _MergeTree | None = None
+        self._lanes = asyncio.Semaphore(LANES)
+        self._idle: list[_MergeTree] = []
         self._generation = mirror.generation
-        self._turn = asyncio.Lock()
-        # For recent results, an anchor that is known to be an ancestor.
-        self._anchors: dict[str, str] = {}
+        # Recent results, and approved commits that are in the mirror. Both save look-ups on the event loop.
+        self._results: dict[str, _Known] = {}
+        self._present: set[str] = set()
 
     async def merge(self, onto: str, commit: str, anchor: str | None = None) -> Merged | Conflicted:
         """Merges the approved `commit` into `onto`, which is `Main.history` or an earlier result.
@@ -45,16 +55,23 @@ class Merger:
         an ancestor gives the right merge base to a change that was written on top of a landing.
         """
         objects, generation = self._mirror.objects, self._mirror.generation
-        await self._mirror.require([commit])
-        if anchor and anchor not in (onto, self._anchors.get(onto)):
-            onto = objects.write_commit(objects.tree_of(onto), [onto, anchor], _MESSAGE)
-        elif not self._mirror.has(onto):
-            raise GitFailed(f"the mirror no longer has the merge {onto}")
-        async with self._turn:
+        if self._generation != generation or len(self._results) > REMEMBERED:
+            self._generation, self._results, self._present = generation, {}, set()
+        if commit not in self._present:
+            await self._mirror.require([commit])
+            self._present.add(commit)
+        if onto not in self._results:
+            if not self._mirror.has(onto):
+                raise GitFailed(f"the mirror no longer has the merge {onto}")
+            self._results[onto] = _Known(objects.tree_of(onto), onto)
+        if anchor and anchor != self._results[onto].anchor:
+            onto = objects.write_speculative(self._results[onto].tree, [onto, anchor])
+        async with self._lanes:
             try:
                 result = await self._merge_trees(onto, commit)
             except GitFailed:
                 # Once may be a killed process. Twice is the repository.
+                await self.close()
                 try:
                     result = await self._merge_trees(onto, commit)
                 except GitFailed:
@@ -64,42 +81,44 @@ class Merger:
             raise GitFailed("the mirror dropped its merges during this one")
         if isinstance(result, Conflicted):
             return result
-        merged = objects.write_commit(result, [onto, commit], _MESSAGE)
-        if anchor:
-            if len(self._anchors) > REMEMBERED_ANCHORS:
-                self._anchors.clear()
-            self._anchors[merged] = anchor
+        merged = objects.write_speculative(result, [onto, commit])
+        self._results[merged] = _Known(result, anchor)
         return Merged(merged, result)
 
     async def close(self) -> None:
-        process, self._process = self._process, None
-        if process:
-            await process.stop()
+        """Ends the idle processes. A later merge starts another."""
+        while self._idle:
+            await self._idle.pop().stop()
 
     async def _merge_trees(self, onto: str, commit: str) -> str | Conflicted:
-        if self._generation != self._mirror.generation or (self._process and self._process.worn):
-            self._generation = self._mirror.generation
-            await self.close()
+        while self._idle and self._idle[-1].spent(self._mirror.generation):
+            await self._idle.pop().stop()
+        process = None
         try:
-            self._process = self._process or _MergeTree(self._mirror.git_dir)
-            clean, tree, *paths = await self._process.ask(onto, commit)
+            process = (
+                self._idle.pop() if self._idle else _MergeTree(self._mirror.git_dir, self._mirror.generation)
+            )
+            clean, tree, *paths = await process.ask(onto, commit)
         except BaseException as error:
-            # Its next answer would be to the wrong question.
-            await self.close()
+            if process:
+                # Its next answer would be to the wrong question.
+                await process.stop()
             if isinstance(error, GitFailed) and "unrelated histories" in str(error):
                 return Conflicted(())
             if isinstance(error, OSError):
                 raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
             raise
+        self._idle.append(process)
         return tree if clean == "1" else Conflicted(tuple(paths[:MOST_CONFLICTS]))
 
 
 class _MergeTree:
-    def __init__(self, git_dir: Path) -> None:
+    def __init__(self, git_dir: Path, generation: int) -> None:
         # Git flushes after each answer only from version 2.49.
         unbuffered = ["stdbuf", "-o0"] if shutil.which("stdbuf") else []
         options = ["--stdin", "--name-only", "--no-messages"]
         self._complaints = tempfile.TemporaryFile(dir=git_dir)  # noqa: SIM115
+        self._generation = generation
         self._merges = 0
         self._git = subprocess.Popen(
             [*unbuffered, "git", f"--git-dir={git_dir}", "merge-tree", *options],
@@ -113,9 +132,8 @@ class _MergeTree:
         self._answers = asyncio.StreamReader(limit=2**26)
         self._pipe: asyncio.ReadTransport | None = None
 
-    @property
-    def worn(self) -> bool:
-        return self._merges >= MERGES_PER_PROCESS
+    def spent(self, generation: int) -> bool:
+        return self._merges >= MERGES_PER_PROCESS or self._generation != generation
 
     async def ask(self, onto: str, commit: str) -> list[str]:
         """Returns 1 if the merge is clean, then its tree, then the paths that conflict."""

@@ -6,10 +6,10 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import pygit2
-from pygit2.enums import ObjectType, RepositoryOpenFlag
+from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.config import Repo
-from tollgate.git.command import GitFailed
+from tollgate.git.command import GitFailed, write_loose
 
 
 class Objects:
@@ -72,11 +72,18 @@ class Objects:
             unique = list(dict.fromkeys(parents))
             return str(repository.create_commit(None, author or committer, committer, message, root, unique))
 
+    def write_speculative(self, tree: str, parents: Sequence[str]) -> str:
+        """A commit that never leaves this mirror. Nothing that it names is looked up."""
+        signature = f"Tollgate <tollgate@localhost> {int(time.time())} +0000"
+        links = "".join(f"parent {parent}\n" for parent in dict.fromkeys(parents))
+        commit = f"tree {tree}\n{links}author {signature}\ncommitter {signature}\n\nA speculative merge\n"
+        return write_loose(self._git_dir, "commit", commit)
+
     def write_tag(self, name: str, commit: str, message: str) -> str:
         tagger = "{} <{}> {} +0000".format(*self._committer, int(time.time()))
-        with self._repository() as repository:
-            tag = f"object {commit}\ntype commit\ntag {name}\ntagger {tagger}\n\n{message}\n"
-            return str(repository.odb.write(ObjectType.TAG, tag.encode()))
+        return write_loose(
+            self._git_dir, "tag", f"object {commit}\ntype commit\ntag {name}\ntagger {tagger}\n\n{message}\n"
+        )
 
     @contextlib.contextmanager
     def _repository(self) -> Iterator[pygit2.Repository]:

@@ -17,9 +17,7 @@ from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from pathlib import Path
 
-import pygit2
-
-from tollgate.git.command import GitFailed, environment, git, init_bare
+from tollgate.git.command import GitFailed, environment, git, init_bare, write_loose
 from tollgate.packs.cache import ObjectCache
 from tollgate.packs.ticket import FetchFailed
 
@@ -144,12 +142,7 @@ class _Checkout:
         (self._git_dir / "config").write_text("[core]\n\tbare = false\n")
         signature = "Tollgate <tollgate@localhost> 0 +0000"
         commit = f"tree {tree}\nauthor {signature}\ncommitter {signature}\n\nThe tree under test\n"
-        objects = pygit2.Odb()
-        objects.add_backend(pygit2.OdbBackendLoose(str(self._git_dir / "objects"), 1, False), 1)
-        try:
-            head = objects.write(pygit2.enums.ObjectType.COMMIT, commit)
-        except pygit2.GitError as error:
-            raise GitFailed(str(error)) from None
+        head = write_loose(self._git_dir, "commit", commit)
         (self._git_dir / "HEAD").write_text(f"{head}\n")
 
     def _hand_over(self, path: Path) -> None:
