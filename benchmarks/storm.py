@@ -112,7 +112,7 @@ def main(
 
             async def kill_leader(driver: Driver) -> None:
                 leader = await local.cluster.leader()
-                while not any(event.get("state") == "cancelled" for event in driver.events):  # noqa: ASYNC110
+                while not any(event.get("state") == "cancelled" for event in driver.events):
                     await asyncio.sleep(0.02)
                 await local.cluster.kill([leader])
 

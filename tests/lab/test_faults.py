@@ -37,4 +37,4 @@ def test_a_fault_with_nothing_to_strike_is_refused():
     ("outages", "seconds"), [([], 20), ([(11, 27)], 3), ([(12, math.inf)], 2), ([(0, 5), (40, 50)], 20)]
 )
 def test_time_without_a_quorum_is_no_failover(outages, seconds):
-    assert longest_failover([9.9, 10, 30, 30.1], outages) == seconds
+    assert longest_failover([(9, 1), (10, 1), (30, 2), (99, 2)], outages) == seconds

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import signal
 import tempfile
 from collections.abc import Coroutine, Iterator
@@ -67,6 +68,10 @@ def bench(
     or an approval got no ending.
     """
     workload = load_workload(name, seed)
+    if not workload.approvals:
+        raise TollgateError(f"{name} has no approvals, so there is nothing to play")
+    if math.isnan(speed):
+        raise TollgateError("--speed must be a number")
     if prepare:
         _prepare(workload, prepare)
         return

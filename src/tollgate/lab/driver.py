@@ -51,8 +51,8 @@ class Driver:
         self.events: list[Event] = []
         # When each of `events` first reached us, in the workload's seconds.
         self.seen_at: list[float] = []
-        # The monotonic times at which a leader answered.
-        self.led_at: list[float] = []
+        # The monotonic times at which a leader answered, each with its epoch.
+        self.led_at: list[tuple[float, int]] = []
         self.status: dict[str, Any] = {}
         self.policy = "unknown"
 
@@ -104,7 +104,7 @@ class Driver:
 
     async def _until(self, condition: Callable[..., bool], seconds: float) -> bool:
         deadline = time.monotonic() + seconds
-        while not condition() and time.monotonic() < deadline:  # noqa: ASYNC110
+        while not condition() and time.monotonic() < deadline:
             await asyncio.sleep(POLL_SECONDS)
         return condition()
 
@@ -216,5 +216,5 @@ class Driver:
                         status = await client.get("/v1/status")
                     if status["leader"]:
                         self.status, self.policy = status, status["policy"]
-                        self.led_at.append(time.monotonic())
+                        self.led_at.append((time.monotonic(), status["epoch"]))
                 await asyncio.sleep(POLL_SECONDS * len(self._urls))

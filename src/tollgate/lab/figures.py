@@ -23,8 +23,6 @@ from tollgate.lab.workload import Workload
 # Cancellations this close together are one storm, and a build planned this soon after is a replacement.
 STORM_SECONDS = 0.25
 REPLAN_SECONDS = 5.0
-# The driver's own polling leaves gaps shorter than this between a leader's answers.
-LEAST_FAILOVER_SECONDS = 0.5
 
 
 class Spread(msgspec.Struct):
@@ -143,15 +141,17 @@ def _worker_seconds(build: Build) -> float:
     return float(sum(freed.get(shard, build.endings[0]["at"]) - build.started["at"] for shard in shards))
 
 
-def longest_failover(led_at: Sequence[float], outages: Sequence[tuple[float, float]]) -> float:
-    """The longest time between two answers by a leader, apart from the `outages`, when none could lead."""
+def longest_failover(led_at: Sequence[tuple[float, int]], outages: Sequence[tuple[float, float]]) -> float:
+    """From one leader's last answer to the next one's first, less the `outages`, when none could lead."""
     longest = 0.0
-    for last, again in pairwise(led_at):
+    for (last, epoch), (again, next_epoch) in pairwise(led_at):
+        if epoch == next_epoch:
+            continue
         for begin, end in outages:
             if begin < again and end > last:
                 longest, last = max(longest, begin - last), end
         longest = max(longest, again - last)
-    return longest if longest >= LEAST_FAILOVER_SECONDS else 0.0
+    return longest
 
 
 def _landing_delays(history: History) -> Iterator[float]:
