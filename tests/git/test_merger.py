@@ -4,6 +4,7 @@ import psutil
 import pytest
 
 from tests.git.rig import LINES, approval
+from tollgate.git import forks
 from tollgate.git.command import GitFailed
 from tollgate.git.merger import Conflicted
 from tollgate.git.origin import LandingStep
@@ -59,6 +60,28 @@ async def test_merges_that_overlap_each_get_their_own_answer(host, leader):
     await leader.mirror.require(commits)
     results = await asyncio.gather(*(leader.merged(host.first, commit) for commit in commits))
     assert [each.tree for each in results] == [host.tree(commit) for commit in commits]
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_a_known_merge_base_gives_the_tree_that_a_search_gives(host, leaders, method, monkeypatch):
+    monkeypatch.setattr(forks, "SEARCHES_BEFORE_ASKING", 1)
+    leader = await leaders.next(merge_method=method)
+    parent = edited(host, host.first, LINES.replace("line 3", "three"))
+    children = [edited(host, parent, LINES), host.change("child", parent), host.change("unrelated")]
+
+    async def compare():
+        history = (await leader.origin.read_main()).history
+        for commit in children:
+            searched = await leader.merged(history, commit)
+            assert (await leader.merged(history, commit, history)).tree == searched.tree
+
+    await leader.land(parent)
+    await compare()
+    await leader.land(host.change("later"))
+    await compare()
+    # The parent is no longer in main, so its children must bring its lines along.
+    host.set_main(host.first)
+    await compare()
 
 
 async def test_a_lost_merge_is_an_error_and_not_a_conflict(host, leader):

@@ -1,6 +1,7 @@
 """Speculative merges, made by long-lived `git merge-tree --stdin` processes."""
 
 import asyncio
+import contextlib
 import shutil
 import subprocess
 import tempfile
@@ -10,6 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from tollgate.git.command import GitFailed, environment, kill, summarize
+from tollgate.git.forks import Forks
 from tollgate.git.mirror import Mirror
 
 MOST_CONFLICTS = 100
@@ -44,44 +46,34 @@ class Merger:
         self._lanes = asyncio.Semaphore(LANES)
         self._idle: list[_MergeTree] = []
         self._generation = mirror.generation
-        # Recent results, and approved commits that are in the mirror. Both save look-ups on the event loop.
+        self._forks = Forks(mirror)
+        # Recent results, and the parents of approved commits. Both save look-ups on the event loop.
         self._results: dict[str, _Known] = {}
-        self._present: set[str] = set()
+        self._parents: dict[str, list[str]] = {}
 
     async def merge(self, onto: str, commit: str, anchor: str | None = None) -> Merged | Conflicted:
-        """Merges the approved `commit` into `onto`, which is `Main.history` or an earlier result.
+        """Merges the approved `commit` into `onto`: `Main.history`, or an earlier result that lacks it.
 
         `anchor` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it
         an ancestor gives the right merge base to a change that was written on top of a landing.
         """
         objects, generation = self._mirror.objects, self._mirror.generation
         if self._generation != generation or len(self._results) > REMEMBERED:
-            self._generation, self._results, self._present = generation, {}, set()
-        if commit not in self._present:
-            await self._mirror.require([commit])
-            self._present.add(commit)
-        if onto not in self._results:
-            if not self._mirror.has(onto):
-                raise GitFailed(f"the mirror no longer has the merge {onto}")
-            self._results[onto] = _Known(objects.tree_of(onto), onto)
-        if anchor and anchor != self._results[onto].anchor:
-            onto = objects.write_speculative(self._results[onto].tree, [onto, anchor])
+            self._generation, self._results, self._parents = generation, {}, {}
+        parents = await self._parents_of(commit)
+        known = self._results.get(onto) or self._look_up(onto)
+        ancestors = [onto, anchor] if anchor and anchor != known.anchor else [onto]
+        if anchor and len(parents) == 1 and await self._forks.is_base(parents[0], anchor):
+            ours = objects.write_speculative(known.tree, parents)
+        else:
+            ours = objects.write_speculative(known.tree, ancestors) if len(ancestors) > 1 else onto
         async with self._lanes:
-            try:
-                result = await self._merge_trees(onto, commit)
-            except GitFailed:
-                # Once may be a killed process. Twice is the repository.
-                await self.close()
-                try:
-                    result = await self._merge_trees(onto, commit)
-                except GitFailed:
-                    await self._mirror.repair()
-                    raise
+            result = await self._merge_with_retry(ours, commit)
         if generation != self._mirror.generation:
             raise GitFailed("the mirror dropped its merges during this one")
         if isinstance(result, Conflicted):
             return result
-        merged = objects.write_speculative(result, [onto, commit])
+        merged = objects.write_speculative(result, [*ancestors, commit])
         self._results[merged] = _Known(result, anchor)
         return Merged(merged, result)
 
@@ -89,6 +81,30 @@ class Merger:
         """Ends the idle processes. A later merge starts another."""
         while self._idle:
             await self._idle.pop().stop()
+
+    async def _parents_of(self, commit: str) -> list[str]:
+        if commit not in self._parents:
+            await self._mirror.require([commit])
+            self._parents[commit] = self._mirror.objects.parents_of(commit)
+        return self._parents[commit]
+
+    def _look_up(self, onto: str) -> _Known:
+        if not self._mirror.has(onto):
+            raise GitFailed(f"the mirror no longer has the merge {onto}")
+        self._results[onto] = _Known(self._mirror.objects.tree_of(onto), onto)
+        return self._results[onto]
+
+    async def _merge_with_retry(self, ours: str, commit: str) -> str | Conflicted:
+        """One failure may be a killed process. Two are the repository."""
+        with contextlib.suppress(GitFailed):
+            return await self._merge_trees(ours, commit)
+        await self.close()
+        try:
+            return await self._merge_trees(ours, commit)
+        except GitFailed:
+            self._parents.pop(commit, None)
+            await self._mirror.repair()
+            raise
 
     async def _merge_trees(self, onto: str, commit: str) -> str | Conflicted:
         while self._idle and self._idle[-1].spent(self._mirror.generation):
