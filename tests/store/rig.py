@@ -203,7 +203,7 @@ class Trio:
     async def reports(self) -> dict[str, Report]:
         members = Members(self.config.cluster.stores, self.config.security)
         try:
-            found = await survey(members, list(self.guards))
+            found = await survey(members, [name for name in NAMES if name in self.guards])
         finally:
             await members.close()
         return {name: report for name, report in found.items() if isinstance(report, Report)}

@@ -3,9 +3,13 @@
 import asyncio
 import signal
 
+import aiohttp
+import msgspec
 import pytest
 
-from tests.store.rig import NAMES, Writer, lead
+from tests.store.rig import NAMES, Writer, config_with, eventually, lead
+from tollgate.config import Cluster
+from tollgate.local.ports import reserve_url
 from tollgate.store.interface import StoreUnavailable
 
 
@@ -170,3 +174,29 @@ async def test_a_stopped_guard_takes_its_etcd_along(trio, writer):
     assert not etcd.is_running()
     await writer.write()
     assert "Traceback" not in (trio.folder / f"{leader}.log").read_text()
+
+
+async def test_a_member_moves_to_a_new_address_while_its_old_machine_still_runs(trio, writer, connect):
+    old_url, new_url = trio.config.cluster.stores["c"], reserve_url()
+    urls = trio.config.cluster.stores | {"c": new_url}
+    moved = config_with(Cluster(stores=urls), trio.config.security)
+    for name in NAMES:
+        (trio.folder / f"{name}.toml").write_bytes(msgspec.toml.encode(moved))
+    (trio.folder / "c").rename(trio.folder / "old-c")
+    trio.guards["old-c"] = trio.guards.pop("c")
+    trio.config = moved
+    trio.start("c")
+    await trio.says("c", "has not been reached at its address by a and b")
+    await writer.write(3)
+    await trio.kill("a", "b")
+    trio.start("a", "b")
+    await trio.ready()
+    writer.store = await connect(moved)
+    await writer.write(3)
+    await writer.check()
+    async with aiohttp.ClientSession() as session:
+
+        async def old_machine_is_out() -> bool:
+            return (await session.get(f"{old_url}/healthz")).status == 503
+
+        assert await eventually(old_machine_is_out)

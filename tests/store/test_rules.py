@@ -27,7 +27,12 @@ def waiting(name, disk=None, **fields):
 
 
 def serving(name, **fields):
-    return Report(name=name, nonce=name * 2, state="running", **{"quorum": True, "cluster": 7} | fields)
+    return Report(
+        name=name,
+        nonce=name * 2,
+        state="running",
+        **{"quorum": True, "cluster": 7, "knows": ("aa",)} | fields,
+    )
 
 
 def survey(*reports):
@@ -84,7 +89,14 @@ def test_an_invitation_is_for_one_start_only():
 
 
 @pytest.mark.parametrize(
-    "third", ["no answer", waiting("c"), serving("c", quorum=False), serving("c", cluster=8)]
+    "third",
+    [
+        "no answer",
+        waiting("c"),
+        serving("c", quorum=False),
+        serving("c", cluster=8),
+        serving("c", knows=("old",)),
+    ],
 )
 def test_rejoining_needs_both_others_in_a_quorum_of_the_same_cluster(third):
     me = waiting("a", Log(7, 2, 9))

@@ -58,7 +58,7 @@ async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
                 data = encode(page)
                 file.write(len(data).to_bytes(8) + data)
                 summary.count(page)
-                progress(f"copying rows, from number {summary.rows // 100_000 * 100_000:,}")
+                progress(f"copying rows: {summary.rows // 100_000 / 10} million so far")
         sync(partial)
         require_new(path)
         partial.rename(path)

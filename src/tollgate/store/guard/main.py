@@ -59,7 +59,9 @@ def _app(member: Member, tokens: Tokens) -> web.Application:
         return await handler(request)
 
     async def health(request: web.Request) -> web.Response:
-        return net.json_response({"ok": member.report.quorum}, 200 if member.report.quorum else 503)
+        if not member.report.quorum:
+            raise Unavailable("not in the quorum: `tollgate store status` says why")
+        return net.json_response({"ok": True})
 
     async def report(request: web.Request) -> web.Response:
         return net.json_response(member.report)

@@ -28,7 +28,7 @@ CRASH_PAUSE_SECONDS = 0.5
 # etcd that fails this often in a row, before it has a quorum, can't use its disk.
 CRASHES_WHEN_DAMAGED = 2
 DAMAGED_RETRY_SECONDS = 10.0
-PATIENCE_SECONDS, MOST_PATIENCE_SECONDS = 8.0, 600.0
+PATIENCE_SECONDS, MOST_PATIENCE_SECONDS = 20.0, 600.0
 # Shares of the quota: above the first the file is rewritten, and below the second writes may resume.
 FULL, ROOM_TO_WRITE = 0.8, 0.9
 SHRINK_RETRY_SECONDS = 900.0
@@ -206,6 +206,7 @@ class Member:
         for name, report in self._survey.items():
             if isinstance(report, Report):
                 self.tunnels.nonces[name] = report.nonce
+        self._publish(knows=tuple(self.tunnels.nonces.values()))
         return self._survey
 
     def _publish(self, **changes: object) -> None:

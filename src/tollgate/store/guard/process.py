@@ -27,9 +27,11 @@ STOP_SECONDS = 2.0
 PR_SET_PDEATHSIG = 1
 # Raft logs this once, after etcd has read its log and cut off any torn write.
 LOG_END = re.compile(r"newRaft .* lastindex: (\d+), lastterm: (\d+)\]")
+# And etcd this, once it has indexed its rows, which takes seconds for each million.
+LOADED = "now serving peer"
 # Warnings that repeat for as long as a member is away, which the guard reports once.
 ROUTINE = re.compile(
-    "streaming connection|prober detected|failed to (reach|get version|publish)|simple token"
+    "streaming connection|prober detected|failed to (reach|get version|publish|lock file)|simple token"
 )
 
 
@@ -126,7 +128,7 @@ class Etcd:
         self.ended = asyncio.create_task(self._follow())
 
     async def _follow(self) -> int:
-        cluster = 0
+        cluster, end = 0, None
         while self._process.stdout and (text := await self._process.stdout.readline()):
             try:
                 line = msgspec.json.decode(text, type=Line)
@@ -134,7 +136,8 @@ class Etcd:
                 line = Line("error", text.decode(errors="replace").rstrip())
             if line.cluster and not cluster:
                 cluster = int(line.cluster, 16)
-            if cluster and not self.log_end.done() and (end := LOG_END.match(line.msg)):
+            end = end or LOG_END.match(line.msg)
+            if cluster and end and line.msg.startswith(LOADED) and not self.log_end.done():
                 self.log_end.set_result(Log(cluster, term=int(end[2]), index=int(end[1])))
             if line.level in ("panic", "fatal", "error"):
                 self.last_words = self.last_words or f"{line.msg} {line.error}".strip()[:300]

@@ -49,6 +49,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     log: Log | None = None
     damaged: bool = False
     invitation: Invitation = Invitation()
+    # The nonces of the other two, as last read. It carries traffic for no others.
+    knows: tuple[str, ...] = ()
     # The rest is known only with a quorum.
     quorum: bool = False
     cluster: int = 0
@@ -92,6 +94,9 @@ def decide(me: Report, now: Survey, before: Survey) -> Wait | Rejoin | Start:
     if all(other.quorum for other in others):
         if me.holds_writes and me.log and any(other.cluster != me.log.cluster for other in others):
             return Wait("its directory is from another cluster than the other two: empty it to join them")
+        # Or else an earlier start of this member, or its old machine, could be part of that quorum.
+        if unaware := [other.name for other in others if me.nonce not in other.knows]:
+            return Wait(f"it has not been reached at its address by {' and '.join(unaware)}")
         return Rejoin()
     if any(other.state != "waiting" for other in others):
         return Wait("the other two members have no quorum yet")

@@ -6,7 +6,6 @@ only while its guard holds the tunnels open.
 
 import asyncio
 import contextlib
-import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
@@ -23,7 +22,6 @@ KEEPALIVE_SECONDS = 1.0
 # etcd sets no deadline on a Unix socket, so this is what ends a connection that a partition has cut.
 SILENCE_SECONDS = 4.0
 CONNECT_SECONDS = 2.0
-NEWS_SECONDS = 0.5
 BROKEN = (aiohttp.ClientError, OSError, TollgateError)
 
 Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
@@ -33,8 +31,7 @@ class Tunnels:
     def __init__(self, name: str, members: Members) -> None:
         self._name = name
         self._members = members
-        # Each other guard's nonce, as last read at its configured address. No other caller is carried, so
-        # a replaced machine that is still running can't vote beside its successor.
+        # Each other guard's nonce, as last read at its configured address.
         self.nonces: dict[str, str] = {}
         self._open_as: str | None = None
 
@@ -53,16 +50,9 @@ class Tunnels:
                 server.close()
 
     async def accept(self, request: web.Request) -> web.StreamResponse:
-        caller, theirs, ours = request.query.get("from", ""), request.query.get("nonce", ""), self._open_as
-
-        def allowed() -> bool:
-            return ours is not None and self._open_as == ours and self.nonces.get(caller) == theirs
-
-        # A member can be let in before this guard has read its nonce, and etcd is slow to retry its greeting.
-        deadline = time.monotonic() + NEWS_SECONDS
-        while ours and not allowed() and time.monotonic() < deadline:
-            await asyncio.sleep(0.02)
-        if request.query.get("to") != self._name or not allowed():
+        query = request.query
+        allowed = partial(self._allowed, query.get("to", ""), query.get("name", ""), query.get("from", ""))
+        if not allowed():
             raise Unavailable(f"{self._name} does not carry traffic for that member now")
         try:
             reader, writer = await asyncio.open_unix_connection(peer_socket(self._name), limit=CHUNK_BYTES)
@@ -74,18 +64,23 @@ class Tunnels:
             await _splice(socket, reader, writer, allowed)
         return socket
 
+    def _allowed(self, ours: str, name: str, theirs: str) -> bool:
+        """A tunnel joins one start of this member to one start of another, and ends with either."""
+        return self._open_as == ours and self.nonces.get(name) == theirs
+
     async def _dial(
         self, name: str, nonce: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        theirs = self.nonces.get(name, "")
         with contextlib.closing(writer), contextlib.suppress(*BROKEN):
             async with asyncio.timeout(CONNECT_SECONDS):
                 socket = await self._members.session.ws_connect(
                     self._members.urls[name] + PATH,
-                    params={"from": self._name, "to": name, "nonce": nonce},
+                    params={"name": self._name, "from": nonce, "to": theirs},
                     headers=self._members.tokens.header("cluster"),
                 )
             try:
-                await _splice(socket, reader, writer, lambda: self._open_as == nonce)
+                await _splice(socket, reader, writer, partial(self._allowed, nonce, name, theirs))
             finally:
                 writer.close()
                 await asyncio.wait_for(socket.close(), CONNECT_SECONDS)
