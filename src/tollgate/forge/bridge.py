@@ -48,6 +48,8 @@ class Bridge:
         # Ordered sets of pull requests. The backlog is served only while nothing is due.
         self._due: dict[int, None] = {}
         self._backlog: dict[int, None] = {}
+        # Those to look at again: at the next sync, and after a few.
+        self._failed: set[int] = set()
         self._unsettled: set[int] = set()
         self._work = asyncio.Event()
         self._since: float | None = None
@@ -90,6 +92,7 @@ class Bridge:
         self._syncs += 1
         numbers, self._since = await self._forge.updated(self._since)
         self._add(self._due, numbers)
+        self._add(self._backlog, sorted(self._failed))
         if self._syncs % SYNCS_PER_RETRY == 0 or self._problems:
             before = self._problems
             with self._noting("settings"):
@@ -101,7 +104,7 @@ class Bridge:
 
     async def _tick(self) -> float:
         queue = await self._ticker.read_queue()
-        self._add(self._due, (number for number in self._ticker.news(queue) if number not in self._unsettled))
+        self._add(self._due, (number for number in self._ticker.news(queue) if number not in self._failed))
         await self._ticker.show(queue)
         return TICK_SECONDS + TICK_SECONDS_PER_CHANGE * len(queue)
 
@@ -114,12 +117,17 @@ class Bridge:
                 number = next(iter(lane))
                 self._due.pop(number, None)
                 self._backlog.pop(number, None)
-                settled = False
-                with self._noting(f"#{number}"):
-                    settled = await self._reconciler.reconcile(number)
-                (self._unsettled.discard if settled else self._unsettled.add)(number)
-                held = self._reconciler.held
-                self._add(self._due, [child for child, parent in held.items() if parent == number])
+                await self._look_at(number)
+
+    async def _look_at(self, number: int) -> None:
+        self._failed.discard(number)
+        self._unsettled.discard(number)
+        again: set[int] | None = self._failed
+        with self._noting(f"#{number}"):
+            again = None if await self._reconciler.reconcile(number) else self._unsettled
+        if again is not None:
+            again.add(number)
+        self._add(self._due, [child for child, parent in self._reconciler.held.items() if parent == number])
 
     def _add(self, lane: dict[int, None], numbers: Iterable[int]) -> None:
         lane.update(dict.fromkeys(numbers))

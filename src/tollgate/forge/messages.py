@@ -32,6 +32,10 @@ def marker(change: ChangeView) -> str:
     return f"<!-- tollgate: {change.key} {change.id} {change.state} -->"
 
 
+def stage(change: ChangeView) -> str:
+    return "Likely to fail" if change.suspect else PHASES[change.phase or "waiting"]
+
+
 class Messages:
     def __init__(self, dashboard_url: str) -> None:
         self._dashboard = dashboard_url.rstrip("/")
@@ -40,8 +44,7 @@ class Messages:
         return CommitStatus("pending", _line(f"Not queued: {why}"), f"{self._dashboard}/")
 
     def progress(self, change: ChangeView, paused: str | None) -> CommitStatus:
-        phase = "Likely to fail" if change.suspect else PHASES[change.phase or "waiting"]
-        text = f"{phase}: position {change.position}"
+        text = f"{stage(change)}: position {change.position}"
         if paused:
             text += f". Merging is paused: {paused}"
         elif change.expected_at:

@@ -121,8 +121,10 @@ class Reconciler:
         if queued:
             self.watched.setdefault(change.id, pull.number)
         said = any(comment.startswith(marker(change)) for comment in pull.comments)
+        # At the front, the verdict is too near for a warning to be of use.
+        due = not queued or (change.suspect and change.position != 1)
         # A pull request that was deleted has no head, and takes no comments.
-        if pull.head and not said and (change.suspect or not queued):
+        if due and not said and pull.head:
             story = await self._desk.story(change.id)
             if change.commit != pull.head and not queued:
                 await self._forge.set_status(change.commit, self._messages.ending(story))

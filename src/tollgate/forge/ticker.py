@@ -7,7 +7,7 @@ would cost the square of the queue's length. Instead one is set again once it is
 import time
 
 from tollgate.forge.interface import Desk, Forge
-from tollgate.forge.messages import Messages
+from tollgate.forge.messages import Messages, stage
 from tollgate.forge.reconciler import Reconciler
 from tollgate.views import ChangeView
 
@@ -59,7 +59,7 @@ class Ticker:
         if change.id not in self._shown:
             return True
         shown, shown_pause = self._shown[change.id]
-        if (shown.phase, shown.suspect, shown_pause) != (change.phase, change.suspect, paused):
+        if (stage(shown), shown_pause is None) != (stage(change), paused is None):
             return True
         position, expected_at = change.position or 0, change.expected_at or 0
         slack_seconds = max(LEAST_DRIFT_SECONDS, DRIFT * (expected_at - time.time()))

@@ -4,7 +4,7 @@ import { get, now } from "./api.js";
 import { buildPanel, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, moment, percent, plural, sentence, soon } from "./format.js";
-import { authorLink, card, changeLink, changeUrl, empty, facts, hash, pill, row, several, standing, table, titleOf, tone } from "./parts.js";
+import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleOf, tone } from "./parts.js";
 
 const MOST_COMMITS = 5;
 
@@ -34,8 +34,8 @@ function summary(change, evidence) {
     {},
     h("p.dim", {}, h("a", { href: "#/" }, "Queue"), ` / Change ${change.id}`),
     h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.urgent && h("span.pill.red", {}, "urgent")),
-    h("p.where", {}, where),
-    evidence.length > 0 && h("div.banner.amber", {}, h("strong", {}, "Why it is a suspect"), h("ul", {}, evidence.map((each) => h("li", {}, each)))),
+    h("p.where", {}, linked(where)),
+    evidence.length > 0 && h("div.banner.amber", {}, h("strong", {}, "Why it is a suspect"), h("ul", {}, evidence.map((each) => h("li", {}, linked(each))))),
     facts({
       Author: change.author && authorLink(change.author),
       Position: change.position && count(change.position),

@@ -12,9 +12,9 @@ export const sum = (items, value) => items.reduce((total, item) => total + value
 
 export function duration(seconds) {
   const whole = Math.max(0, Math.round(seconds));
-  const minutes = Math.round(whole / 60);
+  const minutes = whole / 60;
   if (whole < 100) return `${whole} s`;
-  if (minutes < 100) return `${minutes} min`;
+  if (minutes < 100) return `${+minutes.toFixed(minutes < 10 ? 1 : 0)} min`;
   return minutes < 48 * 60 ? `${+(minutes / 60).toFixed(1)} h` : `${+(minutes / 1440).toFixed(1)} days`;
 }
 

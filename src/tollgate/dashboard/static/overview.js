@@ -11,7 +11,7 @@ import { pool } from "./pool.js";
 // The chain shows the front of the queue. The table pages through all of it.
 const CHAIN_LENGTH = 600;
 const PAGE_ROWS = 20;
-const LIST_ROWS = 8;
+const LIST_ROWS = 6;
 
 export function overviewPage() {
   const element = h("div.overview");
@@ -35,7 +35,7 @@ export function overviewPage() {
         chain(status, front, matches),
         plots(trends),
         queue(listed, author, pageNumber),
-        h("div.side", {}, suspects(front.changes.filter(matches)), pool(machines), endings(ended.changes)),
+        h("div.side", {}, pool(machines), suspects(front.changes.filter(matches)), endings(ended.changes)),
       );
     };
   }
@@ -57,7 +57,7 @@ function tiles(status, { changes, total }) {
     tile("Queued", count(total), total ? `oldest approved ${ago(oldest)}` : "nothing is waiting"),
     tile("Window", count(status.window), "most changes in the chain"),
     tile("Builds running", count(status.builds_running), `${count(status.builds_waiting)} waiting for workers`),
-    tile("Suspects", count(sum(changes, (change) => change.suspect)), "expected to fail"),
+    tile("Suspects", count(sum(changes, (change) => change.suspect)), total > changes.length ? `among the first ${changes.length}` : "expected to fail"),
     tile("Workers busy", [count(busy), h("small", {}, ` of ${count(live)}`)], null, meter),
     tile("Build time", status.run_seconds === null ? "–" : duration(status.run_seconds), "of recent passes"),
   );

@@ -6,7 +6,7 @@ import { clock, count, duration, percent, sum } from "./format.js";
 import { card, empty, legend } from "./parts.js";
 
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [440, 132, 46, 8, 20];
-const MOST_BARS = 40;
+const MOST_BARS = 28;
 const LEAST_BARS = 12;
 const DAY_SECONDS = 86_400;
 const SUMMED = ["merged", "failed", "wait_seconds_sum", "worker_seconds", "wasted_seconds"];
@@ -55,7 +55,7 @@ function throughput(bars, seconds, whole) {
     { colour: "red", name: "failed", height: (bar) => (bar.verdicts * per) / seconds, own: (bar) => (bar.failed * per) / seconds },
     { colour: "green", name: "merged", height: (bar) => (bar.merged * per) / seconds },
   ];
-  const headline = whole.verdicts && [count(whole.merged), ` merged, ${count(whole.failed)} failed`];
+  const headline = whole.verdicts && [count(whole.merged), ` merged and ${count(whole.failed)} failed in all`];
   return plot("throughput", `Verdicts ${name}`, headline, { bars, seconds, series, unit: 1, show: count });
 }
 
