@@ -79,6 +79,8 @@ def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tu
         return "waiting", f"the pause to end: {paused}"
     if ahead >= gate.policy.window:
         return "waiting", f"room in the window of {gate.policy.window} changes"
+    if not ahead:
+        return "waiting", "its build to be planned"
     return "waiting", "the changes ahead to be likely to land, or free workers"
 
 

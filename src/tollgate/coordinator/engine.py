@@ -18,8 +18,9 @@ log = structlog.get_logger()
 
 APPEND_BYTES = 2**19
 RETRY_SECONDS = 0.2
-# After a step the loop rests as long as the step took, up to this, so that planning can't starve the rest.
-LONGEST_REST_SECONDS = 0.05
+# Planning rests for a multiple of the time that it took, so that it can't starve merges and requests.
+REST_FACTOR = 4
+LONGEST_REST_SECONDS = 0.2
 
 
 class Clock:
@@ -68,20 +69,33 @@ class Engine:
         self._effects += ready.effects
         self._stirred = False
         self._has_work.set()
-        if self._timer:
-            self._timer.cancel()
-        if ready.wake_at is not None:
-            self._timer = asyncio.get_running_loop().call_later(ready.wake_at - now + 0.001, self.stir)
+        self._stir_in(None if ready.wake_at is None else ready.wake_at - now)
         cost = time.monotonic() - began
         self.slowest_step_seconds = max(self.slowest_step_seconds, cost)
-        self._rest_until = began + cost + min(cost, LONGEST_REST_SECONDS)
+        self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)
+
+    def _stir_in(self, seconds: float | None) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if seconds is not None:
+            self._timer = asyncio.get_running_loop().call_later(seconds + 0.001, self.stir)
+
+    def _advance(self) -> None:
+        """Records and effects never wait for planning's rest to end."""
+        records, effects = self.gate.take_output()
+        self._records += records
+        self._effects += effects
+        if records or self._stirred:
+            self._stirred = True
+            if (rest := self._rest_until - time.monotonic()) > 0:
+                self._stir_in(rest)
+            else:
+                self.step()
 
     async def stored(self) -> None:
         """Returns once all that the gate knows now is stored, by a write that proves that it leads."""
         if self._closed:
             raise Unavailable("this coordinator no longer leads: try again")
-        if self.state.index > self.stored_index + len(self._records):
-            self._stirred = True
         self._waiters.append(waiter := asyncio.get_running_loop().create_future())
         self._has_work.set()
         await waiter
@@ -91,9 +105,7 @@ class Engine:
         try:
             while True:
                 await self._has_work.wait()
-                if self._stirred:
-                    await asyncio.sleep(max(0.0, self._rest_until - time.monotonic()))
-                    self.step()
+                self._advance()
                 self._has_work.clear()
                 records, effects, waiters = self._records, self._effects, self._waiters
                 self._records, self._effects, self._waiters = [], [], []
@@ -106,8 +118,7 @@ class Engine:
                         waiter.set_result(None)
         finally:
             self._closed = True
-            if self._timer:
-                self._timer.cancel()
+            self._stir_in(None)
             for waiter in (*waiters, *self._waiters):
                 if not waiter.done():
                     waiter.set_exception(Unavailable("this coordinator no longer leads: try again"))

@@ -94,7 +94,7 @@ class Lander:
                 for change, result in found
                 if isinstance(result, Inspected) and result.covers != change.covers
             }
-            if self._state.main:
+            if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
             self._report(main, arrived, covers)
 

@@ -16,6 +16,7 @@ log = structlog.get_logger()
 # The fence is written less often than builds are planned, so ids skip far past the last that it knows of.
 BUILD_ID_GAP = 1_000_000
 MOST_LISTED = 50
+ENDING_LOST = "it failed or was withdrawn in records that the restored store lacks: approve it again"
 # Under no change's id: pins that are deleted at the first chance.
 STRAY = 0
 
@@ -42,7 +43,8 @@ class Takeover:
         self.pins: dict[int, list[str]] = {}
 
     async def load(self) -> None:
-        self._restored = (await self._store.get([RESTORED_KEY]))[0] is not None
+        marked = (await self._store.get([RESTORED_KEY]))[0] is not None
+        self._restored = marked or self._state.known_below is not None
 
     def go_on_without_origin(self) -> None:
         if not self._restored:
@@ -114,7 +116,8 @@ class Takeover:
         """Landings come from main's trailers, and approvals from pins. Other endings leave no trace."""
         state, gate, now = self._state, self._gate, self._engine.now
         known_below = state.known_below or state.next_change
-        for landed in await self._origin.landed_since(state.main or None, await self._origin.read_main()):
+        landings = await self._origin.landed_since(state.main or None, await self._origin.read_main())
+        for landed in landings:
             for change in landed.changes:
                 if change.id >= known_below and change.id not in state.changes:
                     approval = Approval(id=change.id, commit=change.commit, key=change.key)
@@ -125,18 +128,18 @@ class Takeover:
             await asyncio.sleep(0)
         self._approve([pin for pin in pins if pin.approval.id >= known_below])
         pinned = {pin.approval.id for pin in pins}
-        gone = [id for id in state.queue if id not in pinned]
-        for id in gone:
-            note = "it failed or was withdrawn in records that the restored store lacks: approve it again"
-            gate.requests.withdraw(now(), state.changes[id], note)
+        for id in [id for id in state.queue if id not in pinned]:
+            gate.requests.withdraw(now(), state.changes[id], ENDING_LOST)
+        # From the state, since an earlier leader may have died half way through this.
+        gone = [change.id for change in state.changes.values() if change.note == ENDING_LOST]
         gone += [id for id in range(known_below, state.next_change) if id not in state.changes]
         # A new gate on a repository that an earlier one left in order has nothing to ask.
         if state.main or state.queue:
             gate.requests.pause(now(), _restored_reason(state.queue, gone))
         log.warning("caught up from the origin", queued=state.queue[:], ended_unknown=gone)
-        gate.write(r.CaughtUp(now()))
         await self._engine.stored()
         await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
+        gate.write(r.CaughtUp(now(), landings[-1].commit if landings else None))
         self._restored = False
 
 
@@ -146,7 +149,7 @@ def _restored_reason(queued: Sequence[int], gone: Sequence[int]) -> str:
         parts.append(f"These are queued, but a late withdrawal or promotion may be lost: {_listed(queued)}.")
     if gone:
         parts.append(f"These did not land, and why is lost: {_listed(gone)}.")
-    return " ".join([*parts, "Check them, then resume."])
+    return " ".join([*parts, "Check them, then resume." if queued or gone else "Resume when you are ready."])
 
 
 def _listed(ids: Sequence[int]) -> str:

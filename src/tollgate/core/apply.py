@@ -59,7 +59,9 @@ def apply(state: State, record: r.Record) -> None:
         case r.LandingCancelled():
             state.landing = None
         case r.MainMoved():
-            state.outside_push = (record.commit, record.at) if state.main else None
+            from_outside = state.main and record.commit != state.recovered_landing
+            state.outside_push = (record.commit, record.at) if from_outside else None
+            state.recovered_landing = None
             state.main = record.commit
             _new_root(state, record.root, record.tree, f"main was moved to {record.commit[:12]} from outside")
             for id, covers in record.covers.items():
@@ -73,7 +75,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Elected():
             state.epoch = record.epoch
         case r.CaughtUp():
-            state.known_below = None
+            state.known_below, state.recovered_landing = None, record.landed
         case r.Restored():
             state.known_below = state.known_below or state.next_change
             state.next_change = max(state.next_change, record.next_change)

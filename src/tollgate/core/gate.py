@@ -244,12 +244,18 @@ class Gate:
             wakes += [ledger.dispatch_due(), brakes.retry_at if brakes.retry_at > now else None]
         if brakes.reason != state.shown_pause:
             ledger.write(r.PauseChanged(now, brakes.reason))
-        self._note_records()
-        ready = Ready(ledger.records, ledger.effects, min(filter(None, wakes), default=None), error)
+        ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error)
         if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
             ready.wake_at = now
-        ledger.records, ledger.effects, self._noted = [], [], 0
         return ready
+
+    def take_output(self) -> tuple[list[r.Record], list[Effect]]:
+        """What the events since the last step gave, without planning. A step must still follow."""
+        self._note_records()
+        ledger = self._ledger
+        records, effects = ledger.records, ledger.effects
+        ledger.records, ledger.effects, self._noted = [], [], 0
+        return records, effects
 
     def _note_records(self) -> None:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)

@@ -57,6 +57,9 @@ class Restored(Fact, frozen=True):
 class CaughtUp(Fact, frozen=True):
     """What the origin knew of the lost records is on record again."""
 
+    # The last commit that those records put on main.
+    landed: str | None = None
+
 
 class Approved(Fact, frozen=True):
     approval: Approval

@@ -24,6 +24,8 @@ class State(Struct, kw_only=True):
     next_build: int = 1
     # While catching up after a restore: the first change that the old copy did not know.
     known_below: int | None = None
+    # After that: the last commit that the lost records put on main.
+    recovered_landing: str | None = None
 
     # Empty until the origin was first read.
     main: str = ""
