@@ -182,6 +182,19 @@ async def test_the_check_finds_a_host_that_would_refuse_us(host, leader, hook, s
     assert host.main == host.first
 
 
+async def test_the_check_is_not_misled_by_a_landing_that_gets_in_between(host, leader, monkeypatch):
+    push, late = leader.mirror.push, [host.change("a")]
+
+    async def push_after_a_landing(*arguments):
+        if late and any(each.endswith(":refs/heads/main") for each in arguments):
+            host.set_main(late.pop())
+        await push(*arguments)
+
+    monkeypatch.setattr(leader.mirror, "push", push_after_a_landing)
+    await leader.origin.check()
+    assert not late
+
+
 async def test_the_check_finds_a_host_without_atomic_pushes(host, leader):
     host.git("config", "receive.advertiseAtomic", "false")
     with pytest.raises(PushRefused, match="does not support --atomic"):

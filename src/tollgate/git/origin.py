@@ -40,6 +40,8 @@ log = structlog.get_logger()
 
 MOST_REFS_A_PUSH = 500
 FENCE_TRIES = 5
+CHECK_TRIES = 3
+_PROBE = "Tollgate's check of the host\n"
 
 
 class PushRefused(Unavailable):
@@ -197,9 +199,8 @@ class Origin:
         Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
         then fails as a whole.
         """
-        main = await self.read_main()
         name = f"refs/tollgate/check/{secrets.token_hex(8)}"
-        probe = self._objects.write_commit(None, [], "Tollgate's check of the host\n")
+        probe = self._objects.write_commit(None, [], _PROBE)
         clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
         try:
             await self._push([f"{probe}:{name}"])
@@ -212,11 +213,19 @@ class Origin:
                 await self._push([f":{name}", f":{name}-b"])
             raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
         if not self._mirror.repo.dry_run:
-            branch = self._mirror.branch
-            child = self._objects.write_commit(main.tree, [main.commit], "Tollgate's check of the host\n")
-            second = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
-            if second and second.states - refusal.states - {"[rejected] (stale info)"}:
-                raise PushRefused(f"the gate may not push to {self._mirror.repo.branch}: {second}")
+            await self._check_main(clash, refusal.states)
+
+    async def _check_main(self, clash: Sequence[str], usual: Set[str]) -> None:
+        branch = self._mirror.branch
+        for _ in range(CHECK_TRIES):
+            main = await self.read_main()
+            child = self._objects.write_commit(main.tree, [main.commit], _PROBE)
+            refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
+            if not refusal or refusal.states <= usual:
+                return
+            # A landing that got in between explains any refusal.
+            if (await self.read_main()).commit == main.commit:
+                raise PushRefused(f"the gate may not push to {self._mirror.repo.branch}: {refusal}")
 
     async def _read(self) -> tuple[Main, _Seen]:
         main = await self._mirror.refresh(pins=False)
