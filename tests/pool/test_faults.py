@@ -147,15 +147,30 @@ async def test_a_cell_that_is_cut_off_from_the_leader_alone_sends_its_workers_aw
         await rig.expect_pass(1)
 
 
+async def test_a_leader_that_is_cut_off_from_every_cell_has_no_workers_but_loses_no_build(rig):
+    await rig.up()
+    await rig.run(1)
+    async with wire(rig.cells["cell0"]) as (url, flowing):
+        await rig.lead(1, cells={"cell0": url})
+        await until(lambda: rig.pool.live == 2)
+        flowing.clear()
+        await until(lambda: rig.heard.sizes[-1] == (0, 0))
+        await asyncio.sleep(1.5 * LEASE)
+        flowing.set()
+        await rig.expect_pass(1)
+
+
 async def test_without_any_cell_a_job_ends_with_its_lease_and_the_pool_comes_back(rig):
     await rig.up()
     await rig.run(1)
     rig.kill("cell0")
     await until(lambda: not any(map(alive, rig.pids(1))))
-    await until(lambda: rig.heard.lost and rig.heard.sizes[-1] == (0, 0))
-    assert rig.heard.lost[1][1] is None
-    rig.pool.release(1)
+    await until(lambda: rig.heard.sizes[-1] == (0, 0))
     rig.start("cell0")
+    await until(lambda: rig.heard.lost)
+    assert rig.heard.lost[1][1] is None
+    assert len(rig.pids(1)) == 2
+    rig.pool.release(1)
     await rig.run(2)
     await rig.expect_pass(2)
 

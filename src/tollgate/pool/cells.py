@@ -42,6 +42,10 @@ class Cells:
         self._identity = {"epoch": str(epoch), "url": url}
         self._links: dict[str, Link] = {}
 
+    @property
+    def connected(self) -> bool:
+        return bool(self._links)
+
     def send(self, cell: str, worker: str, order: Start | Stop) -> None:
         # Without a link the order is dropped, and the next link begins with a report from every worker.
         if link := self._links.get(cell):

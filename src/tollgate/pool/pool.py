@@ -123,7 +123,7 @@ class Pool:
             elapsed += TICK_SECONDS
             if elapsed >= ROLL_CALL_SECONDS and not self._inbox:
                 self._unheard_cells.clear()
-            self._scheduler.tick(TICK_SECONDS)
+            self._scheduler.tick(TICK_SECONDS, blind=not self._cells.connected)
             self._announce()
             self._stirred.set()
 

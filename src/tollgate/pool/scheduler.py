@@ -145,17 +145,18 @@ class Scheduler:
         for worker in [each for each in self.roster.workers.values() if each.cell == cell or each.hearsay]:
             self._detach(worker, cell, self._lease, blame=False)
 
-    def tick(self, seconds: float) -> None:
+    def tick(self, seconds: float, *, blind: bool = False) -> None:
+        """`blind`: no cell answers. The jobs may well be running, and could not be run elsewhere."""
         self._now = now = self._now + seconds
         for name, (deadline, blame) in list(self._absent_until.items()):
             if deadline <= now:
-                self._give_up_on(self.roster.workers[name], blame)
+                self._give_up_on(self.roster.workers[name], blame, blind)
         for placement, deadline in list(self._unseen_until.items()):
-            if deadline <= now and placement in self._unseen_until:
+            if blind and placement.started:
+                self._unseen_until[placement] = now + self._lease
+            elif deadline <= now and placement in self._unseen_until:
                 worker = placement.seats[min(placement.unseen)].worker
-                self._lose(
-                    placement, f"worker {worker} did not have its shard after a change of leader", None
-                )
+                self._lose(placement, f"worker {worker} was not found holding its shard", None)
         for machine, deadline in list(self._quarantined_until.items()):
             if deadline <= now:
                 del self._quarantined_until[machine]
@@ -251,7 +252,7 @@ class Scheduler:
             return
         if shard not in placement.unseen:
             self._lose(placement, f"worker {worker.name} came back without its shard", worker.report.machine)
-        elif placement.request is None:
+        elif placement.started or placement.request is None:
             # Not at once: the report may be an old one, from a cell that was paused.
             soon = self._now + self._lease * RETURN_SHARE
             self._unseen_until[placement] = min(self._unseen_until[placement], soon)
@@ -327,7 +328,7 @@ class Scheduler:
         if worker.hearsay:
             self.heard(*worker.hearsay.popitem())
 
-    def _give_up_on(self, worker: Worker, blame: bool) -> None:
+    def _give_up_on(self, worker: Worker, blame: bool, blind: bool) -> None:
         del self._absent_until[worker.name]
         self.roster.forget(worker)
         placement, shard = self._wanted.get(worker.name, (None, 0))
@@ -335,6 +336,9 @@ class Scheduler:
             return
         if blame:
             self._lose(placement, f"worker {worker.name} went away", worker.report.machine)
+        elif blind and placement.started and not placement.lost:
+            placement.unseen.add(shard)
+            self._unseen_until[placement] = self._now + self._lease
         else:
             self._lose(placement, f"the cell of worker {worker.name} went away, and it found no other", None)
 
