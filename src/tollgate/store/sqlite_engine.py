@@ -67,7 +67,9 @@ class Reply(msgspec.Struct):
 
 @contextlib.contextmanager
 def turn_to_write(path: Path) -> Iterator[None]:
-    """SQLite's own locks are polled, do not cover a switch to WAL, and let a checkpoint overlap a write."""
+    """SQLite's own locks let a checkpoint overlap another process's write, which before 3.51.3 can corrupt
+    the file. Nor does it wait for them when it switches a new file to WAL.
+    """
     with Path(f"{path}-lock").open("ab") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
