@@ -99,12 +99,13 @@ class Admission:
         keys: set[str] = set()
         commits: set[str] = set()
         for applicant, result in zip(batch, results, strict=True):
-            if applicant.request.key in keys or applicant.request.commit in commits:
+            key = applicant.request.key
+            if key in keys or key in self._state.keys or applicant.request.commit in commits:
                 continue
             if isinstance(result, TollgateError):
                 applicant.refuse(result)
             elif not applicant.answer.done():
-                keys.add(applicant.request.key)
+                keys.add(key)
                 commits.update(result.covers)
                 accepted.append((applicant, self._approval(applicant, result)))
         await self._pin_and_record(accepted)
@@ -142,8 +143,18 @@ class Admission:
             needs=_unmet(applicant.parent),
         )
 
+    def _with_needs(self, approvals: list[Approval]) -> list[Approval]:
+        """For the pins. After a restore, only they can tell that a child's parent did not land."""
+        ids = {approval.commit: approval.id for approval in approvals}
+        return [
+            msgspec.structs.replace(
+                each, needs=(*self._requests.needs(each), *(ids[c] for c in each.covers[1:] if c in ids))
+            )
+            for each in approvals
+        ]
+
     async def _pin_and_record(self, accepted: list[tuple[_Applicant, Approval]]) -> None:
-        mark, approvals = self._engine.mark, [approval for _, approval in accepted]
+        mark, approvals = self._engine.mark, self._with_needs([approval for _, approval in accepted])
         try:
             refs = await self._origin.pin(mark.epoch, mark.index, approvals)
         except TollgateError:

@@ -1,0 +1,332 @@
+"""Real leaders in one process, on a real SQLite store and a real git origin. Only the workers are fake.
+
+Every write to the store and every push passes a checkpoint, where a test can stop the leader.
+"""
+
+import asyncio
+import contextlib
+import glob
+import itertools
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+from unittest import mock
+
+import msgspec
+
+from tests.git.rig import Host
+from tollgate.audit.checks import audit
+from tollgate.audit.evidence import Evidence
+from tollgate.audit.shell import Git
+from tollgate.config import Cluster, Config, Job, Queue, Repo
+from tollgate.coordinator.desk import Desk
+from tollgate.coordinator.leader import Leader, Premises
+from tollgate.coordinator.metrics import Metrics
+from tollgate.coordinator.snapshots import load_state
+from tollgate.core.model import Seat, ShardResult
+from tollgate.errors import Unavailable
+from tollgate.git.merger import Merger
+from tollgate.git.mirror import FENCE, PINS, Mirror, OriginDown
+from tollgate.pool.link import race
+from tollgate.store.connect import open_store
+from tollgate.store.interface import Store, StoreUnavailable, Term
+from tollgate.tokens import Tokens, create_tokens
+from tollgate.views import ApprovalRequest, ChangeView
+
+T = TypeVar("T")
+PATIENCE_SECONDS = 60
+
+
+async def until(condition: Callable[[], object]) -> None:
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+@dataclass
+class Trap:
+    """`point` is such as "before store approved" or "after push main"."""
+
+    point: str
+    # With an error, the call raises it. Without, the whole leader freezes.
+    error: Exception | None = None
+    # Only this call hangs, and the rest of the leader runs on.
+    alone: bool = False
+    sprung: bool = False
+    # Lets the trapped call alone go on, while the rest of the leader stays frozen.
+    go_on: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Checkpoints:
+    def __init__(self) -> None:
+        self.traps: list[Trap] = []
+        self.awake = asyncio.Event()
+        self.awake.set()
+        self.quorum = True
+        self.tried, self.done = Counter[str](), Counter[str]()
+
+    async def around(self, steps: Iterable[str], call: Callable[[], Awaitable[T]]) -> T:
+        steps = list(steps)
+        await self._reach([f"before {step}" for step in steps])
+        try:
+            result = await call()
+        finally:
+            self.tried.update(steps)
+        self.done.update(steps)
+        await self._reach([f"after {step}" for step in steps])
+        return result
+
+    async def _reach(self, points: list[str]) -> None:
+        await self.awake.wait()
+        for trap in self.traps:
+            if trap.point in points and not trap.sprung:
+                trap.sprung = True
+                if trap.error:
+                    raise trap.error
+                if trap.alone:
+                    await trap.go_on.wait()
+                else:
+                    self.awake.clear()
+                    await race(self.awake.wait(), trap.go_on.wait())
+
+
+class WatchedStore:
+    def __init__(self, store: Store, checkpoints: Checkpoints) -> None:
+        self._store, self._checkpoints = store, checkpoints
+
+    def __getattr__(self, name: str) -> Callable[..., Awaitable[Any]]:
+        async def call(*arguments: Any) -> Any:
+            if not self._checkpoints.quorum:
+                raise StoreUnavailable("no quorum")
+            records = map(msgspec.json.decode, arguments[2]) if name == "append" else ()
+            steps = [name, *(f"store {record['type']}" for record in records)]
+            return await self._checkpoints.around(steps, lambda: getattr(self._store, name)(*arguments))
+
+        return call
+
+
+class WatchedMirror(Mirror):
+    checkpoints: Checkpoints
+
+    async def push(self, *arguments: str) -> None:
+        refspecs = " " + " ".join(arguments[arguments.index("origin") :])
+        kinds = {f":{self.branch}": "main", f" :{PINS}": "unpin", f":{FENCE}": "fence", f":{PINS}": "pin"}
+        kind = next((kind for mark, kind in kinds.items() if mark in refspecs), "check")
+        kind = "check" if "/check/" in refspecs else kind
+        await self.checkpoints.around([f"push {kind}"], lambda: Mirror.push(self, *arguments))
+
+
+@dataclass
+class Farm:
+    """Workers that outlive leaders. A tree fails if it has a file whose name holds "broken"."""
+
+    # By build: its tree, and whether that passes.
+    running: dict[int, tuple[str, bool]] = field(default_factory=dict)
+    starts: Counter[int] = field(default_factory=Counter)
+    # While set, no job ends.
+    held: bool = False
+    epoch: int = 0
+
+
+class FakePool:
+    live, busy = 20, 0
+
+    def __init__(self, farm: Farm, mirror: Mirror, checkpoints: Checkpoints, *arguments: Any) -> None:
+        self._farm, self._mirror, self._checkpoints = farm, mirror, checkpoints
+        *_, self._epoch, _, self._listener = arguments
+        self._orders: dict[int, str] = {}
+
+    def adopt(self, builds: Iterable[Any]) -> None:
+        live, farm = {build.id for build in builds}, self._farm
+        farm.epoch, farm.running = self._epoch, {id: run for id, run in farm.running.items() if id in live}
+
+    def set_drained(self, machines: set[str]) -> None:
+        pass
+
+    def dispatch(self, dispatch: Any, ticket: object) -> None:
+        self._orders[dispatch.build] = dispatch.tree
+
+    def release(self, build: int) -> None:
+        self._orders.pop(build, None)
+        if self._epoch == self._farm.epoch:
+            self._farm.running.pop(build, None)
+
+    async def run(self) -> None:
+        self._listener.pool_changed(self.live, 4)
+        while True:
+            await asyncio.sleep(0.02)
+            for build, tree in list(self._orders.items()):
+                passes = b"broken" not in await self._mirror.git("ls-tree", "-r", "--name-only", tree)
+                await self._checkpoints.around(["dispatch"], lambda: self._start(build, tree, passes))  # noqa: B023
+            # An old leader hears the workers too, which a cell would prevent.
+            await self._checkpoints.awake.wait()
+            for build, (tree, passes) in self._farm.running.items():
+                self._report(build, tree, passes)
+
+    async def _start(self, build: int, tree: str, passes: bool) -> None:
+        farm = self._farm
+        if self._orders.pop(build, None) and self._epoch == farm.epoch and build not in farm.running:
+            farm.running[build] = (tree, passes)
+            farm.starts[build] += 1
+
+    def _report(self, build: int, tree: str, passes: bool) -> None:
+        seat, outcome = Seat(f"worker-{build}", f"machine-{build % 4}"), "passed" if passes else "failed"
+        if self._listener.build_started(build, [seat]) and not self._farm.held:
+            result = ShardResult(shard=0, worker=seat.worker, tree=tree, outcome=outcome, seconds=1)
+            self._listener.shard_ended(build, result)
+
+
+@dataclass
+class Coordinator:
+    leader: Leader
+    term: Term
+    checkpoints: Checkpoints
+    task: asyncio.Task[None]
+
+    @property
+    def desk(self) -> Desk:
+        return self.leader.desk
+
+    def trap(self, point: str, *, alone: bool = False) -> Trap:
+        self.checkpoints.traps.append(trap := Trap(point, alone=alone))
+        return trap
+
+    async def kill(self) -> None:
+        self.task.cancel()
+        await asyncio.wait([self.task])
+
+    async def wake(self) -> None:
+        """It goes on where it froze, and must find out that it no longer leads."""
+        self.checkpoints.awake.set()
+        with contextlib.suppress(Unavailable):
+            await asyncio.wait_for(self.desk.status(), PATIENCE_SECONDS)
+            raise AssertionError("an old leader answered")
+        await until(self.task.done)
+        assert isinstance(self.task.exception(), Unavailable), self.task.exception()
+
+
+class Site:
+    current: Coordinator
+    store: Store
+
+    def __init__(self, folder: Path, stack: contextlib.AsyncExitStack) -> None:
+        self.folder, self._stack = folder, stack
+        self.host, self.farm = Host(folder / "origin.git"), Farm()
+        create_tokens(folder / "tokens")
+        self.config = Config(
+            repo=Repo(url=str(self.host.path), poll_seconds=0.2),
+            jobs=(Job(command="test"),),
+            queue=Queue(policy="classic"),
+            cluster=Cluster(sqlite_file=str(folder / "store.sqlite")),
+        )
+        self._numbers = itertools.count(1)
+        self._term: Term | None = None
+        # Requests that a leader had not answered when it was replaced.
+        self.unanswered: list[asyncio.Task[Any]] = []
+
+    def configure(self, section: str, **values: Any) -> None:
+        changed = msgspec.structs.replace(getattr(self.config, section), **values)
+        self.config = msgspec.structs.replace(self.config, **{section: changed})
+
+    async def elect(self, *traps: Trap, above_epoch: int = 0) -> Coordinator:
+        """Ends the last lease, and starts a leader on an empty disk."""
+        if self._term:
+            await self.store.resign(self._term)
+        name, checkpoints = f"coordinator-{next(self._numbers)}", Checkpoints()
+        checkpoints.traps += traps
+        store = self.store = await open_store(self.config)
+        self._stack.push_async_callback(store.close)
+        mirror = WatchedMirror(self.folder / name, self.config.repo)
+        mirror.checkpoints, merger = checkpoints, Merger(mirror)
+        await mirror.open()
+        self._stack.push_async_callback(mirror.close)
+        self._stack.push_async_callback(merger.close)
+        term = self._term = await store.campaign(name, "http://unused", above_epoch)
+        tokens, watched = Tokens(self.folder / "tokens"), WatchedStore(store, checkpoints)
+        premises = Premises(self.config, self.folder / name, tokens, None, watched, mirror, merger, Metrics())
+        state = await load_state(store)
+        with mock.patch("tollgate.coordinator.leader.Pool") as pool:
+            pool.side_effect = lambda *arguments: FakePool(self.farm, mirror, checkpoints, *arguments)
+            leader = Leader(premises, term, state)
+        self.current = Coordinator(leader, term, checkpoints, asyncio.create_task(leader.run()))
+        self._stack.push_async_callback(self.current.kill)
+        return self.current
+
+    async def use_store(self, path: Path) -> None:
+        await self.current.kill()
+        self.configure("cluster", sqlite_file=str(path))
+        self._term = None
+
+    async def ask(self, request: Callable[[Desk], Awaitable[T]]) -> T:
+        """As a client does: the same request again, to whoever leads, until one of them answers."""
+        async with asyncio.timeout(PATIENCE_SECONDS):
+            while True:
+                asked = self.current
+                task = asyncio.ensure_future(request(asked.desk))
+                while not task.done() and asked is self.current:
+                    await asyncio.wait([task], timeout=0.02)
+                if not task.done():
+                    self.unanswered.append(task)
+                elif not isinstance(task.exception(), Unavailable):
+                    return task.result()
+                if asked.task.done() and not asked.task.cancelled() and asked is self.current:
+                    raise AssertionError("the leader's term ended") from asked.task.exception()
+                await asyncio.sleep(0.02)
+
+    async def approve(self, commit: str, key: str | None = None, **more: Any) -> ChangeView:
+        request = ApprovalRequest(commit=commit, key=key or commit, **more)
+        return (await self.ask(lambda desk: desk.approve(request)))[0]
+
+    async def change(self, id: int) -> ChangeView:
+        return await self.ask(lambda desk: desk.change(id))
+
+    async def verdict(self, id: int) -> ChangeView:
+        async with asyncio.timeout(PATIENCE_SECONDS):
+            while (change := await self.change(id)).state == "queued":
+                await asyncio.sleep(0.02)
+        return change
+
+    async def paused(self) -> str | None:
+        return (await self.ask(lambda desk: desk.status())).paused
+
+    async def events(self, kind: str | None = None) -> list[dict[str, Any]]:
+        events: list[dict[str, Any]] = []
+        while page := await self.store.read(events[-1]["index"] if events else 0, 5000):
+            events += [{"index": index, **msgspec.json.decode(data)} for index, data in page]
+        return [event for event in events if kind in (None, event["type"])]
+
+    @property
+    def pins(self) -> int:
+        return len(glob.glob(f"{PINS}*[0-9]", root_dir=self.host.path))  # noqa: PTH207
+
+    def titles(self) -> list[str]:
+        """What each commit on main's first-parent line added, oldest first."""
+        log = self.host.git(
+            "log", "--first-parent", "-m", "--reverse", "--name-only", "--format=%x00", "main"
+        )
+        return ["".join(Path(path).stem for path in entry.split()) for entry in log.split("\0")[2:]]
+
+    async def check(self) -> None:
+        """The queue is empty, nothing is left held or pinned, and the audit finds no breach."""
+        state = self.current.leader.engine.state
+        await until(lambda: not (state.queue or self.farm.running or self.pins))
+        await self.paused()
+        main = self.host.main
+        _, findings = audit(Evidence(await self.events(), Git(self.host.path), main, main))
+        assert not findings.breaches, findings.breaches
+
+
+def lost_reply(step: str) -> Exception:
+    return OriginDown("the reply was lost") if step.startswith("push") else StoreUnavailable("no answer")
+
+
+@contextlib.asynccontextmanager
+async def open_site(folder: Path) -> AsyncIterator[Site]:
+    async with contextlib.AsyncExitStack() as stack:
+        site = Site(folder, stack)
+        yield site
+        for task in site.unanswered:
+            task.cancel()
+        await asyncio.gather(*site.unanswered, return_exceptions=True)

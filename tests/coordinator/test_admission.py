@@ -1,0 +1,164 @@
+"""What an acknowledgement rests on, and what may happen while an approval is being taken."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.rig import until
+from tollgate.errors import Conflict, TollgateError, Unavailable
+from tollgate.views import ApprovalRequest
+
+
+def request(commit, key=None, **more):
+    return ApprovalRequest(commit=commit, key=key or commit, **more)
+
+
+async def at_once(site, *requests):
+    """The answers to approvals that reach the leader in one batch."""
+    await site.ask(lambda desk: desk.changes())
+    asked = (site.current.desk.approve(each) for each in requests)
+    return await asyncio.gather(*asked, return_exceptions=True)
+
+
+@pytest.mark.parametrize("step", ["push pin", "store approved"])
+async def test_no_answer_leaves_before_the_pin_and_the_record(site, step):
+    leader = await site.elect()
+    trap = leader.trap(f"before {step}", alone=True)
+    answer = asyncio.create_task(site.approve(site.host.change("A")))
+    await until(lambda: trap.sprung)
+    await asyncio.sleep(0.2)
+    assert not answer.done()
+    trap.go_on.set()
+    assert (await answer).state == "queued"
+
+
+async def test_nothing_is_dispatched_or_pushed_before_its_record(site):
+    leader = await site.elect()
+    planned = leader.trap("before store planned", alone=True)
+    intended = leader.trap("before store landing_intended", alone=True)
+    answer = asyncio.create_task(site.approve(site.host.change("A")))
+    for trap, effect in ((planned, "dispatch"), (intended, "push main")):
+        await until(lambda: trap.sprung)  # noqa: B023
+        await asyncio.sleep(0.5)
+        assert not leader.checkpoints.done[effect]
+        trap.go_on.set()
+    assert (await site.verdict((await answer).id)).state == "merged"
+
+
+async def test_an_approval_outlives_its_branch_and_its_leader(site):
+    old = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    await old.kill()
+    site.host.forget_branches()
+    await site.elect()
+    site.farm.held = False
+    assert (await site.verdict(change.id)).state == "merged"
+
+
+async def test_one_batch_with_repeats_and_stacks_makes_each_change_once(site):
+    await site.elect()
+    site.farm.held = True
+    a, inner = site.host.change("broken"), site.host.change("D")
+    b, outer = site.host.change("B", parent=a), site.host.change("E", parent=inner)
+    first, again, other_key, child, _, inside, clash = await at_once(
+        site,
+        request(a),
+        request(a),
+        request(a, "new"),
+        request(b),
+        request(outer),
+        request(inner),
+        request(b, a),
+    )
+    assert [(view.id, created) for view, created in (first, again, other_key)] == [
+        (1, True),
+        (1, False),
+        (1, False),
+    ]
+    assert isinstance(inside, Conflict)
+    assert isinstance(clash, Conflict)
+    site.farm.held = False
+    assert (await site.verdict(child[0].id)).reason == "parent"
+    await site.check()
+    assert site.titles() == ["DE"]
+
+
+async def test_one_key_never_comes_to_name_two_changes(site):
+    await site.elect()
+    site.farm.held = True
+    queued = await site.approve(site.host.change("A"))
+    answers = await at_once(site, request(site.host.change("B"), "key"), request(queued.commit, "key"))
+    assert sorted(isinstance(answer, Conflict) for answer in answers) == [False, True]
+
+
+async def test_a_parent_that_lands_while_its_child_is_being_pinned_is_not_waited_for(site):
+    leader = await site.elect()
+    site.farm.held = True
+    parent = await site.approve(site.host.change("A"))
+    trap = leader.trap("before push pin", alone=True)
+    child = asyncio.create_task(site.approve(site.host.change("B", parent=parent.commit), after=parent.id))
+    await until(lambda: trap.sprung)
+    site.farm.held = False
+    await site.verdict(parent.id)
+    trap.go_on.set()
+    assert (await site.verdict((await child).id)).state == "merged"
+
+
+async def test_a_bad_approval_changes_nothing_and_spares_its_batch(site):
+    await site.elect()
+    host = site.host
+    *refusals, (change, _) = await at_once(
+        site,
+        request("f" * 40),
+        request(host.first),
+        request(host.commit(None, {"other": "history"})),
+        request(host.change("B"), after=99),
+        request(host.change("A")),
+    )
+    assert [type(refusal) for refusal in refusals] == [TollgateError, Conflict, TollgateError, TollgateError]
+    assert (await site.verdict(change.id)).id == 1
+    await site.check()
+
+
+async def test_a_refused_pin_is_no_approval_even_for_the_next_leader(site):
+    old = await site.elect()
+    await site.ask(lambda desk: desk.changes())
+    hook, commit = site.host.hook("pre-receive", "echo frozen for maintenance; exit 1"), site.host.change("A")
+    with pytest.raises(Unavailable, match="frozen for maintenance"):
+        await old.desk.approve(request(commit))
+    hook.unlink()
+    await site.elect()
+    assert (await site.ask(lambda desk: desk.changes())).total == 0
+    assert not site.pins
+
+
+async def test_a_deposed_leader_acknowledges_and_tells_nothing(site):
+    old = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    old.checkpoints.awake.clear()
+    await site.elect()
+    asked = (old.desk.change(change.id), old.desk.change(99), old.desk.withdraw(change.id))
+    answers = asyncio.gather(*asked, old.desk.approve(request(change.commit)), return_exceptions=True)
+    await old.wake()
+    assert all(isinstance(answer, Unavailable) for answer in await answers)
+    site.farm.held = False
+    assert (await site.verdict(change.id)).state == "merged"
+
+
+async def test_without_a_quorum_nothing_is_acknowledged_or_landed_and_work_resumes_unaided(site):
+    leader = await site.elect()
+    site.farm.held = True
+    change, late = await site.approve(site.host.change("A")), site.host.change("B")
+    await until(lambda: change.id in {build.change for build in leader.leader.engine.state.builds.values()})
+    leader.checkpoints.quorum, site.farm.held = False, False
+    await until(lambda: leader.leader.engine.trouble)
+    with pytest.raises(Unavailable, match="no quorum"):
+        await leader.desk.approve(request(late))
+    await asyncio.sleep(0.5)
+    assert site.titles() == []
+    leader.checkpoints.quorum = True
+    await site.verdict((await site.approve(late)).id)
+    await site.check()
+    assert site.titles() == ["A", "B"]

@@ -1,0 +1,223 @@
+"""Archiving, snapshots, trimming, and a store that is older than the origin."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
+from tollgate.coordinator import snapshots
+from tollgate.coordinator.takeover import EpochTooLow
+from tollgate.errors import Conflict, NotFound, TollgateError
+from tollgate.store.backup import back_up, restore
+from tollgate.store.connect import open_backend
+
+
+@pytest.fixture
+def eager_snapshots(monkeypatch):
+    monkeypatch.setattr(snapshots, "CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(snapshots, "RECORDS_BETWEEN_SNAPSHOTS", 1)
+
+
+async def three_endings(site):
+    site.farm.held = True
+    changes = [await site.approve(site.host.change(name)) for name in ("A", "broken", "W")]
+    await site.approve(changes[0].commit, "second key")
+    await site.ask(lambda desk: desk.withdraw(changes[2].id))
+    site.farm.held = False
+    return [await site.verdict(change.id) for change in changes]
+
+
+async def all_archived(site):
+    """Only new records bring a snapshot on, so this keeps making some."""
+    state, done = site.current.leader.engine.state, site.current.checkpoints.done
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        saved = done["save_snapshot"]
+        while state.changes or done["save_snapshot"] < saved + 2:
+            saved = done["save_snapshot"] if state.changes else saved
+            await site.ask(lambda desk: desk.pause("for a moment"))
+            await site.ask(lambda desk: desk.resume())
+
+
+async def until_archived(site, first):
+    await asyncio.shield(first)
+    await all_archived(site)
+
+
+async def answers(site, changes):
+    return [await site.ask(lambda desk, id=change.id: desk.story(id)) for change in changes]
+
+
+async def test_an_archived_change_answers_as_it_did_before(site, request):
+    await site.elect()
+    merged, failed, withdrawn = changes = await three_endings(site)
+    before = await answers(site, changes)
+    request.getfixturevalue("eager_snapshots")
+    await all_archived(site)
+    await site.elect()
+    assert not site.current.leader.engine.state.changes
+    assert await answers(site, changes) == before
+    assert [await site.approve(change.commit) for change in changes] == changes
+    assert await site.approve(merged.commit, "second key") == merged
+    assert await site.ask(lambda desk: desk.withdraw(withdrawn.id)) == withdrawn
+    with pytest.raises(Conflict, match="use a new key"):
+        await site.approve(site.host.change("B"), failed.key)
+    with pytest.raises(Conflict, match="it is merged"):
+        await site.ask(lambda desk: desk.withdraw(merged.id))
+    with pytest.raises(NotFound):
+        await site.change(4)
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_after_may_name_an_archived_change(site):
+    await site.elect()
+    changes = await three_endings(site)
+    await all_archived(site)
+    children = [await site.approve(site.host.change(f"C{each.id}"), after=each.id) for each in changes]
+    verdicts = [await site.verdict(child.id) for child in children]
+    assert [(each.id, each.state, each.reason) for each in verdicts] == [
+        (4, "merged", None),
+        (5, "failed", "parent"),
+        (6, "failed", "parent"),
+    ]
+    await site.check()
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+@pytest.mark.parametrize("when", ["before", "after"])
+@pytest.mark.parametrize("step", ["put", "store archived", "save_snapshot", "trim"])
+async def test_a_leader_that_dies_while_tidying_loses_nothing(site, when, step):
+    site.configure("retention", records=5)
+    old = await site.elect(trap := Trap(f"{when} {step}"))
+    async with asyncio.TaskGroup() as tasks:
+        ended = tasks.create_task(three_endings(site))
+        # Whatever the timing of the first snapshots, a later one reaches the trap.
+        tidying = tasks.create_task(until_archived(site, ended))
+        await until(lambda: trap.sprung)
+        tidying.cancel()
+        await old.kill()
+        await site.elect()
+        await site.ask(lambda desk: desk.resume())
+    changes = ended.result()
+    await all_archived(site)
+    assert [change.state for change in changes] == ["merged", "failed", "withdrawn"]
+    assert [await site.approve(change.commit) for change in changes] == changes
+    await site.check()
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_retention_drops_old_records_and_builds_but_no_verdict(site):
+    site.configure("retention", records=5, builds=1)
+    await site.elect()
+    merged, failed, withdrawn = await three_endings(site)
+    await site.verdict((await site.approve(site.host.change("B"))).id)
+    await all_archived(site)
+    await site.elect()
+    assert (await site.ask(lambda desk: desk.events(0, 10))).events[0]["index"] > 20
+    stories = await answers(site, [merged, failed, withdrawn])
+    assert [[build.id for build in story.builds] for story in stories] == [[merged.build], [failed.build], []]
+    assert stories[1].builds[0].ahead == [merged.id]
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_the_stored_state_is_the_live_one(site):
+    leader = await site.elect()
+    await three_endings(site)
+    await all_archived(site)
+    site.farm.held = True
+    await site.approve(site.host.change("B"))
+    await until(lambda: site.farm.running)
+    live = leader.leader.engine.state
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        while (stored := await snapshots.load_state(site.store)).index != live.index:
+            await asyncio.sleep(0.05)
+    assert stored == live
+
+
+async def test_a_gap_in_the_record_stops_a_new_leader(site):
+    leader = await site.elect()
+    await three_endings(site)
+    await site.store.trim(leader.term, 20)
+    with pytest.raises(TollgateError, match="lacks records 1 to"):
+        await site.elect()
+
+
+async def test_a_record_of_a_later_format_stops_a_new_leader(site):
+    old = await site.elect()
+    await site.paused()
+    await old.kill()
+    elected = {"type": "elected", "at": 0, "epoch": 1, "leader": "newer", "format": 99}
+    await site.store.append(old.term, len(await site.events()) + 1, [msgspec.json.encode(elected)])
+    with pytest.raises(TollgateError, match="format 99"):
+        await site.elect()
+
+
+async def take_backup(site):
+    backend = await open_backend(site.config)
+    await back_up(backend, site.folder / "backup", lambda _: None)
+    await backend.close()
+
+
+async def go_back_to_backup(site, *traps):
+    await site.use_store(site.folder / "restored.sqlite")
+    backend = await open_backend(site.config)
+    await restore(backend, site.folder / "backup", False, lambda _: None)
+    await backend.close()
+    site.farm.running.clear()
+    # As the election does: the first term learns that the origin has seen a later epoch.
+    first = await site.elect()
+    await asyncio.wait([first.task])
+    too_low = first.task.exception()
+    assert isinstance(too_low, EpochTooLow)
+    return await site.elect(*traps, above_epoch=too_low.epoch)
+
+
+@pytest.mark.parametrize(
+    "crash",
+    [None, "before push fence", "after push fence", "before delete", "after delete", "after store caught_up"],
+)
+async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash):
+    await site.elect()
+    site.farm.held = True
+    known = [await site.approve(site.host.change(name)) for name in ("A", "broken")]
+    await take_backup(site)
+    await site.elect()
+    site.farm.held = False
+    landed = await site.verdict((await site.approve(site.host.change("B"))).id)
+    site.farm.held = True
+    queued = await site.approve(site.host.change("C"))
+    await until(lambda: site.pins == 1)
+    used_builds = set(site.farm.starts)
+
+    restored = await go_back_to_backup(site, trap := Trap(crash or "never"))
+    if crash:
+        await until(lambda: trap.sprung)
+        await restored.kill()
+        await site.elect()
+    states = [(await site.change(change.id)).state for change in (*known, landed, queued)]
+    assert states == ["merged", "withdrawn", "merged", "queued"]
+    assert (await site.approve(landed.commit)).merged_as == landed.merged_as
+    assert f"did not land, and why is lost: {known[1].id}." in await site.paused()
+    site.farm.held = False
+    await site.ask(lambda desk: desk.resume())
+    assert (await site.verdict(queued.id)).build not in used_builds
+    assert (await site.approve(site.host.change("D"))).id > queued.id
+    await site.check()
+    assert site.titles() == ["A", "B", "C", "D"]
+
+
+@pytest.mark.parametrize("together", [False, True])
+async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_restore(site, together):
+    await site.elect()
+    await site.ask(lambda desk: desk.pause("hold"))
+    await take_backup(site)
+    await site.elect()
+    await site.ask(lambda desk: desk.changes())
+    bottom = site.host.change("A")
+    approvals = site.approve(bottom), site.approve(site.host.change("B", parent=bottom))
+    parent, child = await asyncio.gather(*approvals) if together else [await each for each in approvals]
+    await site.ask(lambda desk: desk.withdraw(parent.id))
+    await until(lambda: site.pins == 1)
+    await go_back_to_backup(site)
+    await site.ask(lambda desk: desk.resume())
+    assert (await site.verdict(child.id)).reason == "parent"

@@ -1,0 +1,161 @@
+"""What may happen between a pass and its record as merged."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
+from tollgate.coordinator import desk
+from tollgate.errors import Conflict
+from tollgate.git.mirror import PINS
+
+REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
+
+
+async def until_paused(site, words):
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        while words not in (await site.paused() or ""):
+            await asyncio.sleep(0.02)
+
+
+async def about_to_push(site, name="A"):
+    await site.elect(trap := Trap("before push main", alone=True))
+    change = await site.approve(site.host.change(name))
+    await until(lambda: trap.sprung)
+    return change, trap
+
+
+async def test_a_withdrawal_during_a_push_is_refused_once_the_push_succeeds(site):
+    change, trap = await about_to_push(site)
+    withdrawal = asyncio.create_task(site.current.desk.withdraw(change.id))
+    await asyncio.sleep(0.1)
+    trap.go_on.set()
+    with pytest.raises(Conflict):
+        await withdrawal
+    assert (await site.verdict(change.id)).state == "merged"
+
+
+async def test_a_withdrawal_is_refused_while_the_outcome_of_a_push_stays_unknown(site, monkeypatch):
+    monkeypatch.setattr(desk, "LANDING_SECONDS", 0.1)
+    change, _ = await about_to_push(site)
+    with pytest.raises(Conflict, match="being pushed"):
+        await site.current.desk.withdraw(change.id)
+
+
+async def test_a_withdrawal_that_a_new_leader_acknowledged_beats_the_old_leaders_push(site):
+    await site.elect(trap := Trap("before push main"))
+    old, change = site.current, asyncio.create_task(site.approve(site.host.change("A")))
+    await until(lambda: trap.sprung)
+    site.configure("queue", min_workers=1000)
+    await site.elect()
+    id = (await change).id
+    assert (await site.ask(lambda desk: desk.withdraw(id))).state == "withdrawn"
+    trap.go_on.set()
+    await until(lambda: old.checkpoints.tried["push main"])
+    await old.wake()
+    assert site.titles() == []
+    await site.check()
+
+
+async def test_a_push_from_outside_just_before_the_landing_is_not_overwritten(site):
+    change, trap = await about_to_push(site)
+    site.host.set_main(site.host.change("X"))
+    trap.go_on.set()
+    landed = await site.verdict(change.id)
+    assert site.titles() == ["X", "A"]
+    assert (await site.ask(lambda desk: desk.build(landed.build))).base == site.host.git("rev-parse", "main^")
+    await site.check()
+
+
+@pytest.mark.parametrize("outsider", ["pushes", "rewinds"])
+async def test_the_fence_and_not_main_says_whether_an_unrecorded_push_happened(site, outsider):
+    old = await site.elect(trap := Trap("after push main"))
+    change = asyncio.create_task(site.approve(site.host.change("A")))
+    await until(lambda: trap.sprung)
+    await old.kill()
+    pushed = site.host.main
+    site.host.set_main(site.host.change("X", parent=pushed) if outsider == "pushes" else site.host.first)
+    await site.elect()
+    assert (await site.verdict((await change).id)).merged_as == pushed
+    await site.verdict((await site.approve(site.host.change("B"))).id)
+    assert site.titles() == (["A", "X", "B"] if outsider == "pushes" else ["B"])
+
+
+async def test_a_refused_push_pauses_with_the_hosts_words_and_frees_the_change(site):
+    await site.elect()
+    hook = site.host.hook("pre-receive", REFUSE_MAIN)
+    first, second = [await site.approve(site.host.change(name)) for name in "AB"]
+    await until_paused(site, "main is protected")
+    await site.ask(lambda desk: desk.withdraw(first.id))
+    hook.unlink()
+    await site.verdict(second.id)
+    await site.check()
+    assert site.titles() == ["B"]
+
+
+async def test_pins_that_the_host_will_not_delete_do_not_block_landing(site):
+    await site.elect()
+    site.host.hook("pre-receive", f"grep -q ' {'0' * 40} {PINS}' && exit 1; exit 0")
+    for name in "AB":
+        assert (await site.verdict((await site.approve(site.host.change(name))).id)).state == "merged"
+    assert site.pins == 2
+
+
+async def test_an_origin_that_is_away_across_a_failover_costs_no_approval_and_no_build(site):
+    old = await site.elect()
+    site.farm.held = True
+    changes = [await site.approve(site.host.change(name)) for name in "AB"]
+    await until(lambda: len(site.farm.running) == 3)
+    await old.kill()
+    away = site.host.path.rename(site.folder / "away")
+    await site.elect()
+    site.farm.held = False
+    await until_paused(site, "can't fetch")
+    assert (await site.change(changes[0].id)).state == "queued"
+    away.rename(site.host.path)
+    await site.verdict(changes[1].id)
+    await site.check()
+    assert (site.titles(), len(site.farm.starts)) == (["A", "B"], 3)
+
+
+async def test_a_queued_commit_that_an_outsider_pushes_is_merged_once(site):
+    await site.elect()
+    site.farm.held = True
+    first, second = [await site.approve(site.host.change(name)) for name in "AB"]
+    site.host.set_main(second.commit)
+    assert "outside" in (await site.verdict(second.id)).note
+    site.farm.held = False
+    await site.verdict(first.id)
+    await site.check()
+    assert site.titles() == ["B", "A"]
+
+
+async def test_a_main_that_is_replaced_by_another_history_lands_nothing_old(site):
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    site.host.set_main(stranger := site.host.commit(None, {"other": "history"}))
+    assert (await site.verdict(change.id)).reason == "conflict"
+    assert site.host.main == stranger
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_a_new_leader_lands_a_stack_on_passes_that_it_never_merged(site, method):
+    site.configure("repo", merge_method=method)
+    old, host = await site.elect(), site.host
+    bottom = host.commit(host.first, {"src/A.txt": "one\n"})
+    await site.verdict((await site.approve(bottom)).id)
+    await site.ask(lambda desk: desk.pause("hold"))
+    middle = host.commit(bottom, {"src/A.txt": "two\n"})
+    changes = [
+        await site.approve(commit) for commit in (middle, host.commit(middle, {"src/A.txt": "three\n"}))
+    ]
+    await until(lambda: not old.leader.engine.state.live_builds)
+    starts = len(site.farm.starts)
+    await site.paused()
+    await old.kill()
+    await site.elect()
+    await site.ask(lambda desk: desk.resume())
+    await site.verdict(changes[-1].id)
+    await site.check()
+    assert (host.git("show", "main:src/A.txt"), len(site.farm.starts)) == ("three", starts)
