@@ -280,3 +280,15 @@ def test_a_clock_that_jumps_does_not_put_off_a_retry(gate, jump):
     gate.wait(30)
     gate.expect(merged="A", queued="B")
     gate.passes("AB")
+
+
+def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_machine(begin):
+    gate = begin(shards=1, machines=2)
+    gate.approve("A")
+    gate.hangs("A")
+    gate.hangs("A")
+    gate.fails("")
+    gate.passes("")
+    gate.origin.patches["A"].effect = "hangs"
+    gate.play()
+    gate.expect(failed="A")

@@ -12,6 +12,7 @@ from tollgate.core.state import State
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3
 MAX_RETRY_SECONDS = 30.0
+AVOIDED_MACHINES = 2
 
 
 class Ledger:
@@ -72,7 +73,8 @@ class Ledger:
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
         machines = (other.lost_machine or hung_machine(other) for other in self.state.builds_of(candidate))
-        avoid = tuple(sorted({machine for machine in machines if machine}))
+        # Only the latest: once every machine is to be avoided, the same one may get each try.
+        avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
         self.effects.append(
             Dispatch(build.id, candidate.tree, build.shards, build.attempt, build.priority, avoid)
         )
