@@ -42,6 +42,17 @@ def test_every_key_is_documented(page):
     assert not KEYS - set(re.findall(r"\w+", page.read_text()))
 
 
+def test_a_path_starts_from_the_files_directory_and_a_url_is_left_alone(tmp_path):
+    for url, expected in [("repo.git", str(tmp_path / "repo.git")), ("git@host:a/b.git", "git@host:a/b.git")]:
+        (tmp_path / "file").write_text(LEAST.replace("/srv/repo.git", url))
+        assert load_config(tmp_path / "file").repo.url == expected
+
+
+def test_a_committer_that_git_would_refuse_is_refused_at_once():
+    with pytest.raises(TollgateError, match="committer_name"):
+        parse_config(LEAST, "file", {"repo": {"committer_name": ""}})
+
+
 def test_a_file_saved_on_windows_reads_the_same(tmp_path):
     (tmp_path / "unix").write_text(LEAST)
     (tmp_path / "windows").write_bytes(LEAST.replace("\n", "\r\n").encode("utf-8-sig"))

@@ -17,6 +17,8 @@ Count = Annotated[int, Meta(ge=1)]
 Seconds = Annotated[float, Meta(gt=0, le=10**9)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Url = Annotated[str, Meta(pattern=r"^https?://[^/\s]+\Z")]
+# What git takes as a name or an address.
+Identity = Annotated[str, Meta(pattern=r"^\w[^<>\n\x00]*\Z")]
 Overrides = Mapping[str, Mapping[str, object]]
 
 SQLITE_FILE = "store.sqlite"
@@ -33,8 +35,8 @@ class Repo(Section, frozen=True, kw_only=True):
     dry_run: bool = False
     poll_seconds: Seconds = 1.0
     timeout_seconds: Seconds = 60.0
-    committer_name: str = "Tollgate"
-    committer_email: str = "tollgate@localhost"
+    committer_name: Identity = "Tollgate"
+    committer_email: Identity = "tollgate@localhost"
 
 
 class Job(Section, frozen=True, kw_only=True):
@@ -161,6 +163,13 @@ class Config(Section, frozen=True, kw_only=True):
         return hashlib.sha256(msgspec.json.encode(self.jobs, order="sorted")).hexdigest()[:16]
 
 
+def resolve_repo(repo: str, folder: Path = Path()) -> str:
+    """A path is made absolute, since the gate's processes run elsewhere. A URL stays as it is."""
+    if ":" in repo.partition("/")[0] or repo[:1] in ("", "-", "/"):
+        return repo
+    return str((folder / Path(repo).expanduser()).resolve())
+
+
 def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
     """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
     try:
@@ -194,6 +203,7 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
     }
     return msgspec.structs.replace(
         config,
+        repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder)),
         security=msgspec.structs.replace(config.security, **files),
         cluster=msgspec.structs.replace(config.cluster, sqlite_file=str(folder / config.cluster.sqlite_file)),
     )

@@ -22,12 +22,6 @@ class Finding(Struct):
     detail: str
 
 
-def resolve_repo(repo: str) -> str:
-    """A path is made absolute, since the gate's processes run elsewhere. A URL stays as it is."""
-    is_url = ":" in repo.partition("/")[0]
-    return repo if is_url or repo.startswith("-") else str(Path(repo).expanduser().resolve())
-
-
 async def check_jobs(config: Config) -> str:
     for job in config.jobs:
         runner_named(job.runner)

@@ -14,7 +14,7 @@ import msgspec
 from tollgate import preflight
 from tollgate.cli.options import FOLDER, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import SQLITE_FILE, Config, Queue, load_config, parse_config
+from tollgate.config import SQLITE_FILE, Config, Queue, load_config, parse_config, resolve_repo
 from tollgate.errors import TollgateError
 from tollgate.git.command import redact
 from tollgate.local.cluster import LocalCluster, Report
@@ -25,6 +25,8 @@ from tollgate.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
 
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
+# Beyond this, processes of their own would cost many GiB.
+MOST_WORKER_PROCESSES = 500
 COUNT = click.IntRange(1, 50_000)
 
 
@@ -49,7 +51,7 @@ COUNT = click.IntRange(1, 50_000)
 @click.option(
     "--workers-per-machine", type=COUNT, help="Workers that share a cache.  [default: a quarter, up to 12]"
 )
-@click.option("--nodes-per-process", type=COUNT, help="Raise it for thousands of workers.  [default: 1]")
+@click.option("--nodes-per-process", type=COUNT, help="[default: 1, or 12 beyond 500 workers]")
 @json_option
 def up(
     folder: Path,
@@ -126,7 +128,7 @@ def _configuration(
     config_file: Path | None, repo: str | None, job: str | None, shards: int | None, policy: str | None
 ) -> Config:
     """The file's settings, with the options laid over them."""
-    options = {"repo": {"url": repo and preflight.resolve_repo(repo)}, "queue": {"policy": policy}}
+    options = {"repo": {"url": repo and resolve_repo(repo)}, "queue": {"policy": policy}}
     overrides: dict[str, Any] = {name: _given(values) for name, values in options.items()}
     overrides["jobs"] = _given({"command": job, "shards": shards})
     if config_file:
@@ -138,11 +140,17 @@ def _configuration(
 
 def _shape(old: Shape | None, config: Config, sizes: dict[str, Any]) -> Shape:
     needed = max(config.shards, config.queue.min_workers or 0)
-    if old is None:
-        workers = sizes["workers"] or max(4, needed)
+    workers = sizes["workers"] or (old.workers if old else max(4, needed))
+    crowded = workers > MOST_WORKER_PROCESSES
+    shape = old or Shape()
+    if old is None or crowded != (old.workers > MOST_WORKER_PROCESSES):
         # Several machines, since a timeout counts only once it has repeated on another.
-        old = Shape(workers=workers, workers_per_machine=min(max(1, workers // 4), 12))
-    shape = msgspec.structs.replace(old, **_given(sizes))
+        per_machine = min(max(1, workers // 4), 12)
+        sizes = {
+            "workers_per_machine": per_machine,
+            "nodes_per_process": per_machine if crowded else 1,
+        } | _given(sizes)
+    shape = msgspec.structs.replace(shape, **_given(sizes) | {"workers": workers})
     if shape.workers < needed:
         raise TollgateError(f"nothing can merge with fewer than {needed} workers: raise --workers")
     return shape

@@ -1,5 +1,6 @@
 """The entry point. A command's module is imported only when it runs, so clients start fast."""
 
+import gc
 import importlib
 from typing import Any
 
@@ -56,7 +57,11 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in MODULES:
             return None
+        # What imports make is never garbage, and searching it takes a good part of a short command's time.
+        gc.disable()
         module = importlib.import_module(f"tollgate.cli.{MODULES[cmd_name]}")
+        gc.freeze()
+        gc.enable()
         command: click.Command = getattr(module, cmd_name)
         return command
 
@@ -70,7 +75,7 @@ class LazyGroup(click.Group):
             return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click ends quietly, as `tollgate logs | head` needs.
-        except (TollgateError, OSError) as error:
+        except (TollgateError, OSError, UnicodeEncodeError) as error:
             from tollgate.cli.output import one_line
 
             raise click.ClickException(one_line(error)) from None

@@ -16,10 +16,10 @@ from yarl import URL
 
 from tollgate.cli.options import FOLDER, config_option, json_option
 from tollgate.cli.output import print_json, print_table, say
-from tollgate.config import Config, load_config, parse_config
+from tollgate.config import Config, load_config, parse_config, resolve_repo
 from tollgate.errors import TollgateError
 from tollgate.net import is_loopback
-from tollgate.preflight import check_all, resolve_repo
+from tollgate.preflight import check_all
 from tollgate.process import log_to_stderr
 from tollgate.tokens import create_tokens
 
@@ -89,7 +89,7 @@ def init(
     create_tokens(folder / "tokens")
     # The URL of the origin may hold a password.
     path.touch(mode=0o600)
-    path.write_text(document.as_string())
+    path.write_text(document.as_string(), encoding="utf-8")
     say(f"Wrote {path}, {folder / 'tokens'}{' and the certificates' if tls else ''}. Start these:")
     print_table(["host", "command"], _start_commands(load_config(path), path))
 

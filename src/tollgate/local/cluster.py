@@ -34,6 +34,7 @@ class LocalCluster:
         self.folder = folder
         self.manifest = manifest
         self._wiring = wiring
+        self._starting = asyncio.Lock()
 
     @classmethod
     def create(
@@ -143,22 +144,22 @@ class LocalCluster:
 
     async def start(self, nodes: Iterable[Node]) -> None:
         """Starts the processes of those that have none, and does not wait for them to serve."""
-        config = self.config
-        hosts = [hosted for hosted in self._hosts(nodes).values() if not self.process(hosted[0])]
-        if not hosts:
-            return
-        launches = []
-        for hosted in hosts:
-            arguments = layout.command(self.folder, config, hosted)
-            if hosted[0].role == "store" and not self.manifest.formed:
-                arguments.append("--init")
-            launches.append(processes.Launch(self._wiring.launcher(hosted[0]), arguments, hosted[0].log))
-        # No `await` from here on: a cancellation must not leave processes that the manifest does not know.
-        for hosted, pid in zip(hosts, processes.spawn(launches), strict=True):
-            born, settings = processes.birth(pid), self._settings(config, hosted)
-            for node in hosted:
-                node.pid, node.born, node.settings = pid, born, settings
-        self.manifest.write(self.folder)
+        async with self._starting:
+            config = self.config
+            hosts = [hosted for hosted in self._hosts(nodes).values() if not self.process(hosted[0])]
+            if not hosts:
+                return
+            launches = [self._launch(config, hosted) for hosted in hosts]
+            spawning = asyncio.create_task(asyncio.to_thread(processes.spawn, launches))
+            try:
+                await asyncio.shield(spawning)
+            finally:
+                # Even when cancelled: `down` finds only the processes that the manifest knows.
+                for hosted, pid in zip(hosts, await spawning, strict=True):
+                    born, settings = processes.birth(pid), self._settings(config, hosted)
+                    for node in hosted:
+                        node.pid, node.born, node.settings = pid, born, settings
+                self.manifest.write(self.folder)
 
     async def stop(self, nodes: Iterable[Node]) -> None:
         await processes.terminate(self._processes(nodes))
@@ -219,6 +220,12 @@ class LocalCluster:
 
     def _processes(self, nodes: Iterable[Node]) -> list[psutil.Process]:
         return list(filter(None, map(self.process, {node.host: node for node in nodes}.values())))
+
+    def _launch(self, config: Config, hosted: list[Node]) -> processes.Launch:
+        arguments = layout.command(self.folder, config, hosted)
+        if hosted[0].role == "store" and not self.manifest.formed:
+            arguments.append("--init")
+        return processes.Launch(self._wiring.launcher(hosted[0]), arguments, hosted[0].log)
 
     def _settings(self, config: Config, hosted: list[Node]) -> str:
         """A digest of all that the process reads when it starts."""

@@ -18,6 +18,7 @@ from tollgate.supervisor import fork
 
 def become(launcher: list[str], arguments: list[str], log: str) -> None:
     os.setsid()
+    os.chdir("/")
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), 1)
     os.dup2(1, 2)
