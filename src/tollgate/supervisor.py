@@ -10,7 +10,10 @@ import time
 import traceback
 from collections.abc import Callable, Mapping
 
+import structlog
+
 from tollgate.errors import TollgateError
+from tollgate.process import log_to_stderr
 
 # A child's exit status when it refuses its settings. Starting it again would not help.
 REFUSED = 78
@@ -56,6 +59,7 @@ def supervise(children: Mapping[str, Callable[[], None]]) -> None:
         return fork(child)
 
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    log_to_stderr()
     gc.freeze()
     running: dict[int, str] = {}
     try:
@@ -66,7 +70,7 @@ def supervise(children: Mapping[str, Callable[[], None]]) -> None:
             for name, status in _reap(running):
                 if status == REFUSED:
                     raise TollgateError(f"{name} can't run, for the reason above")
-                print(f"{name} ended with status {status}", file=sys.stderr)
+                structlog.get_logger().warning("starting a worker again", node=name, status=status)
     finally:
         os.close(held_end)
         deadline = time.monotonic() + STOP_SECONDS

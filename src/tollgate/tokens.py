@@ -1,4 +1,4 @@
-"""Bearer tokens: one file per right, one token per line.
+"""Bearer tokens: one file per right, one token per line. `#` starts a comment.
 
 A process presents the first line and accepts any. Files are read again when they change, so a token
 is rotated by adding the new one everywhere, moving it to the top, and deleting the old one.
@@ -35,7 +35,8 @@ class Forbidden(TollgateError):
 class Tokens:
     def __init__(self, folder: str | Path) -> None:
         self._folder = Path(folder)
-        self._cache: dict[str, tuple[tuple[int, int], list[str]]] = {}
+        self._cache: dict[str, tuple[tuple[int, ...], list[str]]] = {}
+        self._own: dict[str, str] = {}
 
     def lines(self, name: str) -> list[str]:
         path = self._folder / name
@@ -43,15 +44,21 @@ class Tokens:
             stat = path.stat()
         except FileNotFoundError:
             return []
-        version = (stat.st_mtime_ns, stat.st_size)
+        version = (stat.st_ino, stat.st_mtime_ns, stat.st_size)
         if name not in self._cache or self._cache[name][0] != version:
-            self._cache[name] = (version, path.read_text(encoding="utf-8-sig").split())
+            lines = (
+                line.partition("#")[0].strip() for line in path.read_text(encoding="utf-8-sig").splitlines()
+            )
+            self._cache[name] = (version, list(filter(None, lines)))
         return self._cache[name][1]
 
     def own(self, name: str) -> str:
-        if not (lines := self.lines(name)):
+        # A file may be empty for a moment while an editor saves it.
+        if lines := self.lines(name):
+            self._own[name] = lines[0]
+        if name not in self._own:
             raise TollgateError(f"{self._folder / name} is missing or empty: put the {name} token there")
-        return lines[0]
+        return self._own[name]
 
     def header(self, right: Right) -> dict[str, str]:
         return {"Authorization": f"Bearer {self.own(right)}"}

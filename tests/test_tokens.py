@@ -1,0 +1,35 @@
+import pytest
+
+from tollgate.errors import TollgateError
+from tollgate.tokens import Tokens, Unauthorized, create_tokens
+
+
+def test_a_comment_or_a_token_that_was_commented_out_opens_nothing(tmp_path):
+    (tmp_path / "admin").write_text("# rotated in May\n\nnew  # the release bot\r\n#old\n")
+    tokens = Tokens(tmp_path)
+
+    assert (tokens.own("admin"), tokens.require("Bearer new", "admin")) == ("new", "admin")
+    for shown in ("#", "May", "old", "#old", "bot", ""):
+        with pytest.raises(Unauthorized):
+            tokens.require(f"Bearer {shown}", "admin")
+
+
+def test_an_emptied_file_accepts_nobody_but_does_not_stop_its_process(tmp_path):
+    create_tokens(tmp_path)
+    tokens = Tokens(tmp_path)
+    token = tokens.own("cluster")
+
+    (tmp_path / "cluster").write_text("")
+
+    assert tokens.own("cluster") == token
+    with pytest.raises(Unauthorized):
+        tokens.require(f"Bearer {token}", "cluster")
+    with pytest.raises(TollgateError, match="missing or empty"):
+        Tokens(tmp_path).own("cluster")
+
+
+def test_new_tokens_are_private_and_replace_none(tmp_path):
+    (tmp_path / "admin").write_text("kept\n")
+    create_tokens(tmp_path)
+    assert Tokens(tmp_path).own("admin") == "kept"
+    assert (tmp_path / "worker").stat().st_mode & 0o777 == 0o600
