@@ -1,6 +1,6 @@
 """Plays a workload on the production gate and policy, in virtual time.
 
-Git, the workers and the faults are models. Merges, pushes and messages take no time.
+Git, the workers and the faults are models. Merges, pushes and messages take no time, but for `Delays`.
 """
 
 import heapq
@@ -10,6 +10,7 @@ import random
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -29,13 +30,22 @@ from tollgate.lab.workload import Approve, Event, Fault, OutsidePush, Withdraw, 
 from tollgate.policy.base import MakePolicy
 from tollgate.policy.registry import POLICIES
 
-FAILOVER_SECONDS = 3.0
 REPLICAS = 3
 RECORDS_BETWEEN_ARCHIVES = 20_000
 # A run is given up after so many run lengths with no event and no verdict.
 PATIENCE_RUNS = 100
 
 Action = Callable[[], None]
+
+
+class Delays(NamedTuple):
+    """In the workload's seconds. A cluster that plays it 60 times as fast has delays 60 times as long."""
+
+    failover: float = 3.0
+    # For each merge. They are made one at a time.
+    merge: float = 0.0
+    # The mean time from a shard's placement to the start of its job.
+    checkout: float = 0.0
 
 
 def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool = False) -> Config:
@@ -47,8 +57,14 @@ def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool =
 
 
 class Simulation:
-    def __init__(self, workload: Workload, config: Config, make_policy: MakePolicy | None = None) -> None:
-        self.workload, self.config = workload, config
+    def __init__(
+        self,
+        workload: Workload,
+        config: Config,
+        make_policy: MakePolicy | None = None,
+        delays: Delays | None = None,
+    ) -> None:
+        self.workload, self.config, self._delays = workload, config, delays or Delays()
         self._make_policy = make_policy or POLICIES[config.queue.policy]
         self.git = ModelGit(workload)
         self.pool = ModelPool(Truth(workload), self.git)
@@ -60,6 +76,9 @@ class Simulation:
         self.names: dict[int, str] = {}
         self.builds_lost = 0
         self.failovers = 0
+        self.merges = 0
+        self._merging: set[int] = set()
+        self._merger_free_at = 0.0
         # Called with each record as it is stored.
         self.on_record: Callable[[r.Record], None] = lambda record: None
         self._agenda: list[tuple[float, int, Action]] = []
@@ -94,7 +113,7 @@ class Simulation:
             violations=len(self.referee.violations),
             workers_leaked=0 if self.referee.queue else self.pool.busy,
             builds_lost=self.builds_lost,
-            failover_seconds=FAILOVER_SECONDS if self.failovers else 0.0,
+            failover_seconds=self._delays.failover if self.failovers else 0.0,
         )
 
     def _at(self, time: float, action: Action) -> None:
@@ -135,7 +154,8 @@ class Simulation:
         for run in started:
             gate.build_started(self.now, run.order.build, run.seats)
             for result in run.results:
-                self._at(self.now + result.seconds, partial(self._end_shard, run, result.shard))
+                checkout = self._delays.checkout * self._random.expovariate(1)
+                self._at(self.now + checkout + result.seconds, partial(self._end_shard, run, result.shard))
         if started or any(not isinstance(effect, Release | Dispatch) for effect in ready.effects):
             self._wake_at = self.now
         elif ready.wake_at is not None:
@@ -169,18 +189,26 @@ class Simulation:
 
     def _assemble(self, id: int) -> None:
         candidates, path = self.gate.state.candidates, []
-        while (candidate := candidates[id]).tree is None:
-            if candidate.broken or candidate.parent is None or candidate.change is None:
-                return
-            path.append((candidate.id, self.names[candidate.change]))
+        while (candidate := candidates[id]).tree is None and id not in self._merging and candidate.parent:
+            path.append(id)
             id = candidate.parent
-        tree = self.git.trees[candidate.tree]
-        for id, name in reversed(path):
-            if paths := self.git.conflicts(tree, name):
-                self.gate.conflicted(self.now, id, paths)
+        self._merging.update(path)
+        self._merger_free_at = max(self.now, self._merger_free_at) + len(path) * self._delays.merge
+        self._at(self._merger_free_at, partial(self._tell, partial(self._merge, path[::-1])))
+
+    def _merge(self, path: list[int]) -> None:
+        candidates = self.gate.state.candidates
+        self._merging.difference_update(path)
+        for candidate in filter(None, map(candidates.get, path)):
+            parent = candidates.get(candidate.parent or 0)
+            if candidate.broken or parent is None or parent.tree is None:
                 return
-            tree = self.git.merge(tree, name)
-            self.gate.assembled(self.now, id, tree.hash)
+            self.merges += 1
+            tree, name = self.git.trees[parent.tree], self.names[candidate.change or 0]
+            if paths := self.git.conflicts(tree, name):
+                self.gate.conflicted(self.now, candidate.id, paths)
+            else:
+                self.gate.assembled(self.now, candidate.id, self.git.merge(tree, name).hash)
 
     def _push(self, landing: Landing) -> None:
         if self._down["git"] or landing.base != self.git.main:
@@ -248,7 +276,7 @@ class Simulation:
         match fault.target:
             case "leader":
                 self.failovers += 1
-                self._take_down("election", 1, self.now + FAILOVER_SECONDS)
+                self._take_down("election", 1, self.now + self._delays.failover)
                 self._take_down("coordinator", 1, back_at)
             case "standby":
                 self._take_down("coordinator", fault.victims(REPLICAS - 1), back_at)

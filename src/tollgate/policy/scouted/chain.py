@@ -5,16 +5,20 @@ from dataclasses import dataclass, field
 
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
-from tollgate.policy.scouted.blame import Blame
+from tollgate.policy.scouted.blame import Blame, Charge
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.exposure import Exposure
 from tollgate.policy.scouted.rates import Rates
 
 # How likely its prefix must be for a change's own build to start: after scouts have begun on it, and
 # instead of them. Scouts are built on the longest prefix that is as likely as `SOLID`.
-LIKELY, SURE, SOLID = 0.4, 0.7, 0.9
+LIKELY, SURE, SOLID = 0.4, 0.7, 0.99
 # A change leaves the chain at the first of these chances of failing, and is back at the second.
-PIN, UNPIN = 0.7, 0.35
+PIN, UNPIN = 0.8, 0.4
+# Of several that could explain a sure failure, the likeliest leaves from this chance.
+BEST_GUESS = 0.3
+# From this chance of being wrong about a change, it is tried alone.
+DOUBT = 0.1
 
 
 @dataclass(slots=True)
@@ -58,24 +62,34 @@ def lay_chain(
     state, break_rate = planner.state, rates.break_rate
     chain = Chain(state.root, evidence.merged)
     tip: Candidate | None = state.root
-    members, risks, doubts, opening = evidence.merged, 0.0, 0.0, True
+    members, opening = evidence.merged, True
+    risks = doubts = passing_doubts = 0.0
     # Scouts go ahead of the window, so that changes enter it with their evidence.
     for position, id in enumerate(state.queue[: 2 * window]):
         change, owner = state.changes[id], id - evidence.offset
         bit = 1 << owner
         unseen = bool(exposure.unseen & bit)
-        likely = math.exp(-risks) * (1 - doubts) >= (SURE if unseen else LIKELY)
+        likely = math.exp(-risks) * (1 - passing_doubts) >= (SURE if unseen else LIKELY)
         opening = opening and position < window and likely and not planner.spent
         candidate = tip and (planner.extend(tip, change) if opening else state.child(tip, id))
-        chance = _chance(planner, evidence, blame, rates, change, candidate, members)
-        suspect = chance >= (UNPIN if id in suspected else PIN)
+        chance, charge = _certainty(planner, evidence, rates, change, candidate, members), None
+        if chance is None and owner in blame.charges:
+            chance, charge = blame.chance(owner, members), blame.strongest(owner)
+            if candidate and state.passed(candidate):
+                chance, charge = None, None
+        chance = chance or 0.0
+        suspect = _is_suspect(chance, blame.charges[owner], id in suspected) if charge else chance == 1
         risk = 0.0 if suspect else break_rate * (1.0 if unseen else exposure.hidden.get(owner, 0.0))
         risks += risk
-        doubts += 1 - chance if suspect else chance
+        if charge:
+            doubt = 1 - chance if suspect else chance
+            doubts += doubt
+            # Results that are about to come are waited for. Otherwise the best guess beats idling.
+            passing_doubts += 0 if charge.ripe else doubt
+            if charge.ripe and doubt > DOUBT:
+                chain.doubtful.append(change)
         if candidate:
             chain.links.append(Link(change, position, candidate, chance, suspect, risk, opening))
-        if blame.is_stuck(owner, chance):
-            chain.doubtful.append(change)
         if suspect:
             chain.out |= bit
             chain.suspects[id] = chance
@@ -89,16 +103,23 @@ def lay_chain(
     return chain
 
 
-def _chance(
+def _is_suspect(chance: float, charges: list[Charge], was_suspect: bool) -> bool:
+    """One failure never cuts the chain: the builds on top of it are its free retry."""
+    if not any(len(charge.failures) > 1 and charge.chance > DOUBT for charge in charges):
+        return False
+    leading = chance > BEST_GUESS and any(charge.leading for charge in charges)
+    return leading or chance >= (UNPIN if was_suspect else PIN)
+
+
+def _certainty(
     planner: Planner,
     evidence: Evidence,
-    blame: Blame,
     rates: Rates,
     change: Change,
     candidate: Candidate | None,
     members: int,
-) -> float:
-    """That `change` fails on `members`. What its own candidate has shown outranks all inference."""
+) -> float | None:
+    """1 if `change` is sure to fail on `members`, whatever blame believes."""
     if candidate and candidate.broken:
         return 1.0
     if change.needs and not all(members & evidence.bit(need) for need in change.needs):
@@ -106,11 +127,6 @@ def _chance(
     conflict = evidence.conflicts.get(change.id)
     if conflict is not None and not conflict & ~members and not (candidate and candidate.tree):
         return 1.0
-    owner = change.id - evidence.offset
-    chance = blame.chance(owner, members) if owner in blame.causes else 0.0
-    if candidate and (chance or len(candidate.builds) > 1):
-        if planner.state.passed(candidate):
-            return 0.0
-        if len(planner.failures(candidate)) >= rates.failures_that_prove:
-            return 1.0
-    return chance
+    if candidate and len(candidate.builds) > 1 and not planner.state.passed(candidate):
+        return 1.0 if len(planner.failures(candidate)) >= rates.failures_that_prove else None
+    return None

@@ -5,6 +5,7 @@ the queue, so that sets stay as short as the queue.
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -46,6 +47,8 @@ class Trial:
     failed_in: tuple[int, ...] = ()
     # Whether every shard ran to its end or its own failure.
     complete: bool = False
+    # By shard: the latest failure that it was taken to have got past while it was still running.
+    vouched: dict[int, float] = field(default_factory=dict)
 
     def running(self, shard: int) -> bool:
         return self.live and shard not in self.ends
@@ -67,17 +70,18 @@ class Failure:
     cleared_alone: int = 0
     cleared_with: dict[int, int] = field(default_factory=dict)
     main_cleared: bool = False
+    # The change that surely caused it. Results come late now and then, so only a pass can clear that one.
+    culprit: int = 0
     # The trials that may yet get past it, among those up to the serial `seen`.
-    watch: list[Trial] = field(default_factory=list)
+    watch: deque[Trial] = field(default_factory=deque)
     seen: int = 0
-    # Whether its time, and its being a flake or not, have gone into the rates.
-    timed: bool = False
+    # Whether it has gone into the rates, and as a flake.
     counted: bool = False
     flake: bool = False
 
     def reopen(self) -> None:
         self.owners, self.cleared_alone, self.cleared_with = self.trial.members, 0, {}
-        self.watch, self.seen = [], 0
+        self.watch, self.seen, self.main_cleared = deque(), 0, False
 
     def rule_out(self, witness: Trial) -> None:
         """`witness` got past this failure, so it holds no cause of it."""
@@ -136,11 +140,12 @@ class Evidence:
         """Those that `failure` has not been shown yet."""
         fresh = list(takewhile(lambda trial: trial.serial > failure.seen, reversed(self.trials.values())))
         failure.seen = self._serial
-        return [trial for trial in fresh if trial is not failure.trial]
+        return [trial for trial in reversed(fresh) if trial is not failure.trial]
 
-    def approved(self, change: int, projects: frozenset[str]) -> None:
+    def approved(self, change: int, projects: frozenset[str], oldest: int | None = None) -> None:
+        """`oldest`: the oldest change that was queued when it came, if that was not just now."""
         self.queued |= (bit := self.bit(change))
-        self._arrivals[change] = (lowest(self.queued) + self.offset, projects)
+        self._arrivals[change] = (oldest or lowest(self.queued) + self.offset, projects)
         for project in projects:
             self._in_project[project] = self._in_project.get(project, 0) | bit
 
@@ -163,16 +168,27 @@ class Evidence:
         trial.complete = len(trial.ends) == self.shards
         if result.outcome != "passed":
             trial.failed_in += (result.shard,)
+            if trial.vouched.get(result.shard, -1.0) >= result.seconds:
+                self._reopen(result.shard)
             failure = Failure(trial, Symptom(result.shard, result.test), result.seconds)
             failure.reopen()
             self.failures.setdefault(failure.symptom, []).append(failure)
         return trial
 
-    def stopped(self, build: int, at: float) -> Trial | None:
+    def stopped(self, build: int, at: float, *, lost: bool) -> Trial | None:
         self.planned.pop(build, None)
         if trial := self.trials.get(build):
-            trial.live, trial.stopped = False, at
+            # Nobody knows how far a lost build got.
+            trial.live, trial.stopped = False, trial.started if lost else at
+            for shard in trial.vouched if lost else ():
+                self._reopen(shard)
         return trial
+
+    def _reopen(self, shard: int) -> None:
+        """A build only seemed to have got past failures in this shard: its result was late."""
+        for failure in self.all_failures():
+            if failure.symptom.shard == shard and failure.seen:
+                failure.reopen()
 
     def all_failures(self) -> list[Failure]:
         return [failure for failures in self.failures.values() for failure in failures]
@@ -204,5 +220,6 @@ class Evidence:
         for trial in {*self.trials.values(), *(failure.trial for failure in self.all_failures())}:
             trial.members >>= shift
         for failure in self.all_failures():
+            failure.culprit = 0
             failure.reopen()
         return True

@@ -2,48 +2,75 @@
 
 from tollgate.config import Config
 from tollgate.core import records as r
-from tollgate.core.model import Build, Candidate, Change, ShardResult
+from tollgate.core.main_health import SEARCH
+from tollgate.core.model import Build, Candidate, ShardResult
 from tollgate.core.state import State
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence, Symptom
 from tollgate.policy.scouted.projects import projects_of
 from tollgate.policy.scouted.rates import RUN_HORIZON, VERDICT_HORIZON, Rates
 
+# How far behind the head a new policy looks, and how many changes that did not merge it knows of there.
+RECALLED_IDS, REMEMBERED_DROPS = 4096, 256
+
 
 class Observer:
     def __init__(self, config: Config, state: State, rates: Rates) -> None:
         self._settings, self._state, self._rates = config.queue, state, rates
-        self.evidence = Evidence(config.shards, min(state.queue, default=state.next_change))
+        head = min(state.queue, default=state.next_change)
+        oldest = min((each.change or head for each in state.candidates.values()), default=head)
+        self.evidence = Evidence(config.shards, max(min(oldest, head), head - RECALLED_IDS))
         self._landing = state.landing
         # By candidate. It is only a cache.
         self._members: dict[int, int] = {}
-        for id in sorted(state.queue):
-            self._approved(state.changes[id])
-        self._recall()
+        # When the last result on record came.
+        self.heard_at = 0.0
+        self._recall_changes()
+        self._recall_builds()
 
-    def _recall(self) -> None:
+    def _recall_changes(self) -> None:
+        state, evidence = self._state, self.evidence
+        dropped = {*self._rates.dropped, *(c.id for c in state.changes.values() if c.state != "merged")}
+        for id in range(evidence.offset, state.next_change):
+            change = state.changes.get(id)
+            if change and change.state == "queued":
+                evidence.approved(id, projects_of(change.paths, self._settings), evidence.offset)
+            elif id not in dropped:
+                evidence.merged |= evidence.bit(id)
+
+    def _recall_builds(self) -> None:
         state, evidence = self._state, self.evidence
         builds = [b for id in state.queue for b in state.builds_of(state.changes[id]) if b.job == state.job]
-        failed_main = [b for b in state.builds.values() if b.kind == "main" and b.failure]
-        of_main = {(b.base, b.failure.shard, b.failure.test) for b in failed_main if b.failure}
-        for build in sorted(builds, key=lambda build: build.started_index):
+        # The first change of a chain build was then the head, so all that merged before it is in its base.
+        firsts: dict[str, int] = {}
+        front = 1
+        for build in sorted(builds, key=lambda build: build.id):
+            if build.kind == "chain" and build.why != SEARCH and build.base not in firsts:
+                firsts[build.base] = min(state.members(build), default=0)
+                front = max(front, evidence.bit(firsts[build.base]))
             if build.live or build.started_at is not None:
-                evidence.planned[build.id] = self._members_of(build)
+                evidence.planned[build.id] = self._members_of(build, evidence.merged & (front - 1))
+        for build in sorted(builds, key=lambda build: build.started_index):
             if build.started_at is None:
                 continue
             evidence.started(build.id, build.started_at)
             for result in build.results:
                 evidence.shard_ended(build.id, result)
             if build.ended_at is not None:
-                evidence.stopped(build.id, build.ended_at)
-        for failure in evidence.all_failures():
-            # It is in the rates already.
-            failure.timed = failure.counted = True
-            if (state.builds[failure.trial.build].base, *failure.symptom) in of_main:
-                evidence.forget([failure])
+                evidence.stopped(build.id, build.ended_at, lost=build.state == "lost")
+            self.heard_at = max(self.heard_at, build.ended_at or build.started_at)
+        of_main = {
+            (build.base, failure.shard, failure.test)
+            for build in state.builds.values()
+            if build.kind == "main" and (failure := build.failure)
+        }
+        for each in evidence.all_failures():
+            each.counted = True  # It is in the rates already.
+            if (state.builds[each.trial.build].base, *each.symptom) in of_main:
+                evidence.forget([each])
 
-    def _members_of(self, build: Build) -> int:
-        path, members = [], self.evidence.merged
+    def _members_of(self, build: Build, base: int) -> int:
+        path, members = [], base
         for candidate in self._state.lineage(self._state.candidates[build.candidate], build.base_depth):
             if candidate.id in self._members:
                 members = self._members[candidate.id]
@@ -53,9 +80,11 @@ class Observer:
             members = self._members[candidate.id] = members | self.evidence.bit(candidate.change or 0)
         return members
 
-    def tidy(self) -> None:
-        if self.evidence.tidy():
+    def tidy(self) -> bool:
+        """Returns whether the bits have moved."""
+        if moved := self.evidence.tidy():
             self._members.clear()
+        return moved
 
     def observe(self, record: r.Record, blame: Blame) -> None:
         state, evidence = self._state, self.evidence
@@ -63,15 +92,15 @@ class Observer:
             case r.ShardEnded():
                 self._shard_ended(record.build, record.result, record.at)
             case r.Planned() if build := state.builds.get(record.build):
-                evidence.planned[build.id] = self._members_of(build)
+                evidence.planned[build.id] = self._members_of(build, evidence.merged)
             case r.Started():
                 evidence.started(record.build, record.at)
             case r.BuildEnded():
-                trial = evidence.stopped(record.build, record.at)
+                trial = evidence.stopped(record.build, record.at, lost=record.state == "lost")
                 if trial and record.state == "passed" and record.at > trial.started:
                     self._rates.run.add(record.at - trial.started, RUN_HORIZON)
             case r.Approved() if change := state.changes.get(record.approval.id):
-                self._approved(change)
+                evidence.approved(change.id, projects_of(change.paths, self._settings))
             case r.Conflicted() if candidate := state.candidates.get(record.candidate):
                 self._conflicted(candidate)
             case r.LandingIntended():
@@ -82,9 +111,6 @@ class Observer:
                     self._rates.breaks.add(0, VERDICT_HORIZON)
             case r.Rejected() | r.Withdrawn():
                 self._left(record, blame)
-
-    def _approved(self, change: Change) -> None:
-        self.evidence.approved(change.id, projects_of(change.paths, self._settings))
 
     def _shard_ended(self, build: int, result: ShardResult, at: float) -> None:
         trial = self.evidence.shard_ended(build, result)
@@ -104,6 +130,7 @@ class Observer:
     def _left(self, record: r.Rejected | r.Withdrawn, blame: Blame) -> None:
         evidence, bit = self.evidence, self.evidence.bit(record.change)
         evidence.ended(record.change, merged=False)
+        self._rates.dropped = [*self._rates.dropped[1 - REMEMBERED_DROPS :], record.change]
         build = self._state.builds.get(record.build) if isinstance(record, r.Rejected) else None
         if build and (result := build.failure):
             self._rates.breaks.add(1, VERDICT_HORIZON)
@@ -112,4 +139,6 @@ class Observer:
             if result.test:
                 self._rates.defect_showed([failure.seconds for failure in its_own])
             evidence.forget(its_own)
-        evidence.forget(blame.against(record.change - evidence.offset))
+        charge = blame.strongest(record.change - evidence.offset)
+        if charge and charge.chance > 0.5:
+            evidence.forget(charge.failures)

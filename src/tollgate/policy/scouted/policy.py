@@ -1,5 +1,7 @@
 """The scouted chain. Each pass weighs the evidence, lays the chain out, and starts what is missing."""
 
+import math
+
 import msgspec
 
 from tollgate.config import Config
@@ -9,7 +11,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.state import State
 from tollgate.policy.base import Memory
 from tollgate.policy.front import cancel_other_futures, land_front
-from tollgate.policy.scouted.blame import Blame, Inquiry
+from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.builds import Staffing, deciding_build
 from tollgate.policy.scouted.chain import Chain, lay_chain
 from tollgate.policy.scouted.exposure import measure_exposure
@@ -19,11 +21,11 @@ from tollgate.policy.scouted.scouts import Scouts
 from tollgate.policy.scouted.window import Window
 
 # A long queue is planned this often in a run's time, and a short one at every event too.
-PASSES_PER_RUN, SHORT_QUEUE = 200, 64
+PASSES_PER_RUN, SHORT_QUEUE = 128, 64
 # Spares the leader's processor when runs take next to no time, or their length is not known yet.
 MIN_PAUSE_SECONDS = 0.05
-# The share of a run for which a thinned batch may wait to fill.
-FLUSH = 0.05
+# Shares of a run: for which a thinned batch may wait to fill, and in which late results reach a new leader.
+FLUSH, CATCH_UP = 0.05, 0.1
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
 
 
@@ -40,7 +42,7 @@ class Scouted:
         self._verdicts: dict[int, Build] = {}
         self._cause = "the gate planned afresh"
         self._planned_at: float | None = None
-        self._built_at = 0.0
+        self._began_at, self._built_at = math.inf, 0.0
         self._news = self._unfinished = True
 
     @property
@@ -95,8 +97,13 @@ class Scouted:
 
     def _replan(self, planner: Planner, run: float) -> None:
         evidence, rates, now = self.evidence, self.rates, planner.now
-        self._observer.tidy()
-        blame = self.blame = Inquiry(evidence, rates, run, now, self._state.main_passed).solve()
+        if self._observer.tidy():
+            self.blame = Blame()
+        blame = self.blame
+        # Results that came during a failover may still be on their way. Until then silence proves nothing.
+        self._began_at = min(now, self._began_at)
+        heard = now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)
+        blame.update(evidence, rates, run, heard, self._state.main_passed)
         exposure = measure_exposure(evidence, blame.spoilers(), Hiding(rates, run), now)
         chain = lay_chain(planner, evidence, blame, exposure, rates, self.window, self._suspects)
         self._cut(planner, chain)
@@ -156,8 +163,8 @@ class Scouted:
                 f"Build {failure.trial.build} holds it, and failed{test} in shard {failure.symptom.shard}"
                 f" after {failure.seconds:.0f} s."
             )
-        best = max(self.blame.causes.get(owner, ()), key=lambda cause: cause.chance, default=None)
-        if best and best.partners:
-            names = ", ".join(map(str, self.evidence.ids(best.partners)[-5:]))
+        best = self.blame.strongest(owner)
+        if best and best.cause.partners:
+            names = ", ".join(map(str, self.evidence.ids(best.cause.partners)[-5:]))
             lines.append(f"It may fail only together with another change, such as {names}.")
         return lines

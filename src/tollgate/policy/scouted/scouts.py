@@ -1,6 +1,12 @@
-"""Starts scouts: builds of a few new changes, on the part of the chain that is solid."""
+"""Starts scouts. New changes are gathered into a block, and each joins a few small pools of two kinds.
+
+Bare pools hold nothing else, so little can hide a broken change there. Pools with company are built on the
+solid part of the chain, and add the queued changes in their members' projects, to catch pairs.
+"""
 
 from collections.abc import Sequence
+from itertools import islice
+from typing import NamedTuple
 
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
@@ -9,25 +15,31 @@ from tollgate.policy.scouted.evidence import Evidence, bits
 from tollgate.policy.scouted.pools import design, pools_needed
 
 # New changes are gathered for this share of a run, or until there are this many.
-GATHER, BLOCK = 0.08, 35
+GATHER, BLOCK = 0.08, 28
+# How many pools of each kind a change joins.
+BARE, WITH_COMPANY = 2, 2
 # Of the changes in a subject's projects, only so many of the latest go with it.
-MAX_MATES = 64
+MAX_MATES = 32
 MAX_PROBES = 3
+
+
+class Pool(NamedTuple):
+    subjects: Sequence[Change]
+    company: bool
+    why: str
 
 
 class Scouts:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
         self._gathered_at = 0.0
-        # Those that have not started yet, and whom they are for.
-        self._unstarted: list[tuple[Build, Sequence[Change]]] = []
+        self._unstarted: list[tuple[Build, Pool]] = []
         self._probes: dict[int, list[Build]] = {}
 
     def reserve(self, planner: Planner, chain: Chain) -> int:
         """The room that the chain must leave them."""
-        scouting = chain.unscouted or not all(link.open for link in chain.links)
-        beyond = len(planner.state.queue) > len(chain.links)
-        return min(pools_needed(BLOCK), planner.capacity // 4) if scouting or beyond else 0
+        all_open = len(planner.state.queue) == len(chain.links) and all(link.open for link in chain.links)
+        return 0 if all_open else min(BLOCK, planner.capacity // 4)
 
     def send(self, planner: Planner, chain: Chain, run_seconds: float) -> None:
         self._resend(planner, chain)
@@ -35,66 +47,82 @@ class Scouts:
         state, waiting = planner.state, chain.unscouted
         live = sum(state.builds[build].kind == "scout" for build in state.live_builds) if waiting else 0
         due = abs(planner.now - self._gathered_at) >= GATHER * run_seconds
-        while waiting and (due or len(waiting) >= BLOCK) and not planner.spent:
-            size = min(len(waiting), BLOCK, planner.capacity // 4)
-            pools = pools_needed(size)
-            # The chain keeps at least half of the pool.
-            if not 0 < pools <= min(planner.room, planner.capacity // 2 - live):
+        size = min(BLOCK, planner.capacity // 4)
+        while waiting and (due or len(waiting) >= size) and not planner.spent:
+            pools = self.pools(waiting[:size])
+            # The chain keeps at least a third of the pool.
+            if not 0 < len(pools) <= min(planner.room, planner.capacity * 2 // 3 - live):
                 break
-            for pool in design(size, pools):
-                self._start(planner, chain, [waiting[index] for index in pool], "tries new changes early")
-            waiting, live, self._gathered_at, due = waiting[size:], live + pools, planner.now, False
+            for pool in pools:
+                if build := self._start(planner, chain, pool):
+                    self._unstarted.append((build, pool))
+            waiting, live, self._gathered_at, due = waiting[size:], live + len(pools), planner.now, False
+
+    def pools(self, block: Sequence[Change]) -> list[Pool]:
+        """Never more than one for each change."""
+        size = len(block)
+        bare, company = pools_needed(size, BARE), pools_needed(size, WITH_COMPANY)
+        if bare + company <= size:
+            kinds = [(design(size, bare, BARE), False), (design(size, company, WITH_COMPANY), True)]
+        else:
+            each_in = 1 if size < 4 else 2 if size < 7 else 3
+            kinds = [(design(size, min(size, pools_needed(size, 3)), each_in), True)]
+        pools = []
+        for layout, with_company in kinds:
+            # The two kinds are laid out in opposite orders, so that different changes meet in each.
+            order = block[::-1] if with_company else block
+            why = (
+                "tries new changes with others in their projects"
+                if with_company
+                else "tries new changes early"
+            )
+            pools += (Pool([order[index] for index in pool], with_company, why) for pool in layout)
+        return pools
 
     def _resend(self, planner: Planner, chain: Chain) -> None:
         """A conflict ends a scout before it starts. The others in it go again."""
         unstarted, self._unstarted = self._unstarted, []
-        for build, subjects in unstarted:
+        for build, pool in unstarted:
             if build.state == "waiting":
-                self._unstarted.append((build, subjects))
+                self._unstarted.append((build, pool))
             elif build.started_at is None and build.state != "lost":
-                self._start(planner, chain, subjects, f"replaces build {build.id}", again=False)
+                self._start(planner, chain, pool._replace(why=f"replaces build {build.id}"))
 
     def _probe(self, planner: Planner, chain: Chain) -> None:
         """Tries alone each change that the evidence can neither clear nor convict."""
         self._probes = {id: own for id, own in self._probes.items() if self._evidence.is_queued(id)}
         for change in chain.doubtful:
             probes = self._probes.setdefault(change.id, [])
-            busy = any(build.live for build in (*probes, *planner.state.builds_of(change)))
+            deciding = (build for build in planner.state.builds_of(change) if build.kind == "chain")
+            busy = any(build.live for build in (*probes, *deciding))
             if busy or len(probes) >= MAX_PROBES or planner.room <= 0 or planner.spent:
                 continue
-            if build := self._start(planner, chain, [change], "settles a doubt", suspects_too=True):
+            if build := self._start(planner, chain, Pool([change], True, "settles a doubt"), suspect=change):
                 probes.append(build)
 
     def _start(
-        self,
-        planner: Planner,
-        chain: Chain,
-        subjects: Sequence[Change],
-        why: str,
-        *,
-        again: bool = True,
-        suspects_too: bool = False,
+        self, planner: Planner, chain: Chain, pool: Pool, suspect: Change | None = None
     ) -> Build | None:
+        """Leaves out every suspect but the one named."""
         state, evidence = planner.state, self._evidence
-        out = chain.out & ~sum(evidence.bit(change.id) for change in subjects if suspects_too)
-        ahead = evidence.queued & ~out & ~chain.base_members
+        base, in_base = (chain.base, chain.base_members) if pool.company else (state.root, 0)
+        allowed = evidence.queued & ~in_base & (~chain.out | (evidence.bit(suspect.id) if suspect else 0))
         wanted = 0
-        for change in subjects:
-            if bit := evidence.bit(change.id) & ahead:
-                mates = evidence.neighbours(change.id - evidence.offset)[1] & ahead
-                wanted |= bit | sum(1 << mate for mate, _ in zip(bits(mates), range(MAX_MATES), strict=False))
-        for id in evidence.ids(wanted):
-            if state.changes[id].needs:
-                wanted |= sum(evidence.bit(each.id) for each in state.with_parents(state.changes[id])) & ahead
-        candidate = chain.base
-        floor = -(2**62) if candidate is state.root else state.changes[candidate.change or 0].place
+        for change in pool.subjects:
+            wanted |= evidence.bit(change.id) & allowed
+            if pool.company and evidence.bit(change.id) & allowed:
+                mates = evidence.neighbours(change.id - evidence.offset)[1] & allowed
+                wanted |= sum(1 << mate for mate in islice(bits(mates), MAX_MATES))
+        for change in map(state.changes.__getitem__, evidence.ids(wanted)):
+            if change.needs:
+                wanted |= sum(evidence.bit(each.id) for each in state.with_parents(change)) & allowed
         members = sorted(map(state.changes.__getitem__, evidence.ids(wanted)), key=lambda each: each.place)
+        if base is not state.root:
+            members = [each for each in members if each.place > state.changes[base.change or 0].place]
+        candidate = base
         for change in members:
-            if change.place > floor and not (longer := planner.extend(candidate, change)).broken:
+            if not (longer := planner.extend(candidate, change)).broken:
                 candidate = longer
-        if candidate is chain.base:
+        if candidate is base:
             return None
-        build = planner.start(candidate, "scout", state.position(members[-1]), why, fail_fast=False)
-        if again:
-            self._unstarted.append((build, subjects))
-        return build
+        return planner.start(candidate, "scout", state.position(members[-1]), pool.why, fail_fast=False)
