@@ -17,7 +17,7 @@ from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from pathlib import Path
 
-from tollgate.git.command import GitFailed, environment, git, init_bare, write_loose
+from tollgate.git.command import GitFailed, Run, environment, git, init_bare, write_loose
 from tollgate.packs.cache import ObjectCache
 from tollgate.packs.ticket import FetchFailed
 
@@ -115,6 +115,8 @@ class _Checkout:
         listing = await run("ls-tree", "-r", "-t", "-z", "--full-tree", tree)
         await _to_the_end(partial(_remove_strays, self._workdir, listing))
         self._follow_attributes(listing)
+        if self.index.exists():
+            await self._forget_deleted(run, tree)
         # HEAD already has the new tree. Unlike `read-tree`, this looks at the files in parallel.
         await run("checkout", "--force", "--quiet")
         found = (await run("write-tree")).decode().strip()
@@ -126,6 +128,16 @@ class _Checkout:
         os.link(self.index, self._git_dir / "index", follow_symlinks=False)
         self._git_dir.rename(self._workdir / ".git")
         return found
+
+    async def _forget_deleted(self, run: Run, tree: str) -> None:
+        """Left to `checkout`, a few hundred deletions take seconds in a large index."""
+        # The cache may no longer have the last tree.
+        with contextlib.suppress(GitFailed):
+            last = (await run("write-tree")).decode().strip()
+            if gone := await run("diff-tree", "-r", "-z", "--name-only", "--diff-filter=D", last, tree):
+                await run(
+                    "-C", str(self._workdir), "update-index", "--force-remove", "-z", "--stdin", stdin=gone
+                )
 
     def _follow_attributes(self, listing: bytes) -> None:
         """Attributes decide line endings, but git doesn't rewrite a file when only they change."""
