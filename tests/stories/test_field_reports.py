@@ -171,6 +171,16 @@ def test_everyone_is_ejected__a_broken_shared_service_pauses_the_gate_and_blames
     assert gate.paused is None
 
 
+def test_everyone_is_ejected__a_pass_from_before_the_outage_does_not_clear_main(begin, policy):
+    gate = begin(policy, max_carry=1)
+    gate.approve(*"AB")
+    gate.passes("AB")
+    gate.play(flaky=lambda: True, rounds=5)
+    gate.expect(queued="AB")
+    gate.play()
+    gate.expect(merged="AB")
+
+
 def test_flakes_cause_rebuild_storms__changes_keep_landing_and_the_window_recovers(begin, policy):
     gate, chance = begin(policy, workers=120), random.Random(1)
     gate.approve(*(f"C{number}" for number in range(130)))
@@ -180,7 +190,10 @@ def test_flakes_cause_rebuild_storms__changes_keep_landing_and_the_window_recove
     gate.play()
     assert gate.window >= window
     assert gate.runs < 130 * 12
-    assert sum(period.wasted_seconds for period in gate.world.state.trend.periods) > 0
+    state = gate.world.state
+    cancelled = [build for build in state.builds.values() if build.state == "cancelled" and build.seats]
+    wasted = sum((build.ended_at - build.started_at) * build.shards for build in cancelled)
+    assert sum(period.wasted_seconds for period in state.trend.periods) == wasted
 
 
 def test_asking_again_is_refused__a_failed_commit_may_be_approved_anew(gate):
@@ -192,6 +205,17 @@ def test_asking_again_is_refused__a_failed_commit_may_be_approved_anew(gate):
     gate.passes("A")
     assert (first.state, gate.change("A").state) == ("failed", "merged")
     assert [build.state for build in gate.builds("A")] == ["failed", "passed"]
+
+
+@pytest.mark.parametrize("policy", ["wide", "scouted"])
+@pytest.mark.parametrize("behind", ["", "BC"])
+def test_asking_again_is_refused__one_flake_fails_nothing_and_stays_on_record(begin, policy, behind):
+    gate = begin(policy)
+    gate.approve("A", *behind)
+    gate.fails("A", test="flaky")
+    gate.play()
+    gate.expect(merged="A" + behind)
+    assert gate.builds("A")[0].failure.test == "flaky"
 
 
 def test_asking_again_is_refused__a_change_that_always_fails_has_few_tries(begin, policy):

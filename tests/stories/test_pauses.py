@@ -45,11 +45,12 @@ def test_one_failure_of_bare_main_does_not_make_it_red(gate):
 
 
 def test_a_failure_waits_for_a_pass_that_started_no_earlier(gate):
-    gate.approve("A")
-    gate.fails("A")
-    gate.expect(queued="A")
+    gate.approve(*"AB")
+    gate.fails("AB")
+    gate.passes("A")
+    gate.expect(merged="A", queued="B")
     gate.passes("")
-    gate.expect(failed="A")
+    gate.expect(merged="A", failed="B")
 
 
 def test_a_pass_on_a_main_in_doubt_clears_nothing(gate):

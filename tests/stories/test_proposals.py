@@ -2,6 +2,7 @@
 
 import pytest
 
+from tollgate.core import rules
 from tollgate.core.rules import Refused
 
 
@@ -166,6 +167,22 @@ def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
     assert land(gate, first)
     assert not land(gate, first)
     assert not reject(gate, failure)
+    with pytest.raises(Refused, match="under way"):
+        rules.landing_steps(gate.world.state, [first], max_carry=1)
+    with pytest.raises(Refused, match="under way"):
+        rules.check_rejection(gate.world.state, failure, machines=4)
+
+
+def test_a_failure_on_a_change_that_came_and_went_blames_nobody(gate):
+    failure = failed(gate, "AB")
+    gate.pushes_to_main("A", noticed=False)
+    gate.world.read_main()
+    # A's arrival is stored, and main's move is not. Then the move is undone.
+    gate.world.step(keep=lambda _: 1)
+    gate.origin.line.pop()
+    gate.fail_over()
+    with pytest.raises(Refused, match="prefix is not what has landed"):
+        reject(gate, failure)
 
 
 def test_only_the_head_is_failed_and_only_on_what_has_landed(gate):

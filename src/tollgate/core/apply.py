@@ -243,11 +243,12 @@ def _count_attempt(state: State, build: Build) -> None:
 def _end_build(state: State, record: r.BuildEnded) -> None:
     build = state.builds[record.build]
     build.state, build.reason, build.note = record.state, record.reason, record.note
-    build.ended_at, build.lost_machine = record.at, record.lost_machine
+    build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     state.live_builds.discard(build.id)
     state.trend.add_build(build, record.at)
     if build.state == "passed":
         state.control_index = max(state.control_index, build.started_index)
+        state.last_pass_index = state.index
     if build.kind == "main" and build.candidate == state.root_id:
         if build.state == "passed":
             _main_passed(state, build)

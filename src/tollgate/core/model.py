@@ -122,6 +122,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     seats: tuple[Seat, ...] = ()
     results: list[ShardResult] = field(default_factory=list)
     ended_at: float | None = None
+    ended_index: int = 0
     reason: Reason | None = None
     # Why it was cancelled or lost, or could not be assembled.
     note: str = ""

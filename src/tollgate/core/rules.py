@@ -103,5 +103,8 @@ def main_is_cleared(state: State, candidate: Candidate, machines: int) -> bool:
     """Whether main and the test system are known to have worked when this candidate failed."""
     if candidate.broken:
         return True
-    first_failure = min(build.started_index for build in failures(state, candidate, machines))
-    return state.health == "green" and state.control_index >= first_failure
+    # An outage may strike as a build starts, or at any moment of its run.
+    return state.health == "green" and any(
+        state.control_index >= build.started_index and state.last_pass_index > build.ended_index
+        for build in failures(state, candidate, machines)
+    )

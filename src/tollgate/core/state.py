@@ -54,6 +54,8 @@ class State(Struct, kw_only=True):
     blame_from: int = 0
     # The latest start of a build that passed: the test system itself worked then.
     control_index: int = 0
+    # The end of the last pass: it still worked then.
+    last_pass_index: int = 0
 
     paused: str | None = None
     # The change whose builds keep taking machines down, if that is why.
