@@ -1,0 +1,168 @@
+"""The safety checks that `teeth` removes: each as its code, and what stands there without it."""
+
+import ast
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import tollgate
+
+
+class Check(NamedTuple):
+    file: str
+    name: str
+    code: str
+    without: str
+
+
+def requirements(file: str) -> Iterator[Check]:
+    """Every call of `require`, so that a new one is covered without being listed."""
+    source = (Path(tollgate.__file__).parent / file).read_text()
+    for function in ast.parse(source).body:
+        body = ast.get_source_segment(source, function) or ""
+        for node in ast.walk(function):
+            if isinstance(node, ast.Call) and ast.unparse(node.func) == "require":
+                name = f"{function.name}: {ast.literal_eval(node.args[1])}"
+                yield Check(file, name, body, body.replace(ast.get_source_segment(source, node), "pass"))
+
+
+LISTED = {
+    "core/rules.py": [
+        ("a result needs a running build", 'build.state == "running"', "bool(build.seats)"),
+        ("a result names a real shard", "0 <= result.shard < build.shards", "result.shard < build.shards"),
+        (
+            "a result comes from the shard's worker",
+            "build.seats[result.shard].worker == result.worker",
+            "True",
+        ),
+        ("a result is for the build's tree", "result.tree == state.candidates[build.candidate].tree", "True"),
+        ("a shard reports once", "earlier.shard != result.shard", "True"),
+        ("a pass needs every shard", "len(build.results) == build.shards", "build.results"),
+        ("a pass has no failed shard", " and build.failure is None", ""),
+        ("a child needs its parents ahead", "if not change.needs:", "if True:"),
+        ("a failure under a failing main blames nobody", "build.started_index >= state.blame_from", "True"),
+        ("a timeout must repeat", "len(hung_on) > 1", "hung_on"),
+        ("a timeout must repeat elsewhere", "len(set(hung_on)) >= min(2, machines)", "True"),
+        ("blame needs a green main", 'state.health == "green"', "True"),
+        ("blame needs a pass that started later", "state.control_index >= build.started_index", "True"),
+        ("blame needs a pass that ended later", "state.last_pass_index > build.ended_index", "True"),
+    ],
+    "core/planner.py": [
+        ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
+        ("a landing waits for the last", "state.landing is not None or self.now", "self.now"),
+        ("a landing obeys pauses", "if not brakes.may_decide(urgent=all(", "if not dict(urgent=all("),
+        ("a verdict waits for a landing", "if state.landing is not None:", "if False:"),
+        ("a verdict obeys pauses", " or not brakes.may_decide(urgent=change.urgent)", ""),
+        ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
+    ],
+    "core/brakes.py": [
+        ("enough workers", "self.workers >= self.min_workers", "True"),
+        ("an admin's pause", "held or ", ""),
+        ("only urgent changes pass a pause", " and not urgent", " and False"),
+        ("the origin answers", " or self.origin_down", ""),
+        ("a dry run decides nothing", " or self._config.repo.dry_run", ""),
+    ],
+    "core/requests.py": [
+        ("a key is taken once", "if key in state.keys:", "if False:"),
+        ("a key names one commit", "if change.commit != commit:", "if False:"),
+        ("a commit inside a queued change is refused", "if holders:", "if False:"),
+        ("a contained change is a parent", "for commit in approval.covers:", "for commit in ():"),
+        ("no withdrawal during its push", "if landing and any(", "if False and any("),
+        ("no promotion during a push", "if self._state.landing:", "if False:"),
+        ("a promotion takes parents along", "self._state.with_parents(change)", "[change]"),
+        ("only a queued change is withdrawn or promoted", 'if change.state != "queued":', "if False:"),
+    ],
+    "core/gate.py": [
+        ("a move of main is noticed", "if commit != state.main:", "if not state.main:"),
+        ("main is not judged during a push", "if state.landing is not None:", "if False:"),
+        ("changed jobs void builds", "if not self._is_configured():", "if not state.job:"),
+        ("a shard has its own worker", "len({seat.worker for seat in seats}) == len(seats)", "len(seats)"),
+        ("the first placement wins", 'build.state == "waiting" and len(', "len("),
+        ("an ended build does not start", "not build.live or not build.attempt", "not build.attempt"),
+        ("an ended build is not lost", "if build is None or not build.live:", "if build is None:"),
+        (
+            "another merge result voids",
+            "self.state.landing is None and candidate_id",
+            "False and candidate_id",
+        ),
+        (
+            "a new leader settles stored results",
+            "it.\n                self._settle(build)",
+            "\n                pass",
+        ),
+        ("a live build is not archived", "not any(build.live for build in state.builds_of(change))", "True"),
+    ],
+    "core/apply.py": [
+        ("an ending voids what stood on it", 'if ending != "merged":', "if False:"),
+        ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
+        ("a landing or promotion voids other branches", "if other != change]", "if False]"),
+        ("a new main is untested", "state.blame_from = False, 0", "state.blame_from = True, 0"),
+    ],
+    "core/ledger.py": [
+        ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
+        ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
+    ],
+    "coordinator/desk.py": [
+        ("an answer waits for the store", "await self._engine.stored()", "pass"),
+    ],
+    "coordinator/engine.py": [
+        (
+            "effects wait for the store",
+            "if records or waiters:",
+            "act((), effects); effects = []\n                if records or waiters:",
+        ),
+        ("a read proves leadership", "if records or waiters:", "if records:"),
+    ],
+    "coordinator/admission.py": [
+        ("archived keys are looked up", "earlier.get(request.key)", "None"),
+        ("a batch takes a key once", "key in keys or ", ""),
+        ("a key that was just added is taken", "key in self._state.keys or ", ""),
+        ("a batch takes a commit once", " or applicant.request.commit in commits", ""),
+        ("an archived parent that failed stays needed", 'parent and parent.state != "merged"', "False"),
+        ("a pin names the parents", "self._with_needs([", "list(["),
+    ],
+    "coordinator/lander.py": [
+        (
+            "a push with no answer is looked into",
+            "self._takeover.done = None, False",
+            "_ = None, gate.not_landed(now(), '')",
+        ),
+        ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
+        ("a pin outlives its change's stored ending", "        await self._engine.stored()\n", ""),
+    ],
+    "coordinator/takeover.py": [
+        (
+            "a new leader moves the fence",
+            "self._origin.move_fence(self._engine.mark)",
+            "self._origin.read_fence()",
+        ),
+        ("the fence says that a push happened", "fence.landing == landing.id", "False"),
+        ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),
+        ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
+        ("an old store is noticed", "epoch >= self._term.epoch or index > self._last_index", "False"),
+        ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
+    ],
+    "coordinator/snapshots.py": [
+        (
+            "a snapshot is not ahead of the record",
+            "encode(state)\n        await engine.stored()",
+            "encode(state)",
+        ),
+        ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
+        ("a gap in the record is refused", "index != state.index + 1", "False"),
+    ],
+    "git/origin.py": [
+        (
+            "a push needs the fence as it was",
+            '{FENCE: seen.commit or ""}',
+            "{}; refspecs[0] = '+' + refspecs[0]",
+        ),
+        ("a later epoch's fence is never replaced", "seen.fence.mark.epoch > mark.epoch", "False"),
+        ("a landing needs its base", "if main.commit != base:", "if False:"),
+    ],
+}
+
+CHECKS = [
+    *requirements("core/rules.py"),
+    *(Check(file, *row) for file, rows in LISTED.items() for row in rows),
+]
