@@ -17,12 +17,14 @@ from tollgate.coordinator.openapi import openapi
 from tollgate.coordinator.routes import ROUTES, Created, Route, get_status
 from tollgate.dashboard.routes import add_routes
 from tollgate.errors import NotFound, TollgateError, Unavailable
+from tollgate.forge.gitea.settings import WEBHOOK_PATH
 from tollgate.net import json_errors, json_response
 from tollgate.pool.link import race
 from tollgate.store.interface import Term
 from tollgate.views import Status, Workers
 
 MOST_BODY_BYTES = 2**16
+MOST_WEBHOOK_BYTES = 2**20
 FORWARDED = "Tollgate-Forwarded"
 # A request that arrives during a failover waits this long for the new leader.
 ELECTION_SECONDS = 3.0
@@ -43,6 +45,7 @@ class Api:
         self.app.router.add_get("/metrics", self._metrics)
         self.app.router.add_get("/openapi.json", self._openapi)
         self.app.router.add_get("/internal/packs/{tail:.*}", self._packs)
+        self.app.router.add_post(WEBHOOK_PATH, self._webhook)
         add_routes(self.app)
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
@@ -120,6 +123,17 @@ class Api:
                 )
         except (aiohttp.ClientError, TimeoutError) as error:
             raise Unavailable(f"the leader, {term.name}, does not answer: {error}") from None
+
+    async def _webhook(self, request: web.Request) -> web.StreamResponse:
+        """It has a signature, which the bridge checks, in place of a token."""
+        request = request.clone(client_max_size=MOST_WEBHOOK_BYTES)
+
+        async def answer(leader: Leader) -> web.Response:
+            if not leader.bridge:
+                raise NotFound("this gate's configuration has no [gitea] table")
+            return await leader.bridge.handle(request)
+
+        return await self.via_leader(request, answer)
 
     async def _packs(self, request: web.Request) -> web.StreamResponse:
         if not self._election.leader:

@@ -29,6 +29,7 @@ from tollgate.core.model import Seat, ShardResult
 from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
 from tollgate.errors import Unavailable
+from tollgate.forge.bridge import Bridge
 from tollgate.git.merger import Merger
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin, PushRefused
@@ -118,6 +119,7 @@ class Leader:
             outcome_known=self._lander.outcome_known,
             notices=self._notices,
         )
+        self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.gitea else None
 
     async def run(self) -> None:
         """Only ends by raising."""
@@ -131,6 +133,7 @@ class Leader:
             self._assembler.keep_dispatching(),
             self._snapshots.run(),
             self._check_host(),
+            *([self.bridge.run()] if self.bridge else []),
         )
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
@@ -186,7 +189,7 @@ class Leader:
         }
 
     def _notices(self) -> list[str]:
-        notices = [self._host_problem, self._assembler.trouble]
+        notices = [self._host_problem, self._assembler.trouble, *(self.bridge.notices if self.bridge else ())]
         if push := self.engine.state.outside_push:
             commit, at = push
             if self.engine.now() - at < OUTSIDE_PUSH_NOTICE_SECONDS:
