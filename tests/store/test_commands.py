@@ -167,7 +167,9 @@ async def test_a_member_refuses_settings_that_would_do_harm(trio, tmp_path):
 
     assert "lists: a, b, c" in await refused(*member("d", "d"))
     assert "is running in" in await refused(*member("a", "a"))
-    assert "can't listen" in await refused(*member("a", "elsewhere"))
+    assert "can't listen" in await refused(*member("a", "shared/a"))
+    (tmp_path / "usual").mkdir()
+    assert (tmp_path / "shared").stat().st_mode == (tmp_path / "usual").stat().st_mode
     assert "can't find no-etcd" in await refused(*member("a", "a"), TOLLGATE_ETCD="no-etcd")
     (faulty := tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.5.2\n")
     faulty.chmod(0o755)

@@ -38,8 +38,8 @@ async def run_store(config: Config, name: str, folder: Path, init: bool) -> None
 
 def _move_into(folder: Path, name: str) -> None:
     """Takes the directory for the life of the process. etcd's sockets are in it, so it is private."""
+    folder.mkdir(0o700, parents=True, exist_ok=True)
     os.umask(0o077)
-    folder.mkdir(parents=True, exist_ok=True)
     lock_folder(folder)
     # A copy of another member's disk would vote under that member's id.
     marker = folder / f"member-{name}"
