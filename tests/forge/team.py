@@ -71,7 +71,7 @@ class PullRequest:
     def merged(self) -> dict:
         self.shows("Merged as", self.read()["head"]["sha"])
         pull = self.read()
-        assert pull["merged"]
+        assert pull["merged"] and pull["merged_by"]["login"] == self._team.bot.name
         return pull
 
     def _timeline(self) -> list[dict]:
@@ -95,6 +95,8 @@ class Team:
         self.project = Project(folder)
         self.project.git("remote", "set-url", "origin", self.author.git_url(self.repo))
         self.project.git("push", "origin", "HEAD:refs/heads/main", "HEAD:refs/heads/release")
+        # Gitea takes no pull request until it has noticed the first push.
+        until(lambda: not self.call(self.owner, "GET", "")["empty"])
         protection = {
             "enable_push": True,
             "enable_push_whitelist": True,
@@ -113,6 +115,7 @@ class Team:
         settings = self.gate.folder.parent / "settings.toml"
         settings.write_text(
             f'[repo]\nurl = "{self.bot.git_url(self.repo)}"\nmerge_method = "{method}"\n'
+            'committer_email = "gate@example.com"\n'
             f'[gitea]\nurl = "{self.server.url}"\nrepo = "{self.repo}"\nsync_seconds = {sync_seconds}\n'
             f"[[jobs]]\n{job}\n"
         )

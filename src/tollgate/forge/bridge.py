@@ -32,6 +32,8 @@ SYNCS_PER_RETRY = 6
 SYNCS_PER_SWEEP = 720
 # The last leader may have gone between one of these endings and the telling of it.
 RECENT_ENDINGS = 200
+# Pull requests that are looked at side by side. Approvals within a second or so may change places.
+AT_ONCE = 4
 MOST_DUE = 10_000
 MOST_ERRORS_SHOWN = 3
 
@@ -45,12 +47,14 @@ class Bridge:
         messages = Messages(config.dashboard_url)
         self._reconciler = Reconciler(self._forge, desk, messages, config.repo.branch)
         self._ticker = Ticker(self._forge, desk, messages, self._reconciler)
-        # Ordered sets of pull requests. The backlog is served only while nothing is due.
+        # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
+        self._news: dict[int, None] = {}
         self._backlog: dict[int, None] = {}
         # Those to look at again: at the next sync, and after a few.
         self._failed: set[int] = set()
         self._unsettled: set[int] = set()
+        self._in_hand: set[int] = set()
         self._work = asyncio.Event()
         self._since: float | None = None
         self._syncs = 0
@@ -77,7 +81,8 @@ class Bridge:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat("sync", self._sync))
             tasks.create_task(self._repeat("status", self._tick))
-            tasks.create_task(self._serve())
+            for _ in range(AT_ONCE):
+                tasks.create_task(self._serve())
 
     async def _start(self) -> None:
         self._problems = await self._forge.check()
@@ -104,27 +109,34 @@ class Bridge:
 
     async def _tick(self) -> float:
         queue = await self._ticker.read_queue()
-        self._add(self._due, (number for number in self._ticker.news(queue) if number not in self._failed))
+        self._add(self._news, (each for each in self._ticker.news(queue) if each not in self._failed))
         await self._ticker.show(queue)
         return TICK_SECONDS + TICK_SECONDS_PER_CHANGE * len(queue)
 
     async def _serve(self) -> None:
-        """One at a time, so that the queue has the order in which the approvals came."""
         while True:
             await self._work.wait()
             self._work.clear()
-            while lane := self._due or self._backlog:
-                number = next(iter(lane))
-                self._due.pop(number, None)
-                self._backlog.pop(number, None)
+            while (number := self._take()) is not None:
                 await self._look_at(number)
+
+    def _take(self) -> int | None:
+        """One that is being looked at keeps its place, and is looked at again afterwards."""
+        lanes = (self._due, self._news, self._backlog)
+        number = next((each for lane in lanes for each in lane if each not in self._in_hand), None)
+        if number is not None:
+            for lane in lanes:
+                lane.pop(number, None)
+        return number
 
     async def _look_at(self, number: int) -> None:
         self._failed.discard(number)
         self._unsettled.discard(number)
+        self._in_hand.add(number)
         again: set[int] | None = self._failed
         with self._noting(f"#{number}"):
             again = None if await self._reconciler.reconcile(number) else self._unsettled
+        self._in_hand.remove(number)
         if again is not None:
             again.add(number)
         self._add(self._due, [child for child, parent in self._reconciler.held.items() if parent == number])

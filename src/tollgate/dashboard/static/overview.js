@@ -49,8 +49,10 @@ function tile(name, value, note, ...extra) {
 
 function tiles(status, { changes, total }) {
   const { busy, live } = status.workers;
+  // A drained machine finishes its builds, but its workers no longer count as live.
+  const present = Math.max(busy, live);
   const oldest = Math.min(...changes.map((change) => change.approved_at));
-  const meter = h("div.meter", {}, h("div", { style: `width: ${percent(busy, live)}` }));
+  const meter = h("div.meter", {}, h("div", { style: `width: ${percent(busy, present)}` }));
   return h(
     "div.tiles",
     {},
@@ -58,7 +60,7 @@ function tiles(status, { changes, total }) {
     tile("Window", count(status.window), "most changes in the chain"),
     tile("Builds running", count(status.builds_running), `${count(status.builds_waiting)} waiting for workers`),
     tile("Suspects", count(sum(changes, (change) => change.suspect)), total > changes.length ? `among the first ${changes.length}` : "expected to fail"),
-    tile("Workers busy", [count(busy), h("small", {}, ` of ${count(live)}`)], null, meter),
+    tile("Workers busy", [count(busy), h("small", {}, ` of ${count(present)}`)], null, meter),
     tile("Build time", status.run_seconds === null ? "–" : duration(status.run_seconds), "of recent passes"),
   );
 }

@@ -81,13 +81,17 @@ class GiteaForge:
         timeline = rules.Timeline(pull, events, reviews)
         if not timeline.speakers:
             return found
-        rule, checks = await self._protection(), await self._checks(pull.head.sha)
-        mergers = {login for login in timeline.speakers if await self._may_merge(login, rule)}
+        checks = await self._checks(pull.head.sha)
         own = next((check for check in checks if check.context == rules.CONTEXT), None)
+        mergers, blocker = set[str](), ""
+        if state == "open":
+            rule = await self._protection()
+            mergers = {login for login in timeline.speakers if await self._may_merge(login, rule)}
+            blocker = rules.blocker(pull, rule, reviews, checks) or await self._open_dependency(number)
         return msgspec.structs.replace(
             found,
             signals=timeline.signals(mergers, self._standing.connected_at),
-            blocker=rules.blocker(pull, rule, reviews, checks) or await self._open_dependency(number),
+            blocker=blocker,
             status=own and CommitStatus(own.state, own.description, own.target_url),
         )
 

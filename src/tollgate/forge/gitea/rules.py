@@ -13,7 +13,6 @@ from tollgate.forge.interface import Signal
 CONTEXT = "tollgate"
 _MERGE = re.compile(r"/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M)
 _CANCEL = re.compile(r"/cancel[ \t\r]*$", re.M)
-_RESETS = {"close": "the pull request was closed", "change_target_branch": "the target was changed"}
 
 
 class Timeline:
@@ -58,7 +57,9 @@ class Timeline:
         is_author = self._pull.user is not None and event.by == self._pull.user.login
         if self._objects(event) and (event.by in mergers or is_author):
             return f"{event.by} {'cancelled it' if event.type == 'comment' else 'requested changes'}"
-        return _RESETS.get(event.type, "")
+        if event.type == "change_target_branch":
+            return f"the target changed to {event.new_ref}"
+        return "the pull request was closed" if event.type == "close" else ""
 
     def _flaw(self, event: Event, mergers: Set[str], *, pushed: bool) -> str:
         head, review = self._pull.head.sha, self._reviews.get(event.id)

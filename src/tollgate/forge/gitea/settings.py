@@ -39,6 +39,7 @@ async def read_standing(api: GiteaApi, branch: str) -> Standing:
 
 async def connect(api: GiteaApi, gate_url: str, secret: str) -> None:
     """Lets pull requests be marked as merged, and gives the gate its webhook. Safe to repeat."""
+    # Unless Gitea detects a merge by itself, it may first recompute the diff, against a main that has it.
     styles = {"has_pull_requests": True, "allow_manual_merge": True, "autodetect_manual_merge": True}
     await api.send("PATCH", api.repo, styles)
     # Gitea can't change a webhook's secret through its API, so each is replaced.

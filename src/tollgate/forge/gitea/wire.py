@@ -87,6 +87,7 @@ class Event(Struct):
     updated_at: datetime
     body: str = ""
     review_id: int = 0
+    new_ref: str = ""
     user: User | None = None
 
     @property
