@@ -58,7 +58,7 @@ class Job(Section, frozen=True, kw_only=True):
 
 
 class Queue(Section, frozen=True, kw_only=True):
-    policy: Literal["classic", "wide", "scouted"] = "classic"
+    policy: Literal["classic", "wide", "scouted"] = "scouted"
     max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
     # Unset: one build's worth.
     min_workers: Count | None = None

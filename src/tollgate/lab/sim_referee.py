@@ -1,4 +1,4 @@
-"""Checks the promises in a simulation from what the model's git and workers saw, not from the gate's state."""
+"""Checks the promises from what the simulated git and workers saw, not from the gate's state."""
 
 from collections.abc import Sequence
 

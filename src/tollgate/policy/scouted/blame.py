@@ -168,7 +168,7 @@ class _Inquiry:
             yield index, {key: value / total for key, value in chances.items()}
 
     def _charges(self, index: int, chances: dict[int, float], ripe: bool) -> list[Charge]:
-        charges = []
+        charges: list[Charge] = []
         for later, chance in chances.items():
             if later == _FLAKE or chance < 1e-3:
                 continue

@@ -118,14 +118,14 @@ class Observer:
             self._rates.shard_passed(result.shard, result.seconds, at - trial.started)
 
     def _conflicted(self, candidate: Candidate) -> None:
-        """It is taken to conflict with those ahead that touch the same files, or else with all of them."""
+        """It is taken to conflict with those ahead that touch the same files, or else with main."""
         state, evidence = self._state, self.evidence
         _, *ahead = [each.change or 0 for each in state.lineage(candidate, state.root.depth)] or [0]
         ahead = [id for id in ahead if evidence.is_queued(id) and id in state.changes]
         paths = set(candidate.conflicts)
         rivals = [id for id in ahead if paths.intersection(state.changes[id].paths)]
         if candidate.change is not None and evidence.is_queued(candidate.change):
-            evidence.conflicts[candidate.change] = sum(map(evidence.bit, rivals or ahead))
+            evidence.conflicts[candidate.change] = sum(map(evidence.bit, rivals))
 
     def _left(self, record: r.Rejected | r.Withdrawn, blame: Blame) -> None:
         evidence, bit = self.evidence, self.evidence.bit(record.change)

@@ -21,12 +21,18 @@ BARE, WITH_COMPANY = 2, 2
 # Of the changes in a subject's projects, only so many of the latest go with it.
 MAX_MATES = 32
 MAX_PROBES = 3
+RELATED = True
+# With fewer changes than this, each has one scout to itself.
+SMALL_BLOCK = 8
+WHY_BARE, WHY_COMPANY = "tries new changes early", "tries new changes with others in their projects"
 
 
 class Pool(NamedTuple):
     subjects: Sequence[Change]
     company: bool
     why: str
+    # The changes that may not come along as company.
+    apart: int = 0
 
 
 class Scouts:
@@ -59,24 +65,24 @@ class Scouts:
             waiting, live, self._gathered_at, due = waiting[size:], live + len(pools), planner.now, False
 
     def pools(self, block: Sequence[Change]) -> list[Pool]:
-        """Never more than one for each change."""
-        size = len(block)
-        bare, company = pools_needed(size, BARE), pools_needed(size, WITH_COMPANY)
-        if bare + company <= size:
-            kinds = [(design(size, bare, BARE), False), (design(size, company, WITH_COMPANY), True)]
-        else:
-            each_in = 1 if size < 4 else 2 if size < 7 else 3
-            kinds = [(design(size, min(size, pools_needed(size, 3)), each_in), True)]
-        pools = []
-        for layout, with_company in kinds:
-            # The two kinds are laid out in opposite orders, so that different changes meet in each.
-            order = block[::-1] if with_company else block
-            why = (
-                "tries new changes with others in their projects"
-                if with_company
-                else "tries new changes early"
+        size, evidence = len(block), self._evidence
+        if size < SMALL_BLOCK:
+            return [Pool([change], True, WHY_COMPANY) for change in block]
+        members = sum(evidence.bit(change.id) for change in block)
+        bare = design(size, pools_needed(size, BARE), BARE)
+        pools = [Pool([block[index] for index in pool], False, WHY_BARE) for pool in bare]
+        # In the opposite order, so that different changes meet. Changes of one block don't bring each
+        # other along, or they would always fail together. Instead they share one more pool.
+        company = design(size, pools_needed(size, WITH_COMPANY), WITH_COMPANY)
+        pools += (Pool([block[-1 - index] for index in pool], True, WHY_COMPANY, members) for pool in company)
+        related = 0
+        for change in block:
+            if mates := evidence.neighbours(change.id - evidence.offset)[1] & members:
+                related |= mates | evidence.bit(change.id)
+        if related and RELATED:
+            pools.append(
+                Pool([each for each in block if evidence.bit(each.id) & related], False, WHY_COMPANY)
             )
-            pools += (Pool([order[index] for index in pool], with_company, why) for pool in layout)
         return pools
 
     def _resend(self, planner: Planner, chain: Chain) -> None:
@@ -86,7 +92,7 @@ class Scouts:
             if build.state == "waiting":
                 self._unstarted.append((build, pool))
             elif build.started_at is None and build.state != "lost":
-                self._start(planner, chain, pool._replace(why=f"replaces build {build.id}"))
+                self._start(planner, chain, pool._replace(why=f"replaces build {build.id}", apart=0))
 
     def _probe(self, planner: Planner, chain: Chain) -> None:
         """Tries alone each change that the evidence can neither clear nor convict."""
@@ -111,7 +117,7 @@ class Scouts:
         for change in pool.subjects:
             wanted |= evidence.bit(change.id) & allowed
             if pool.company and evidence.bit(change.id) & allowed:
-                mates = evidence.neighbours(change.id - evidence.offset)[1] & allowed
+                mates = evidence.neighbours(change.id - evidence.offset)[1] & allowed & ~pool.apart
                 wanted |= sum(1 << mate for mate in islice(bits(mates), MAX_MATES))
         for change in map(state.changes.__getitem__, evidence.ids(wanted)):
             if change.needs:
