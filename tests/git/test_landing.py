@@ -113,6 +113,24 @@ async def test_a_push_in_flight_fails_once_the_fence_has_moved(host, leaders, tm
     assert host.main == base
 
 
+async def test_giving_up_on_a_push_leaves_no_lock_on_a_local_origin(host, leader, tmp_path):
+    base, steps = await prepare(leader, host.change("a"))
+    held, go = tmp_path / "held", tmp_path / "go"
+    host.hook("reference-transaction", f"touch {held}; until [ -e {go} ]; do sleep .02; done")
+    landing = asyncio.create_task(leader.origin.land(leader.mark, "one", base, steps))
+    try:
+        while not held.exists():
+            await asyncio.sleep(0.01)
+        landing.cancel()
+        await asyncio.wait([landing])
+    finally:
+        go.touch()
+    async with asyncio.timeout(30):
+        while list(host.path.rglob("*.lock")):
+            await asyncio.sleep(0.01)
+    assert (await leader.origin.move_fence(leader.mark)).commits == (host.main,)
+
+
 async def test_the_fence_remembers_a_landing_through_leaders_and_a_rewind(host, leaders):
     first = await leaders.standby()
     assert await first.origin.move_fence(first.mark) == Fence()

@@ -8,7 +8,9 @@ import asyncio
 import contextlib
 import re
 import secrets
+import shlex
 import shutil
+import sys
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -30,6 +32,8 @@ FENCE = "refs/tollgate/fence"
 PINS = "refs/tollgate/pins/"
 TIDY_SECONDS = 20.0
 ARRIVAL_POLL_SECONDS = 0.01
+# A host may run hooks for each ref of a push, in silence. Gitea takes about 0.2 s.
+SECONDS_A_REF = 0.5
 MOST_PACKS = 30
 # Of the 256 directories of loose objects, in one.
 MOST_LOOSE = 20
@@ -46,6 +50,10 @@ _SETTINGS = {
     "push.gpgSign": "false",
     "protocol.version": "2",
 }
+# With an origin on this machine, the receiving git is a child of ours. Killed with us, it would leave its
+# locks on the origin, or half of an atomic push.
+_DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack', *sys.argv[1:]])"
+_DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
 _LOCAL_TROUBLE = re.compile(
     r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
     r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
@@ -195,7 +203,13 @@ class Mirror:
         return await self._run(self.git_dir, *arguments, stdin=stdin)
 
     async def push(self, *arguments: str) -> None:
-        await self._talk(self.git_dir, "push", "--progress", "--porcelain", "--no-verify", *arguments)
+        # A URL with no colon before its first slash is a path.
+        local = self.repo.url.startswith("file://") or ":" not in self.repo.url.partition("/")[0]
+        settings = {"remote.origin.receivepack": _DETACHED_RECEIVER} if local else {}
+        command = ("push", "--progress", "--porcelain", "--no-verify", *arguments)
+        await self._talk(
+            self.git_dir, command, settings, SECONDS_A_REF * sum(":refs/" in each for each in arguments)
+        )
 
     async def _run(self, git_dir: Path, *arguments: str, stdin: bytes = b"") -> bytes:
         try:
@@ -204,10 +218,12 @@ class Mirror:
             await self.repair()
             raise
 
-    async def _talk(self, git_dir: Path, *arguments: str, settings: Mapping[str, str] | None = None) -> None:
-        env = environment({**_SETTINGS, "remote.origin.url": self.repo.url, **(settings or {})}, remote=True)
+    async def _talk(
+        self, git_dir: Path, command: Sequence[str], settings: Mapping[str, str], extra_seconds: float = 0
+    ) -> None:
+        env = environment({**_SETTINGS, "remote.origin.url": self.repo.url, **settings}, remote=True)
         try:
-            await git(git_dir, *arguments, env=env, timeout=self.repo.timeout_seconds)
+            await git(git_dir, *command, env=env, timeout=self.repo.timeout_seconds + extra_seconds)
         except GitFailed as error:
             if _LOCAL_TROUBLE.search(str(error)):
                 await self.repair()
@@ -218,7 +234,7 @@ class Mirror:
         quiet = {"advice.fetchShowForcedUpdates": "false", **(settings or {})}
         self._fetches += 1
         try:
-            await self._talk(self._fetched, "fetch", *options, *arguments, settings=quiet)
+            await self._talk(self._fetched, ("fetch", *options, *arguments), quiet)
         except GitFailed as error:
             if self._fetches == 1:
                 self._remove_partial_packs()
