@@ -21,7 +21,7 @@ from playwright.async_api import async_playwright
 
 from tollgate.cli.output import print_table, say
 from tollgate.client import Client
-from tollgate.config import Config, Job, Repo
+from tollgate.config import Config, Job, Queue, Repo
 from tollgate.lab.repository import Repository
 from tollgate.lab.workload import Approve, Header, Workload
 from tollgate.local.cluster import LocalCluster
@@ -146,7 +146,7 @@ async def fill(client: Client, commits: list[str]) -> int:
             await asyncio.sleep(0.2)
 
 
-async def measure(folder: Path, queued: int, shape: Shape) -> Timings:
+async def measure(folder: Path, queued: int, shape: Shape, queue: Queue) -> Timings:
     approvals = tuple(
         Approve(at=0, id=f"c{number}", edits=((number % COMPONENTS, 0, number // COMPONENTS),))
         for number in range(queued + 2 * RUNS)
@@ -158,7 +158,9 @@ async def measure(folder: Path, queued: int, shape: Shape) -> Timings:
     repository.make_origin(folder / "origin.git")
     commits = [repository.commits[approval.id] for approval in approvals]
     spare = iter(commits[queued:])
-    config = Config(repo=Repo(url=str(folder / "origin.git")), jobs=(Job(command="seq 1000; sleep 7000"),))
+    config = Config(
+        repo=Repo(url=str(folder / "origin.git")), jobs=(Job(command="seq 1000; sleep 7000"),), queue=queue
+    )
     async with (
         LocalCluster.create(folder / "gate", config, shape) as cluster,
         cluster.client(patience=120) as client,
@@ -171,12 +173,17 @@ async def measure(folder: Path, queued: int, shape: Shape) -> Timings:
 @click.command(help=__doc__)
 @click.option("--queued", "lengths", multiple=True, type=click.IntRange(min=1), default=[10, 10_000])
 @click.option("--store", type=click.Choice(["sqlite", "etcd"]), default="sqlite")
+@click.option("--policy", type=click.Choice(["scouted", "wide", "classic"]), default="scouted")
 @click.option("--workers", default=24)
-def main(lengths: tuple[int, ...], store: str, workers: int) -> None:
+def main(lengths: tuple[int, ...], store: str, policy: str, workers: int) -> None:
     columns = []
     for queued in lengths:
         with tempfile.TemporaryDirectory(prefix="tollgate-latency-") as scratch:
-            columns.append(asyncio.run(measure(Path(scratch), queued, Shape(store=store, workers=workers))))
+            columns.append(
+                asyncio.run(
+                    measure(Path(scratch), queued, Shape(store=store, workers=workers), Queue(policy=policy))
+                )
+            )
     slowest_first = sorted(columns[-1], key=lambda name: -statistics.median(columns[-1][name]))
     print_table(
         [f"ms: median (worst) of {RUNS}", *(f"{queued:,} queued" for queued in lengths)],

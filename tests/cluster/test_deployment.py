@@ -163,9 +163,10 @@ def test_init_refuses_what_could_not_run(tmp_path, options, words):
     assert not (tmp_path / "etc").exists()
 
 
-def test_init_never_overwrites_and_a_role_refuses_a_name_that_is_not_listed(deploy):
+def test_nothing_overwrites_a_deployment_and_a_role_refuses_a_name_that_is_not_listed(deploy):
     gate = deploy()
     assert "exists" in refusal("init", "--dir", gate.folder / "etc", "--repo", "r.git", "--job", "true")
+    assert "deployment" in refusal("up", "--dir", gate.folder / "etc")
     assert "cell-1" in refusal(
         "cell", "--config", gate.config, "--name", "cell1", "--dir", gate.folder / "cell1"
     )

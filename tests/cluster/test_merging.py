@@ -1,34 +1,36 @@
 """From an approval to its verdict, with real jobs."""
 
 import json
+import shlex
 import sys
 from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import Gate, Project, until
+from tests.cluster.harness import ROOT, Gate, Project, run, until
 
-INVOICE = {
-    "README": "Invoices\n",
-    "shop/__init__.py": "",
-    "shop/prices.py": "def total(prices):\n    return sum(prices)\n",
-    "shop/test_prices.py": "from shop.prices import *\n\ndef test_total():\n    assert total([2, 3]) == 5\n",
-}
-RENAME = {
-    name: INVOICE[name].replace("total(", "subtotal(") for name in ("shop/prices.py", "shop/test_prices.py")
-}
-NEW_CALLER = {
-    "shop/receipt.py": "from shop import prices\n\ndef due(items):\n    return prices.total(items)\n",
-    "shop/test_receipt.py": "from shop.receipt import due\n\ndef test_due():\n    assert due([4]) == 4\n",
-}
+SUITE = f"PYTHONPATH=src {shlex.quote(sys.executable)} -m pytest -q -p no:cacheprovider tests"
+NEW_TEST = """
+from tollgate import tokens
+
+def test_a_folder_is_made(tmp_path):
+    tokens.create_tokens(tmp_path / "new")
+    assert (tmp_path / "new").is_dir()
+"""
 
 
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
 def test_of_two_changes_that_pass_apart_and_fail_together_the_later_is_rejected(tmp_path, policy):
-    project = Project(tmp_path, INVOICE)
+    """The project is Tollgate's own source, with one module of its tests."""
+    paths = [*(ROOT / "src").rglob("*.py"), ROOT / "tests" / "test_tokens.py"]
+    files = {str(path.relative_to(ROOT)): path.read_text() for path in paths}
+    project = Project(tmp_path, files | {".gitignore": "__pycache__\n"})
     gate = Gate(tmp_path, project)
-    gate.job += f" && {sys.executable} -m pytest -q shop"
-    rename, caller = project.branch("rename", RENAME), project.branch("caller", NEW_CALLER)
+    gate.job += f" && {SUITE}"
+    renamed = {name: text.replace("create_tokens", "make_tokens") for name, text in files.items()}
+    rename = project.branch("rename", renamed)
+    caller = project.branch("caller", {"tests/test_folder.py": NEW_TEST})
+    run(["sh", "-c", SUITE], project.clone)
     try:
         api = gate.up("--policy", policy, settings="[[jobs]]\nfailure_pattern = '^FAILED (?P<test>\\S+)'")
         gate.hold()
@@ -39,9 +41,9 @@ def test_of_two_changes_that_pass_apart_and_fail_together_the_later_is_rejected(
         failed = api.change(second)
         assert failed["reason"] == "tests"
         assert api.get(f"/v1/builds/{failed['build']}")["state"] == "failed"
-        assert "has no attribute 'total'" in gate.cli("logs", second).stdout
-        assert "shop/test_receipt.py::test_due" in gate.cli("show", second).stdout
-        assert "shop/receipt.py" not in project.files()
+        assert "has no attribute 'create_tokens'" in gate.cli("logs", second).stdout
+        assert "tests/test_folder.py::test_a_folder_is_made" in gate.cli("show", second).stdout
+        assert "tests/test_folder.py" not in project.files()
         deciding = api.get(f"/v1/builds/{api.change(third)['build']}")
         assert deciding["tree"] == project.origin_git("rev-parse", "main^{tree}")
         gate.check_promises()

@@ -77,6 +77,8 @@ def up(
     if starter:
         repo, job = str(folder / "origin.git"), STARTER_JOB if job is None else job
     config = _configuration(config_file, repo, job, shards, policy)
+    if not exists and config.cluster.coordinators and (folder / CONFIG_FILE).exists():
+        raise TollgateError(f"{folder} holds the configuration of a deployment: use a new --dir")
     shape = _shape(LocalCluster.open(folder).manifest.shape if exists else None, config, sizes)
     if shape.store == "etcd":
         find_etcd()

@@ -16,13 +16,13 @@ from tollgate.client import Client, NoAnswer
 from tollgate.config import SQLITE_FILE, Config, load_config
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.local import layout, processes
+from tollgate.local.config_file import save_config
 from tollgate.local.layout import CONFIG_FILE, Wiring
-from tollgate.local.manifest import Manifest, Node, Role, Shape, write_private
+from tollgate.local.manifest import Manifest, Node, Role, Shape
 from tollgate.tokens import Right, Tokens, create_tokens
 
 # `up` gives up after this long without any sign of progress.
 STALL_SECONDS = 120.0
-HEADING = b"# `tollgate up --dir DIR` applies your edits. It keeps the lists of nodes itself.\n"
 LOOPBACK = Wiring()
 VERSION = version("tollgate")
 
@@ -251,9 +251,7 @@ class LocalCluster:
         security = replace(config.security, tokens_dir=str(self.folder / "tokens"))
         config = replace(config, cluster=members, security=security)
         create_tokens(Path(security.tokens_dir))
-        # An unchanged file keeps the comments that someone put in it.
-        if not (self.folder / CONFIG_FILE).exists() or config != self.config:
-            write_private(self.folder / CONFIG_FILE, HEADING + msgspec.toml.encode(config))
+        save_config(self.folder / CONFIG_FILE, config)
         self._write_manifest(config)
 
     def _write_manifest(self, config: Config) -> None:
