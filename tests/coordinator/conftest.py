@@ -1,9 +1,16 @@
 import pytest
 
 from tests.coordinator.rig import open_site
+from tollgate.coordinator import snapshots
 
 
 @pytest.fixture
 async def site(tmp_path):
     async with open_site(tmp_path) as site:
         yield site
+
+
+@pytest.fixture
+def eager_snapshots(monkeypatch):
+    monkeypatch.setattr(snapshots, "CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(snapshots, "RECORDS_BETWEEN_SNAPSHOTS", 1)

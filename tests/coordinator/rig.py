@@ -37,6 +37,22 @@ from tollgate.views import ApprovalRequest, ChangeView
 
 T = TypeVar("T")
 PATIENCE_SECONDS = 60
+STEPS = (
+    "push pin",
+    "store approved",
+    "store withdrawn",
+    "push unpin",
+    "store planned",
+    "store assembled",
+    "dispatch",
+    "store started",
+    "store shard_ended",
+    "store landing_intended",
+    "push main",
+    "store landed",
+    "store rejected",
+)
+POINTS = [f"{when} {step}" for step in STEPS for when in ("before", "after")]
 
 
 async def until(condition: Callable[[], object]) -> None:
@@ -127,6 +143,9 @@ class Farm:
     starts: Counter[int] = field(default_factory=Counter)
     # While set, no job ends.
     held: bool = False
+    # Each is asked of one build: whether it fails for no reason, and whether it runs a little longer.
+    flakes: Callable[[], bool] = bool
+    lingers: Callable[[], bool] = bool
     epoch: int = 0
 
 
@@ -168,12 +187,12 @@ class FakePool:
     async def _start(self, build: int, tree: str, passes: bool) -> None:
         farm = self._farm
         if self._orders.pop(build, None) and self._epoch == farm.epoch and build not in farm.running:
-            farm.running[build] = (tree, passes)
+            farm.running[build] = (tree, passes and not farm.flakes())
             farm.starts[build] += 1
 
     def _report(self, build: int, tree: str, passes: bool) -> None:
         seat, outcome = Seat(f"worker-{build}", f"machine-{build % 4}"), "passed" if passes else "failed"
-        if self._listener.build_started(build, [seat]) and not self._farm.held:
+        if self._listener.build_started(build, [seat]) and not (self._farm.held or self._farm.lingers()):
             result = ShardResult(shard=0, worker=seat.worker, tree=tree, outcome=outcome, seconds=1)
             self._listener.shard_ended(build, result)
 

@@ -4,24 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.rig import Site, Trap, lost_reply, until
-
-STEPS = (
-    "push pin",
-    "store approved",
-    "store withdrawn",
-    "push unpin",
-    "store planned",
-    "store assembled",
-    "dispatch",
-    "store started",
-    "store shard_ended",
-    "store landing_intended",
-    "push main",
-    "store landed",
-    "store rejected",
-)
-POINTS = [f"{when} {step}" for step in STEPS for when in ("before", "after")]
+from tests.coordinator.rig import POINTS, Site, Trap, lost_reply, until
 
 
 async def day(site: Site) -> None:

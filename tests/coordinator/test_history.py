@@ -13,12 +13,6 @@ from tollgate.store.backup import back_up, restore
 from tollgate.store.connect import open_backend
 
 
-@pytest.fixture
-def eager_snapshots(monkeypatch):
-    monkeypatch.setattr(snapshots, "CHECK_SECONDS", 0.05)
-    monkeypatch.setattr(snapshots, "RECORDS_BETWEEN_SNAPSHOTS", 1)
-
-
 async def three_endings(site):
     site.farm.held = True
     changes = [await site.approve(site.host.change(name)) for name in ("A", "broken", "W")]

@@ -203,7 +203,9 @@ class Simulation:
 
     def _serve_origin(self) -> None:
         world, leader = self.world, self.world.leader
-        if leader.push:
+        if not self._calm and self._chance.random() < 0.1:
+            world.read_main()
+        elif leader.push:
             world.push(leader)
         elif leader.answer:
             world.learn_outcome()

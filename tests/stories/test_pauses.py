@@ -234,6 +234,17 @@ def test_a_pass_does_not_overwrite_a_main_that_has_moved_unnoticed(gate):
     assert gate.commits == ["X", "A"]
 
 
+def test_main_is_not_taken_for_moved_while_the_gates_own_push_is_in_doubt(gate):
+    gate.approve(*"AB")
+    gate.holding_pushes = True
+    gate.passes("A")
+    gate.world.push(gate.world.leader)
+    gate.holding_pushes = False
+    gate.poll()
+    gate.passes("AB")
+    assert (gate.commits, gate.runs, gate.world.state.outside_push) == (["A", "B"], 2, None)
+
+
 def test_an_equal_tree_reached_another_way_does_not_count(gate):
     gate.approve("A")
     gate.pause()
