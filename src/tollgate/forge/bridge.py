@@ -32,7 +32,7 @@ SYNCS_PER_RETRY = 6
 SYNCS_PER_SWEEP = 720
 # The last leader may have gone between one of these endings and the telling of it.
 RECENT_ENDINGS = 200
-# Pull requests that are looked at side by side. Approvals within a second or so may change places.
+# Pull requests that are looked at side by side. Approvals within a few seconds may change places.
 AT_ONCE = 4
 MOST_DUE = 10_000
 MOST_ERRORS_SHOWN = 3

@@ -1,0 +1,36 @@
+# The dashboard polls, and draws the queue as cells
+
+## The problem
+
+It must show 400 changes at a glance, stay quick at 10,000, survive a failover, and show titles and logs that
+anyone can write. It may load nothing from elsewhere, and the package has no build step.
+
+## Choices
+
+| Question | Chosen | Not built, and why |
+| --- | --- | --- |
+| How to show the chain | A 22-pixel cell for each change, in rows. 400 take eight rows at a width of 1440. A cell fills as its build runs, so a rebuild shows as a step in the fill. | A row for each change, as Zuul has: 400 are a dozen screens. A graph of candidates: nearly all of it is one line. |
+| How to stay fresh | Polls of the public API. A standby forwards them, so a failover needs no code. | A stream of events: the browser would have to repeat the core's logic to know a change's phase. |
+| How to draw | Build elements from data, then change only what differs, in under 50 lines. Hover, focus and selection survive a poll. | A vendored framework: a minified file in the repository, for three pages. |
+| How to keep text as text | No string is ever parsed as HTML, and the policy's `require-trusted-types-for` makes Chromium refuse any attempt. | Escaping in templates, where one omission is a hole. |
+| Where to keep the token | `localStorage`. | `sessionStorage`: each link from a pull request opens a new tab, which would ask again. |
+
+## Figures
+
+Headless Chromium and a SQLite gate on one machine of 32 shared cores, at a load of about 45.
+
+| Queued | New tab to first cell, six loads | The chain's reply | Browser's main thread, each poll |
+| --- | --- | --- | --- |
+| 10 | 229-312 ms | 5 kB, 15-42 ms | 32 ms |
+| 400 | 290-426 ms | 221 kB, 22-77 ms | 52 ms |
+| 10,000 | 307-469 ms | 331 kB, 29-115 ms | 54 ms |
+
+The cost is flat because the chain stops at 600 cells. The reply is far larger than the cells need. A slimmer one
+would matter with dozens of viewers, which was not tried. Until then a page waits ten times as long as its last poll
+took, up to ten seconds.
+
+## What the screenshots showed
+
+- Under a fast replay, "2 min on average, 2 min at most" said nothing. Short times now have a decimal.
+- After a drain the tile read "8 of 6 workers busy": a drained machine finishes its builds, but is no longer live.
+- A suspect's evidence names builds of other changes, which its page did not lead to. They are links now.

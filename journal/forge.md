@@ -1,0 +1,62 @@
+# The forge bridge reads facts, and keeps none
+
+## The problem
+
+A pull request and the queue must agree though webhooks are lost, repeated or late, and though the leader can die
+between any two calls. The worst mistake is to land a commit that nobody approved.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Act on each webhook's contents | Not built. A review's webhook does not name the commit (from the design brief). A lost one needs a second code path anyway. |
+| Keep a table of pull requests in the store | Not built. It is a second record that must agree with the first, and with Gitea. |
+| Take a webhook as a hint, read the pull request, and make the queue agree | Chosen. The sync, the start of a term and a webhook all run the same function. |
+
+What has to be remembered hangs on things that already last. An approval's key holds the id of its review or
+comment, so the gate's record says which are spent. Each comment opens with a marker, so the pull request says what
+has been told. The webhook's creation time says when the gate arrived: without that, connecting a gate would at once
+merge every pull request that was ever approved and left open.
+
+## What Gitea 1.25.5 does
+
+All were seen on a real server, unless they cite its source.
+
+| Finding | So |
+| --- | --- |
+| A pull request's head moves at once. Its `updated_at` and its timeline follow a moment later. A force push deletes the earlier pushes from the timeline. | "The head when the comment was written" can't be read off. `/merge` counts only if the last recorded push is the head's and comes before the comment. |
+| Anyone who may write can edit another's comment, and it keeps its author. | An edited `/merge` is void. |
+| Only a repository's administrators may ask for someone's permission or read the branch's rules. | The gate's account must be one. |
+| An empty timeline or list of statuses is `null`. In Gitea's source, the timeline is filtered after it is paged. | It is read whole. The tests run with a page limit of 5. |
+| A private repository answers 404 to a token that has lost its access. | A 404 for a pull request counts as its deletion only if the repository still answers. Otherwise one slip in the settings would empty the queue. |
+| A push costs about 0.2 s for each ref: 1.0 s for one, 6 s for 20, 19 s for 100. | At that rate a landing that deletes 300 pins would time out. A push's deadline now grows with its refs. |
+
+## What went wrong first
+
+- **Stacks.** The first version relied on approvals being seen in the order they were given. With all webhooks lost,
+  a stack of seven approved from the bottom had its sixth layer queued first. That took the five below along, and
+  under `squash` they never ended as merged. Sorting by time would have fixed the test but not a reviewer who starts
+  at the top. Now a pull request waits until the one beneath it is queued.
+- **Credit.** With automatic detection on, Gitea marked 89 of 94 merges before the gate did, in the name of the
+  repository's owner. It goes by the merge commit's address: with `committer_email` set to the account's, all 94 were
+  the gate's. Detection stays on, since by Gitea's source it would otherwise recompute the diff against a main that
+  already has the change. Even so, 2 of 94 merged pull requests showed no changed files afterwards, and none under
+  `squash`. That is not fixed.
+- **One at a time.** It kept approvals in exact order, but a withdrawal would have waited behind every ending of a
+  burst. Now four are looked at side by side, endings after webhooks, and a closed one costs fewer calls.
+
+| 100 pull requests, leader killed halfway; merge, squash | One at a time | Four at a time |
+| --- | --- | --- |
+| 90 approvals at once, until all are queued | 91 s, 91 s | 66 s, 70 s |
+| From the last verdict until all are told | 67 s, 84 s | 37 s, 47 s |
+| From one review to its status, worst of 10 | 3.2 s, 3.1 s | 4.8 s, 3.7 s |
+| Pull requests with exactly one verdict comment | 100, 100 | 100, 100 |
+
+One run of each, on 32 shared cores: at a load of about 45 on the left and 70 on the right, so the columns compare
+only roughly.
+
+## Statuses
+
+Gitea keeps every status. Setting each position at each landing costs 80,200 statuses for a queue of 400. Setting
+one again only when it is off by a fifth cost 8,293 (`tests/forge/test_ticker.py`). The runs above set 5 or 6 for
+each pull request.
