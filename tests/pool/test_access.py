@@ -1,10 +1,16 @@
 """What a cell accepts, and from whom."""
 
 import asyncio
+import os
+import tempfile
+from pathlib import Path
 
 import pytest
 
 from tests.pool.rig import until
+from tollgate.errors import TollgateError
+from tollgate.local.ports import reserve_url
+from tollgate.worker.main import run_workers
 
 
 async def test_a_cell_refuses_bad_requests_and_goes_on_working(rig):
@@ -45,6 +51,18 @@ async def test_a_worker_that_is_set_up_wrongly_exits_with_one_line(rig, token, m
     await until(rig.processes["stranger"].poll)
     (line,) = (rig.folder / "stranger.log").read_text().splitlines()
     assert complaint in line
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+@pytest.mark.parametrize(("mode", "complaint"), [(0o755, "nobody can read"), (0o700, "nobody can't enter")])
+async def test_a_job_user_must_reach_the_checkouts_and_not_the_token(mode, complaint):
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        folder.chmod(mode)
+        (folder / "worker").touch()
+        (folder / "worker").chmod(0o644)
+        with pytest.raises(TollgateError, match=complaint):
+            await run_workers([reserve_url()], folder, folder, "m", ["m-1"], job_user="nobody")
 
 
 async def test_rotating_the_worker_token_ends_its_connections_but_no_build(rig):

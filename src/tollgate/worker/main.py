@@ -30,7 +30,7 @@ async def run_workers(
     if CACHE in names:
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if job_user:
-        _check_job_user(job_user, Path(tokens_dir) / "worker")
+        _check_job_user(job_user, Path(tokens_dir) / "worker", dir)
     tokens = Tokens(tokens_dir)
     async with client_session(tls_ca) as session:
         host = Host(machine, dir, ObjectCache(dir / CACHE, session, tokens), session, tokens, job_user)
@@ -38,16 +38,19 @@ async def run_workers(
         await race(*(Node(name, host, preference).run() for name in names))
 
 
-def _check_job_user(user: str, token_file: Path) -> None:
+def _check_job_user(user: str, token_file: Path, dir: Path) -> None:
     try:
         account = pwd.getpwnam(user)
     except KeyError:
         raise TollgateError(f"there is no account named {user} on this machine to run jobs as") from None
     if os.geteuid() != 0:
         raise TollgateError(f"only root can run jobs as {user}: start the worker as root")
-    groups = os.getgrouplist(user, account.pw_gid)
-    probe = subprocess.run(["test", "-r", token_file], user=user, group=account.pw_gid, extra_groups=groups)
-    if probe.returncode == 0:
-        raise TollgateError(
-            f"{user} can read {token_file}, so jobs could too: chmod 600 it, with root as owner"
-        )
+
+    def may(test: str, path: Path) -> bool:
+        groups = os.getgrouplist(user, account.pw_gid)
+        return not subprocess.call(["test", test, path], user=user, group=account.pw_gid, extra_groups=groups)
+
+    if may("-r", token_file):
+        raise TollgateError(f"{user} can read {token_file}, so jobs could too: chmod 600 it, as root's own")
+    if not may("-x", dir):
+        raise TollgateError(f"{user} can't enter {dir}, where jobs run: chmod o+x it and its parents")

@@ -37,6 +37,8 @@ FIRST_WAIT_SHARE = 0.02
 LONGEST_WAIT_SHARE = 0.1
 HOMING_LEASES = 3
 REFUSALS = {409: "another process is attached under this name", 503: "it is cut off from the leader"}
+# Of a process that hosts thousands of nodes. All at once, on a starved host, none finishes in time.
+_dialling = asyncio.Semaphore(64)
 
 
 def ranked(cells: Sequence[str], machine: str) -> list[str]:
@@ -118,7 +120,7 @@ class Uplink:
     async def _dial(self, cell: str, me: Report) -> aiohttp.ClientWebSocketResponse | None:
         socket = None
         try:
-            async with patience(silence_seconds(self.lease_seconds) / 2):
+            async with _dialling, patience(silence_seconds(self.lease_seconds) / 2):
                 socket = await self._session.ws_connect(
                     cell + WORKER_PATH,
                     params={"worker": me.worker, "boot": me.boot},
