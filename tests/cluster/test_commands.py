@@ -90,6 +90,7 @@ def test_other_peoples_text_is_never_a_command_to_the_terminal(gate):
     commit = gate.project.branch("odd", {"broken": text})
     change = gate.api.approve(commit, title=text + "\nforged line", author=text)
     shown = [gate.cli("pause", "--reason", text), gate.cli("status")]
+    assert "$(id) ??" in gate.cli("status", PYTHONIOENCODING="latin-1").stdout
     gate.cli("resume")
     gate.release()
     until(lambda: gate.api.change(change)["state"] == "failed")

@@ -51,7 +51,11 @@ COUNT = click.IntRange(1, 50_000)
 @click.option(
     "--workers-per-machine", type=COUNT, help="Workers that share a cache.  [default: a quarter, up to 12]"
 )
-@click.option("--nodes-per-process", type=COUNT, help="[default: 1, or 12 beyond 500 workers]")
+@click.option(
+    "--nodes-per-process",
+    type=COUNT,
+    help="Workers that share a process.  [default: 1, or 12 beyond 500 workers]",
+)
 @json_option
 def up(
     folder: Path,

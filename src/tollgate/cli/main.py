@@ -2,6 +2,8 @@
 
 import gc
 import importlib
+import io
+import sys
 from typing import Any
 
 import click
@@ -85,3 +87,6 @@ class LazyGroup(click.Group):
 @click.version_option(package_name="tollgate")
 def main() -> None:
     """A merge gate: main only ever holds trees that were tested."""
+    # Someone's title must not break `status` on a terminal that lacks its characters.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="replace")

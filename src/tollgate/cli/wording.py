@@ -21,7 +21,7 @@ def standing(change: Mapping[str, Any]) -> str:
         case "failed":
             return f"{name} failed in build {change['build']}: {note or FAILURES[change['reason']]}"
         case _:
-            return f"{name} was withdrawn" + (f": {note}" if note else "")
+            return f"{name} was {note}" if note.startswith("withdrawn") else f"{name} was withdrawn: {note}"
 
 
 def prefix(build: Mapping[str, Any]) -> str:
