@@ -86,7 +86,7 @@ async def test_landed_commits_are_in_main(host, leader):
     landed, other = host.change("a"), host.change("b")
     main = await leader.land(landed)
     assert await leader.mirror.covers(main, other) == (other,)
-    assert [await leader.mirror.contains(main, each) for each in (landed, other, "1" * 40)] == [
+    assert [await leader.mirror.is_ancestor(each, main.history) for each in (landed, other, "1" * 40)] == [
         True,
         False,
         False,

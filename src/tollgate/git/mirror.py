@@ -191,9 +191,6 @@ class Mirror:
             return False
         return True
 
-    async def contains(self, main: Main, commit: str) -> bool:
-        return await self.is_ancestor(commit, main.history)
-
     async def covers(self, main: Main, commit: str) -> tuple[str, ...]:
         """The commits between main and `commit`, newest first. Empty if main contains it."""
         await self.require([commit])
