@@ -37,13 +37,21 @@ def _doubt(planner: Planner, brakes: Brakes) -> str | None:
     if not state.queue:
         return None
     head = state.child(state.root, state.queue[0])
-    if head and planner.failures(head) and not state.passed(head):
-        if not rules.main_is_cleared(state, head, brakes.machines):
+    if head and (failures := planner.failures(head)) and not state.passed(head):
+        if not (rules.main_is_cleared(state, head, brakes.machines) or _answer_is_coming(state, failures[0])):
             return f"tells whether change {head.change} fails, or main does"
     # In a short pool the head's own build comes first: if it passes, main is settled too.
     elif not state.main_passed and planner.capacity > 2:
         return "main has not been tested"
     return None
+
+
+def _answer_is_coming(state: State, failed: Build) -> bool:
+    """A build that began during the failed one would clear main sooner than a new one, and is free."""
+    return state.main_passed and any(
+        failed.started_index < build.started_index < failed.ended_index and not build.failure
+        for build in map(state.builds.__getitem__, state.live_builds)
+    )
 
 
 def _alone(state: State, change: Change) -> Candidate | None:

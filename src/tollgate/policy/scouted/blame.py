@@ -7,7 +7,7 @@ it gives the chance of each cause. So a change is not blamed for what a likelier
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tollgate.policy.scouted.causes import MAIN, Cause, CauseFinder
@@ -30,8 +30,6 @@ class Charge:
     failures: list[Failure]
     # Whether the builds that started with the first of them have had their say.
     ripe: bool
-    # It is the best guess, among several, for failures that are surely no flakes.
-    leading: bool = False
 
 
 @dataclass(slots=True)
@@ -62,12 +60,17 @@ class Blame:
         charge = self.strongest(owner)
         return charge.failures if charge else []
 
-    def spoilers(self) -> dict[int, int]:
-        """By shard, the changes that are likelier than not to fail there."""
+    def rivals(self, owner: int) -> set[int]:
+        """The other changes that are charged with the same failure."""
+        first = self.against(owner)[:1]
+        return {other for other in self.charges if other != owner and self.against(other)[:1] == first}
+
+    def spoilers(self, owners: Iterable[int]) -> dict[int, int]:
+        """By shard, those of `owners` that are charged with failing there."""
         found: dict[int, int] = defaultdict(int)
-        for owner, charges in self.charges.items():
-            if sum(charge.chance for charge in charges) > 0.5:
-                found[self.against(owner)[0].symptom.shard] |= 1 << owner
+        for owner in owners:
+            for failure in self.against(owner)[:1]:
+                found[failure.symptom.shard] |= 1 << owner
         return found
 
     def update(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> None:
@@ -180,9 +183,6 @@ class _Inquiry:
                 for cause in group
                 if cause.owner != MAIN and cause.odds * scale > 1e-4
             )
-        if ripe and sum(charge.chance for charge in charges if len(charge.failures) > 1) > 0.9:
-            # Of equals the latest: the builds on top of it hold them all, and are lost anyway.
-            max(charges, key=lambda charge: (round(charge.chance, 2), charge.cause.owner)).leading = True
         return charges
 
     def _learn(self, failure: Failure, chances: dict[int, float], counts: bool) -> None:

@@ -40,7 +40,6 @@ class Staffing:
     def __init__(self, planner: Planner, rates: Rates, reserve: int, flush: bool) -> None:
         """`reserve` builds' room is left for scouts. `flush`: don't wait for a thinned batch to fill."""
         self._planner, self._rates, self._reserve, self._flush = planner, rates, reserve, flush
-        self.started = 0
 
     def staff(self, links: list[Link], decided: set[int], cause: str) -> None:
         """`decided`: the suspects that need no more builds. `cause`: why the chain last changed."""
@@ -81,7 +80,6 @@ class Staffing:
                 rebuilt = any(build.kind == "chain" for build in state.builds_of(link.change))
                 why = _why(link, own, rebuilt, cause)
                 own.append(planner.start(link.candidate, "chain", link.position, why))
-                self.started += 1
             if live or count:
                 gap, gap_risk = 0, 0.0
 

@@ -82,6 +82,7 @@ class CauseFinder:
         now, limit, shard = self._now, self.limit(failure), failure.symptom.shard
         earliest = failure.seconds * math.exp(-self._spread)
         watch, kept, pending = failure.watch, [], []
+        failure.owners &= ~self._evidence.merged
         watch.extend(self._evidence.trials_since(failure))
         while watch and now - watch[0].started >= earliest:
             trial = watch.popleft()

@@ -1,24 +1,22 @@
-"""Lays out the likeliest future of main, as far as it is likely enough to build on."""
+"""Lays out a future of main, as far as it is likely enough to build on."""
 
 import math
 from dataclasses import dataclass, field
 
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
-from tollgate.policy.scouted.blame import Blame, Charge
+from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.exposure import Exposure
 from tollgate.policy.scouted.rates import Rates
 
-# How likely its prefix must be for a change's own build to start: after scouts have begun on it, and
-# instead of them. Scouts are built on the longest prefix that is as likely as `SOLID`.
+# How likely it must be that no hidden defect is ahead for a change's own build to start: after scouts have
+# begun on it, and instead of them. Scouts are built on the longest prefix that is as likely as `SOLID`.
 LIKELY, SURE, SOLID = 0.4, 0.7, 0.99
 # A change leaves the chain at the first of these chances of failing, and is back at the second.
-PIN, UNPIN = 0.8, 0.4
-# Of several that could explain a sure failure, the likeliest leaves from this chance.
-BEST_GUESS = 0.3
-# From this chance of being wrong about a change, it is tried alone.
-DOUBT = 0.1
+PIN, UNPIN = 0.9, 0.6
+# From this chance of being wrong about a change it is in doubt, and from this chance a future is built.
+DOUBT, POSSIBLE = 0.1, 0.25
 
 
 @dataclass(slots=True)
@@ -41,92 +39,85 @@ class Chain:
     base: Candidate
     base_members: int
     links: list[Link] = field(default_factory=list)
-    # All the changes that are expected to fail, the ones past the last link too, and their chances.
-    out: int = 0
+    # The changes that are expected to fail, the ones past the last link too, and their chances.
     suspects: dict[int, float] = field(default_factory=dict)
-    # The changes past the last open link that nothing is testing, and those in doubt, in order.
+    # Those that the builds so far can neither clear nor convict.
+    doubtful: dict[int, float] = field(default_factory=dict)
+    # The changes past the last open link that nothing is testing, in order.
     unscouted: list[Change] = field(default_factory=list)
-    doubtful: list[Change] = field(default_factory=list)
 
 
-def lay_chain(
-    planner: Planner,
-    evidence: Evidence,
-    blame: Blame,
-    exposure: Exposure,
-    rates: Rates,
-    window: int,
-    suspected: dict[int, float],
-) -> Chain:
-    """`suspected`: the suspects of the last pass."""
-    state, break_rate = planner.state, rates.break_rate
-    chain = Chain(state.root, evidence.merged)
-    tip: Candidate | None = state.root
-    members, opening = evidence.merged, True
-    risks = doubts = passing_doubts = 0.0
-    # Scouts go ahead of the window, so that changes enter it with their evidence.
-    for position, id in enumerate(state.queue[: 2 * window]):
-        change, owner = state.changes[id], id - evidence.offset
-        bit = 1 << owner
-        unseen = bool(exposure.unseen & bit)
-        likely = math.exp(-risks) * (1 - passing_doubts) >= (SURE if unseen else LIKELY)
-        opening = opening and position < window and likely and not planner.spent
-        candidate = tip and (planner.extend(tip, change) if opening else state.child(tip, id))
-        chance, charge = _certainty(planner, evidence, rates, change, candidate, members), None
-        if chance is None and owner in blame.charges:
-            chance, charge = blame.chance(owner, members), blame.strongest(owner)
-            if candidate and state.passed(candidate):
-                chance, charge = None, None
-        chance = chance or 0.0
-        suspect = _is_suspect(chance, blame.charges[owner], id in suspected) if charge else chance == 1
-        risk = 0.0 if suspect else break_rate * (1.0 if unseen else exposure.hidden.get(owner, 0.0))
-        risks += risk
-        if charge:
-            doubt = 1 - chance if suspect else chance
-            doubts += doubt
-            # Results that are about to come are waited for. Otherwise the best guess beats idling.
-            passing_doubts += 0 if charge.ripe else doubt
-            if charge.ripe and doubt > DOUBT:
-                chain.doubtful.append(change)
-        if candidate:
-            chain.links.append(Link(change, position, candidate, chance, suspect, risk, opening))
-        if suspect:
-            chain.out |= bit
-            chain.suspects[id] = chance
-            continue
-        if unseen and not opening:
-            chain.unscouted.append(change)
-        members |= bit
-        tip = candidate
-        if tip and tip.tree and math.exp(-risks) * (1 - doubts) >= SOLID:
-            chain.base, chain.base_members = tip, members
-    return chain
+@dataclass(slots=True)
+class Outlook:
+    """All that one pass knows."""
 
+    planner: Planner
+    evidence: Evidence
+    blame: Blame
+    exposure: Exposure
+    rates: Rates
+    window: int
+    # The suspects of the last pass.
+    suspected: dict[int, float]
 
-def _is_suspect(chance: float, charges: list[Charge], was_suspect: bool) -> bool:
-    """One failure never cuts the chain: the builds on top of it are its free retry."""
-    if not any(len(charge.failures) > 1 and charge.chance > DOUBT for charge in charges):
+    def lay(self, guess: int | None = None) -> Chain:
+        """The future in which only the proven suspects fail, or in which the change `guess` does too."""
+        planner, state, evidence = self.planner, self.planner.state, self.evidence
+        chain = Chain(state.root, evidence.merged)
+        tip: Candidate | None = state.root
+        members, opening, risks, doubts = evidence.merged, True, 0.0, 0.0
+        rivals = self.blame.rivals(guess - evidence.offset) if guess else ()
+        break_rate, hidden = self.rates.break_rate, self.exposure.hidden
+        # Scouts go ahead of the window, so that changes enter it with their evidence.
+        for position, id in enumerate(state.queue[: 2 * self.window]):
+            change, owner = state.changes[id], id - evidence.offset
+            unseen = self.exposure.unseen >> owner & 1
+            if opening:
+                likely = math.exp(-risks) >= (SURE if unseen else LIKELY) and 1 - doubts >= POSSIBLE
+                opening = likely and position < self.window and not planner.spent
+            candidate = tip and (state.child(tip, id) or (planner.extend(tip, change) if opening else None))
+            chance, suspect = self._judge(change, candidate, members)
+            if not suspect and id != guess and owner not in rivals:
+                doubts += chance
+            if DOUBT < chance < 1 - DOUBT and (charge := self.blame.strongest(owner)) and charge.ripe:
+                chain.doubtful[id] = chance
+            suspect |= id == guess
+            risk = 0.0 if suspect else break_rate * (unseen or hidden.get(owner, 0.0))
+            risks += risk
+            if candidate:
+                chain.links.append(Link(change, position, candidate, chance, suspect, risk, opening))
+            if suspect:
+                chain.suspects[id] = chance
+                continue
+            if unseen and not opening:
+                chain.unscouted.append(change)
+            members, tip = members | 1 << owner, candidate
+            if tip and tip.tree and risks + doubts <= 1 - SOLID:
+                chain.base, chain.base_members = tip, members
+        return chain
+
+    def _judge(self, change: Change, candidate: Candidate | None, members: int) -> tuple[float, bool]:
+        """The chance that `change` fails on `members`, and whether it is to leave the chain."""
+        if self._must_fail(change, candidate, members):
+            return 1.0, True
+        owner = change.id - self.evidence.offset
+        if owner not in self.blame.charges or (candidate and self.planner.state.passed(candidate)):
+            return 0.0, False
+        chance = self.blame.chance(owner, members)
+        # One failure never cuts the chain: the builds on top of it are its free retry.
+        repeated = any(len(each.failures) > 1 and each.chance > DOUBT for each in self.blame.charges[owner])
+        return chance, repeated and chance >= (UNPIN if change.id in self.suspected else PIN)
+
+    def _must_fail(self, change: Change, candidate: Candidate | None, members: int) -> bool:
+        """By plain facts, whatever blame believes."""
+        evidence, planner = self.evidence, self.planner
+        if candidate and candidate.broken:
+            return True
+        if change.needs and not all(members & evidence.bit(need) for need in change.needs):
+            return True
+        rivals = evidence.conflicts.get(change.id)
+        if rivals is not None and not rivals & ~members and not (candidate and candidate.tree):
+            return True
+        if candidate and len(candidate.builds) > 1 and not planner.state.passed(candidate):
+            return len(planner.failures(candidate)) >= self.rates.failures_that_prove
         return False
-    leading = chance > BEST_GUESS and any(charge.leading for charge in charges)
-    return leading or chance >= (UNPIN if was_suspect else PIN)
-
-
-def _certainty(
-    planner: Planner,
-    evidence: Evidence,
-    rates: Rates,
-    change: Change,
-    candidate: Candidate | None,
-    members: int,
-) -> float | None:
-    """1 if `change` is sure to fail on `members`, whatever blame believes."""
-    if candidate and candidate.broken:
-        return 1.0
-    if change.needs and not all(members & evidence.bit(need) for need in change.needs):
-        return 1.0
-    conflict = evidence.conflicts.get(change.id)
-    if conflict is not None and not conflict & ~members and not (candidate and candidate.tree):
-        return 1.0
-    if candidate and len(candidate.builds) > 1 and not planner.state.passed(candidate):
-        return 1.0 if len(planner.failures(candidate)) >= rates.failures_that_prove else None
-    return None

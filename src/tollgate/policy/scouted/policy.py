@@ -13,7 +13,7 @@ from tollgate.policy.base import Memory
 from tollgate.policy.front import cancel_other_futures, land_front
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.builds import Staffing, deciding_build
-from tollgate.policy.scouted.chain import Chain, lay_chain
+from tollgate.policy.scouted.chain import POSSIBLE, Chain, Outlook
 from tollgate.policy.scouted.exposure import measure_exposure
 from tollgate.policy.scouted.observer import Observer
 from tollgate.policy.scouted.rates import FLAKE_HORIZON, Hiding, recall_rates
@@ -26,6 +26,9 @@ PASSES_PER_RUN, SHORT_QUEUE = 128, 64
 MIN_PAUSE_SECONDS = 0.05
 # Shares of a run: for which a thinned batch may wait to fill, and in which late results reach a new leader.
 FLUSH, CATCH_UP = 0.05, 0.1
+# Both futures of a doubtful change are built if the doubt would outlast this share of a run from its
+# approval: for so many changes at once, and leaving this share of the pool free.
+LATE, MAX_HEDGES, HEDGE_RESERVE = 0.9, 2, 0.1
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
 
 
@@ -39,6 +42,7 @@ class Scouted:
         self.scouts = Scouts(self.evidence)
         self.blame = Blame()
         self._suspects: dict[int, float] = {}
+        self._hedged: list[int] = []
         self._verdicts: dict[int, Build] = {}
         self._cause = "the gate planned afresh"
         self._planned_at: float | None = None
@@ -104,9 +108,12 @@ class Scouted:
         self._began_at = min(now, self._began_at)
         heard = now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)
         blame.update(evidence, rates, run, heard, self._state.main_passed)
-        exposure = measure_exposure(evidence, blame.spoilers(), Hiding(rates, run), now)
-        chain = lay_chain(planner, evidence, blame, exposure, rates, self.window, self._suspects)
-        self._cut(planner, chain)
+        spoilers = blame.spoilers(id - evidence.offset for id in self._suspects)
+        exposure = measure_exposure(evidence, spoilers, Hiding(rates, run), now)
+        outlook = Outlook(planner, evidence, blame, exposure, rates, self.window, self._suspects)
+        chain = outlook.lay()
+        hedges = [outlook.lay(guess) for guess in self._guesses(chain, now, run)]
+        self._cut(planner, chain, hedges)
         self._suspects = chain.suspects
         self._verdicts = {
             link.change.id: build
@@ -114,30 +121,41 @@ class Scouted:
             if link.suspect and (build := deciding_build(planner, link, evidence, blame, rates))
         }
         flush = abs(now - self._built_at) >= FLUSH * run
-        staffing = Staffing(planner, rates, self.scouts.reserve(planner, chain), flush)
-        staffing.staff(chain.links, set(self._verdicts), self._cause)
-        if staffing.started:
+        reserve, first_build = self.scouts.reserve(planner, chain), self._state.next_build
+        for future in (chain, *hedges):
+            Staffing(planner, rates, reserve, flush).staff(future.links, set(self._verdicts), self._cause)
+            reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
+        if self._state.next_build != first_build:
             self._built_at = now
         self.scouts.send(planner, chain, run)
 
-    def _cut(self, planner: Planner, chain: Chain) -> None:
-        """Cancels what was built on a future that is no longer the likeliest."""
-        before = self._suspects
-        moved = (link for link in chain.links if link.suspect != (link.change.id in before))
-        surprise = False
+    def _guesses(self, chain: Chain, now: float, run: float) -> list[int]:
+        """The doubtful changes to build without as well: those whose next result would come too late."""
+        guesses = []
+        for id, chance in chain.doubtful.items():
+            known_in = self.blame.against(id - self.evidence.offset)[0].seconds
+            late = now + known_in - self._state.changes[id].approved_at > LATE * run
+            if id not in chain.suspects and chance >= POSSIBLE and (late or id in self._hedged):
+                guesses.append((chance + (0.1 if id in self._hedged else 0), id))
+        self._hedged = [id for _, id in sorted(guesses, reverse=True)[:MAX_HEDGES]]
+        return self._hedged
+
+    def _cut(self, planner: Planner, chain: Chain, hedges: list[Chain]) -> None:
+        """Cancels what was built on futures that are no longer likely."""
+        moved = (link for link in chain.links if link.suspect != (link.change.id in self._suspects))
+        surprise, why = False, "the doubt about a change ahead is settled"
         if first := next(moved, None):
             id = first.change.id
-            against = [
-                self._state.builds.get(f.trial.build) for f in self.blame.against(id - self.evidence.offset)
-            ]
-            foreseen = any(build and build.kind == "scout" for build in against[:1])
+            against = self.blame.against(id - self.evidence.offset)[:1]
+            builds = (self._state.builds.get(failure.trial.build) for failure in against)
+            foreseen = any(build and build.kind == "scout" for build in builds)
             surprise = first.suspect and not first.candidate.broken and not foreseen
-            self._cause = f"change {id} is {'expected to fail' if first.suspect else 'back in the chain'}"
-        if (
-            cancel_other_futures(planner, {link.candidate.id for link in chain.links}, self._cause)
-            and surprise
-        ):
-            self._window.shrink()
+            why = self._cause = (
+                f"change {id} is {'expected to fail' if first.suspect else 'back in the chain'}"
+            )
+        wanted = {link.candidate.id for future in (chain, *hedges) for link in future.links}
+        if cancel_other_futures(planner, wanted, why) and surprise:
+            self._window.shrink(planner.now, self._run_seconds(planner.now))
 
     def _reject_head(self, planner: Planner) -> None:
         state = self._state

@@ -12,15 +12,17 @@ from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.chain import Chain
 from tollgate.policy.scouted.evidence import Evidence, bits
-from tollgate.policy.scouted.pools import design, pools_needed
+from tollgate.policy.scouted.pools import design
 
 # New changes are gathered for this share of a run, or until there are this many.
 GATHER, BLOCK = 0.08, 28
 # How many pools of each kind a change joins.
 BARE, WITH_COMPANY = 2, 2
 # Of the changes in a subject's projects, only so many of the latest go with it.
-MAX_MATES = 32
+MAX_MATES = 24
 MAX_PROBES = 3
+# The share of a run for which a scout is worth starting again.
+YOUNG = 0.3
 RELATED = True
 # With fewer changes than this, each has one scout to itself.
 SMALL_BLOCK = 8
@@ -39,7 +41,7 @@ class Scouts:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
         self._gathered_at = 0.0
-        self._unstarted: list[tuple[Build, Pool]] = []
+        self._young: list[tuple[Build, Pool]] = []
         self._probes: dict[int, list[Build]] = {}
 
     def reserve(self, planner: Planner, chain: Chain) -> int:
@@ -48,20 +50,24 @@ class Scouts:
         return 0 if all_open else min(BLOCK, planner.capacity // 4)
 
     def send(self, planner: Planner, chain: Chain, run_seconds: float) -> None:
-        self._resend(planner, chain)
+        self._resend(planner, chain, run_seconds)
         self._probe(planner, chain)
         state, waiting = planner.state, chain.unscouted
         live = sum(state.builds[build].kind == "scout" for build in state.live_builds) if waiting else 0
         due = abs(planner.now - self._gathered_at) >= GATHER * run_seconds
         size = min(BLOCK, planner.capacity // 4)
+        # When merges can't keep up, company is left out: it takes most of them.
+        overdue = planner.now - GATHER * run_seconds
+        behind = any(build.planned_at < overdue and not build.attempt for build, _ in self._young)
         while waiting and (due or len(waiting) >= size) and not planner.spent:
             pools = self.pools(waiting[:size])
+            pools = [pool._replace(company=False) for pool in pools] if behind else pools
             # The chain keeps at least a third of the pool.
             if not 0 < len(pools) <= min(planner.room, planner.capacity * 2 // 3 - live):
                 break
             for pool in pools:
                 if build := self._start(planner, chain, pool):
-                    self._unstarted.append((build, pool))
+                    self._young.append((build, pool))
             waiting, live, self._gathered_at, due = waiting[size:], live + len(pools), planner.now, False
 
     def pools(self, block: Sequence[Change]) -> list[Pool]:
@@ -69,12 +75,12 @@ class Scouts:
         if size < SMALL_BLOCK:
             return [Pool([change], True, WHY_COMPANY) for change in block]
         members = sum(evidence.bit(change.id) for change in block)
-        bare = design(size, pools_needed(size, BARE), BARE)
+        bare = design(size, BARE)
         pools = [Pool([block[index] for index in pool], False, WHY_BARE) for pool in bare]
-        # In the opposite order, so that different changes meet. Changes of one block don't bring each
+        # Changes of one block don't bring each
         # other along, or they would always fail together. Instead they share one more pool.
-        company = design(size, pools_needed(size, WITH_COMPANY), WITH_COMPANY)
-        pools += (Pool([block[-1 - index] for index in pool], True, WHY_COMPANY, members) for pool in company)
+        company = design(size, WITH_COMPANY, bare)
+        pools += (Pool([block[index] for index in pool], True, WHY_COMPANY, members) for pool in company)
         related = 0
         for change in block:
             if mates := evidence.neighbours(change.id - evidence.offset)[1] & members:
@@ -85,19 +91,32 @@ class Scouts:
             )
         return pools
 
-    def _resend(self, planner: Planner, chain: Chain) -> None:
-        """A conflict ends a scout before it starts. The others in it go again."""
-        unstarted, self._unstarted = self._unstarted, []
-        for build, pool in unstarted:
-            if build.state == "waiting":
-                self._unstarted.append((build, pool))
-            elif build.started_at is None and build.state != "lost":
-                self._start(planner, chain, pool._replace(why=f"replaces build {build.id}", apart=0))
+    def _resend(self, planner: Planner, chain: Chain, run_seconds: float) -> None:
+        """Replaces, once, a scout that met a conflict, or has hardly begun and holds a new suspect."""
+        evidence = self._evidence
+        suspects = sum(map(evidence.bit, chain.suspects))
+        young, self._young = self._young, []
+        for build, pool in young:
+            trial = evidence.trials.get(build.id)
+            if trial and (not trial.live or planner.now - trial.started > YOUNG * run_seconds):
+                continue
+            if (
+                trial
+                and pool.company
+                and trial.members & suspects
+                and not trial.failed_in
+                and not planner.spent
+            ):
+                planner.cancel(build, "it holds a change that is expected to fail")
+            if build.live:
+                self._young.append((build, pool))
+            elif build.state != "lost":
+                self._start(planner, chain, pool._replace(why=f"replaces build {build.id}"))
 
     def _probe(self, planner: Planner, chain: Chain) -> None:
         """Tries alone each change that the evidence can neither clear nor convict."""
         self._probes = {id: own for id, own in self._probes.items() if self._evidence.is_queued(id)}
-        for change in chain.doubtful:
+        for change in map(planner.state.changes.__getitem__, chain.doubtful):
             probes = self._probes.setdefault(change.id, [])
             deciding = (build for build in planner.state.builds_of(change) if build.kind == "chain")
             busy = any(build.live for build in (*probes, *deciding))
@@ -112,12 +131,14 @@ class Scouts:
         """Leaves out every suspect but the one named."""
         state, evidence = planner.state, self._evidence
         base, in_base = (chain.base, chain.base_members) if pool.company else (state.root, 0)
-        allowed = evidence.queued & ~in_base & (~chain.out | (evidence.bit(suspect.id) if suspect else 0))
+        out = sum(evidence.bit(id) for id in chain.suspects if not (suspect and id == suspect.id))
+        allowed = evidence.queued & ~in_base & ~out
+        shunned = pool.apart | sum(evidence.bit(id) for id, chance in chain.doubtful.items() if chance > 0.5)
         wanted = 0
         for change in pool.subjects:
             wanted |= evidence.bit(change.id) & allowed
             if pool.company and evidence.bit(change.id) & allowed:
-                mates = evidence.neighbours(change.id - evidence.offset)[1] & allowed & ~pool.apart
+                mates = evidence.neighbours(change.id - evidence.offset)[1] & allowed & ~shunned
                 wanted |= sum(1 << mate for mate in islice(bits(mates), MAX_MATES))
         for change in map(state.changes.__getitem__, evidence.ids(wanted)):
             if change.needs:

@@ -1,5 +1,7 @@
 """The adaptive window: how many places of the queue may have chain builds."""
 
+import math
+
 from tollgate.config import Queue
 from tollgate.policy.scouted.rates import Rates
 
@@ -13,6 +15,7 @@ class Window:
     def __init__(self, settings: Queue, rates: Rates) -> None:
         self._settings, self._rates = settings, rates
         self._ceiling = settings.window_ceiling
+        self._shrunk_at = -math.inf
         self._resize(rates.window or settings.window_start or 0)
 
     @property
@@ -33,5 +36,8 @@ class Window:
     def grow(self, merged: int) -> None:
         self._resize(self.size + self._settings.window_increase * merged)
 
-    def shrink(self) -> None:
-        self._resize(self.size // self._settings.window_divisor)
+    def shrink(self, now: float, run_seconds: float) -> None:
+        """At most once a run: it takes a run's merges to grow back, and one bad spell must not close it."""
+        if abs(now - self._shrunk_at) >= run_seconds:
+            self._shrunk_at = now
+            self._resize(self.size // self._settings.window_divisor)
