@@ -88,8 +88,11 @@ class Checkpoints:
         await self._reach([f"before {step}" for step in steps])
         try:
             result = await call()
-        finally:
+        except Unavailable:
             self.tried.update(steps)
+            await self.awake.wait()
+            raise
+        self.tried.update(steps)
         self.done.update(steps)
         await self._reach([f"after {step}" for step in steps])
         return result

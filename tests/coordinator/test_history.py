@@ -215,3 +215,18 @@ async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_resto
     await go_back_to_backup(site)
     await site.ask(lambda desk: desk.resume())
     assert (await site.verdict(child.id)).reason == "parent"
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_an_approval_known_only_by_its_pin_does_not_wait_for_a_parent_in_the_archive(site):
+    old = await site.elect()
+    site.farm.held = True
+    parent = await site.approve(site.host.change("A"))
+    trap = old.trap("after push pin", alone=True)
+    child = asyncio.create_task(site.approve(site.host.change("B", parent=parent.commit), after=parent.id))
+    await until(lambda: trap.sprung)
+    site.farm.held = False
+    await all_archived(site)
+    await old.kill()
+    await site.elect()
+    assert (await site.verdict((await child).id)).state == "merged"

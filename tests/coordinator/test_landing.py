@@ -159,3 +159,21 @@ async def test_a_new_leader_lands_a_stack_on_passes_that_it_never_merged(site, m
     await site.verdict(changes[-1].id)
     await site.check()
     assert (host.git("show", "main:src/A.txt"), len(site.farm.starts)) == ("three", starts)
+
+
+async def test_a_term_that_ends_in_the_middle_of_a_push_leaves_no_lock_on_the_origin(site):
+    old, locked, go_on = await site.elect(), site.folder / "locked", site.folder / "go-on"
+    # Git runs this hook while it holds the locks of all the refs that the push changes.
+    wait = f"touch {locked}; for _ in $(seq 600); do [ -e {go_on} ] || sleep 0.1; done"
+    hook = site.host.hook("reference-transaction", f"if grep -q refs/heads/main; then {wait}; fi")
+    change = await site.approve(site.host.change("A"))
+    await until(locked.exists)
+    killed = asyncio.create_task(old.kill())
+    await asyncio.wait([killed], timeout=0.5)
+    hook.unlink()
+    go_on.touch()
+    await killed
+    await site.elect()
+    await site.verdict(change.id)
+    await site.check()
+    assert site.titles() == ["A"]

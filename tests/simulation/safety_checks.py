@@ -140,6 +140,7 @@ LISTED = {
         ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),
         ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
         ("an old store is noticed", "epoch >= self._term.epoch or index > self._last_index", "False"),
+        ("a pin's merged parents are not waited for", " if id not in merged", ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
     ],
     "coordinator/snapshots.py": [

@@ -4,7 +4,9 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 
 import structlog
+from msgspec.structs import replace
 
+from tollgate.coordinator.archive import Archive
 from tollgate.coordinator.engine import Engine
 from tollgate.core import records as r
 from tollgate.core.model import Approval
@@ -95,7 +97,7 @@ class Takeover:
             await self._catch_up(pins)
         else:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
-            self._approve(
+            await self._approve(
                 [p for p in pins if p.epoch == self._last_epoch and p.approval.id >= state.next_change]
             )
         for pin in pins:
@@ -103,14 +105,17 @@ class Takeover:
             owner = change.id if change and change.commit == pin.approval.commit else STRAY
             self.pins.setdefault(owner, []).append(pin.ref)
 
-    def _approve(self, pins: Sequence[Pin]) -> list[int]:
-        state, approved = self._state, []
-        for approval in {pin.approval.id: pin.approval for pin in pins}.values():
+    async def _approve(self, pins: Sequence[Pin]) -> None:
+        state, approvals = self._state, {pin.approval.id: pin.approval for pin in pins}.values()
+        # A parent may have merged since the pin was made, and be in the archive by now.
+        parents = await Archive(self._store, state).changes([id for each in approvals for id in each.needs])
+        merged = {parent.id for parent in parents if parent.state == "merged"}
+        for approval in approvals:
             if not (
                 approval.id in state.changes or approval.key in state.keys or approval.commit in state.holders
             ):
-                approved.append(self._gate.requests.approve(self._engine.now(), approval).id)
-        return approved
+                needs = tuple(id for id in approval.needs if id not in merged)
+                self._gate.requests.approve(self._engine.now(), replace(approval, needs=needs))
 
     async def _catch_up(self, pins: Sequence[Pin]) -> None:
         """Landings come from main's trailers, and approvals from pins. Other endings leave no trace."""
@@ -126,7 +131,7 @@ class Takeover:
                     note = "it landed in records that the restored store lacks"
                     gate.write(r.Arrived(now(), change.id, landed.commit, note, landed.build))
             await asyncio.sleep(0)
-        self._approve([pin for pin in pins if pin.approval.id >= known_below])
+        await self._approve([pin for pin in pins if pin.approval.id >= known_below])
         pinned = {pin.approval.id for pin in pins}
         for id in [id for id in state.queue if id not in pinned]:
             gate.requests.withdraw(now(), state.changes[id], ENDING_LOST)
