@@ -28,6 +28,13 @@ async def test_a_conflict_names_its_paths_and_the_next_merge_works(host, leader)
     assert (await leader.merged(host.first, theirs)).tree == host.tree(theirs)
 
 
+async def test_two_moves_of_one_submodule_conflict(host, leader):
+    base = host.commit(host.first, {}, extra=f"M 160000 {'1' * 40} lib\n")
+    ours, theirs = (host.commit(base, {}, extra=f"M 160000 {digit * 40} lib\n") for digit in "23")
+    onto = (await leader.merged(host.first, ours)).commit
+    assert await leader.merger.merge(onto, theirs) == Conflicted(("lib",))
+
+
 async def test_a_rewritten_main_conflicts_with_everything(host, leader):
     commit = host.change("a")
     host.set_main(host.commit(None, {"fresh": "start"}))
