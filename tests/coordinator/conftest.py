@@ -1,11 +1,12 @@
 import pytest
 
 from tests.coordinator.rig import open_site
-from tollgate.coordinator import snapshots
+from tollgate.coordinator import lander, snapshots
 
 
 @pytest.fixture
-async def site(tmp_path):
+async def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(lander, "FIRST_SWEEP_SECONDS", 2)
     async with open_site(tmp_path) as site:
         yield site
 

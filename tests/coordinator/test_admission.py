@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.rig import until
+from tests.coordinator.rig import Trap, until
 from tollgate.errors import Conflict, TollgateError, Unavailable
 from tollgate.views import ApprovalRequest
 
@@ -162,3 +162,14 @@ async def test_without_a_quorum_nothing_is_acknowledged_or_landed_and_work_resum
     await site.verdict((await site.approve(late)).id)
     await site.check()
     assert site.titles() == ["A", "B"]
+
+
+async def test_a_pin_that_an_old_leader_pushes_late_is_deleted(site):
+    old = await site.elect(trap := Trap("before push pin"))
+    answer = asyncio.create_task(site.approve(site.host.change("A")))
+    await until(lambda: trap.sprung)
+    await site.elect()
+    await site.verdict((await answer).id)
+    trap.go_on.set()
+    await until(lambda: old.checkpoints.done["push pin"])
+    await site.check()

@@ -127,6 +127,7 @@ LISTED = {
             "self._takeover.done = None, False",
             "_ = None, gate.not_landed(now(), '')",
         ),
+        ("an old leader's late pins are swept", "await self._sweep()", "pass"),
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
         ("a pin outlives its change's stored ending", "        await self._engine.stored()\n", ""),
     ],

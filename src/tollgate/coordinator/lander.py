@@ -20,6 +20,8 @@ log = structlog.get_logger()
 
 RETRY_SECONDS = 0.5
 UNPIN_RETRY_SECONDS = 60.0
+# Late pins are looked for this long into a term, and then ever more rarely.
+FIRST_SWEEP_SECONDS = 15.0
 
 
 class Lander:
@@ -42,6 +44,7 @@ class Lander:
         self._due = asyncio.Event()
         self._to_push: Landing | None = None
         self._unpin_at = 0.0
+        self._began, self._sweep_after = time.monotonic(), FIRST_SWEEP_SECONDS
 
     def push(self, landing: Landing) -> None:
         self._to_push = landing
@@ -77,6 +80,7 @@ class Lander:
         else:
             await self._read()
             if not self._due.is_set():
+                await self._sweep()
                 await self._unpin_ended()
 
     async def _read(self) -> None:
@@ -154,6 +158,11 @@ class Lander:
         self.outcome_known.set()
         self.outcome_known.clear()
         self._engine.stir()
+
+    async def _sweep(self) -> None:
+        if (age := time.monotonic() - self._began) >= self._sweep_after:
+            await self._takeover.find_late_pins()
+            self._sweep_after = 2 * age
 
     async def _unpin_ended(self) -> None:
         changes = self._state.changes

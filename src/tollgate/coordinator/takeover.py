@@ -100,8 +100,17 @@ class Takeover:
             await self._approve(
                 [p for p in pins if p.epoch == self._last_epoch and p.approval.id >= state.next_change]
             )
+        self._track(pins)
+
+    async def find_late_pins(self) -> None:
+        """The fence does not stop an old leader's pins. After a restore, one would revive its change."""
+        pins = await self._origin.read_pins()
+        known = {ref for refs in self.pins.values() for ref in refs}
+        self._track([pin for pin in pins if pin.epoch < self._term.epoch and pin.ref not in known])
+
+    def _track(self, pins: Sequence[Pin]) -> None:
         for pin in pins:
-            change = state.changes.get(pin.approval.id)
+            change = self._state.changes.get(pin.approval.id)
             owner = change.id if change and change.commit == pin.approval.commit else STRAY
             self.pins.setdefault(owner, []).append(pin.ref)
 
