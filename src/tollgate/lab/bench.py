@@ -116,7 +116,7 @@ class Run:
         outages: Sequence[tuple[float, float]] = (),
     ) -> Result:
         self._watcher.progress("auditing")
-        with tempfile.TemporaryDirectory(dir=self._folder) as scratch:
+        with tempfile.TemporaryDirectory(prefix="tollgate-audit-") as scratch:
             git = evidence.copy_origin(origin, Path(scratch))
             git.run("bundle", "create", "--quiet", str(self._folder / evidence.ORIGIN), "--all")
             main = evidence.tip(git, "main")
@@ -142,7 +142,7 @@ async def play_on_running(
     async with Client(target.urls, target.token, target.tls_ca) as client:
         if (await client.get("/v1/status"))["queued"]:
             raise TollgateError("this gate has changes queued: bench needs one of its own")
-    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+    with tempfile.TemporaryDirectory(prefix="tollgate-authors-") as scratch:
         watcher.progress("building the repository")
         repository = Repository(Path(scratch), workload)
         repository.require_fresh(target.origin)

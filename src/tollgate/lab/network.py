@@ -12,7 +12,8 @@ from collections.abc import Iterable, Sequence
 
 from tollgate.errors import TollgateError
 
-SUBNET = ipaddress.ip_network("10.213.0.0/16")
+# Reserved for benchmarks, so a client that is run outside by mistake should reach no real service.
+SUBNET = ipaddress.ip_network("198.18.0.0/16")
 HUB = str(SUBNET[1])
 _INSIDE = "TOLLGATE_BENCH_NETWORK"
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
