@@ -67,7 +67,10 @@ async def check_origin(config: Config) -> str:
         mirror = Mirror(Path(scratch), repo)
         await mirror.open()
         try:
-            await Origin(mirror).check()
+            origin = Origin(mirror)
+            # A wrong URL or branch is named best by a read, and nothing is pushed there.
+            await origin.read_main()
+            await origin.check()
         finally:
             await mirror.close()
     to_branch = "" if repo.dry_run else f", and a push to {repo.branch}"
