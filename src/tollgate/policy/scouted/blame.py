@@ -19,6 +19,8 @@ BEAM, BEHIND = 24, 1e-5
 # As shares of a run: how long a finding stands if it leaves no doubt, and if it does. Then how long after
 # a failure is ripe it is counted as a flake or not.
 REST, SHORT_REST, COUNT_AFTER = 0.05, 0.01, 0.1
+# A hard finding stands for longer, even against new failures, and one pass only does so much.
+EASY, REST_PER_EFFORT, EFFORT_PER_PASS = 6, 0.002, 60
 SURELY = 0.98
 
 
@@ -39,6 +41,12 @@ class _Finding:
     made_at: float
     # The share of a run for which it stands, unless another failure comes.
     rest: float
+    # For how many failures it had to list the causes.
+    effort: int
+
+    def is_stale(self, failures: list[Failure], run: float, now: float) -> bool:
+        rest = self.rest if failures == self.failures else 0.0
+        return not 0 <= now - self.made_at < max(rest, REST_PER_EFFORT * (self.effort - EASY)) * run
 
 
 @dataclass(slots=True)
@@ -76,14 +84,14 @@ class Blame:
     def update(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> None:
         """`now`: the time up to which every result is in."""
         finder = CauseFinder(evidence, rates, run, now, main_passed)
-        findings = {}
-        for symptom, unsorted in list(evidence.failures.items()):
-            failures = sorted(unsorted, key=lambda failure: failure.trial.serial)
-            old = self._findings.get(symptom)
-            if old and old.failures == failures and 0 <= now - old.made_at < old.rest * run:
-                findings[symptom] = old
-            else:
+        old = self._findings
+        findings = {symptom: old[symptom] for symptom in evidence.failures if symptom in old}
+        effort = 0
+        for symptom in sorted(evidence.failures, key=lambda each: old[each].made_at if each in old else 0):
+            failures = sorted(evidence.failures[symptom], key=lambda failure: failure.trial.serial)
+            if effort < EFFORT_PER_PASS and (symptom not in old or old[symptom].is_stale(failures, run, now)):
                 findings[symptom] = _Inquiry(evidence, rates, finder, failures, run, now).finding()
+                effort += findings[symptom].effort
         self._findings, self.charges = findings, {}
         for finding in findings.values():
             for charge in finding.charges:
@@ -118,7 +126,7 @@ class _Inquiry:
         for index, chances in self._chances():
             failure = self._failures[index]
             age = self._now - failure.trial.started - self._finder.limit(failure)
-            charges += self._charges(index, chances, ripe=age > 0)
+            charges += self._charges(index, chances, ripe=age > 0 or not self._finder.awaits_sisters(failure))
             self._learn(failure, chances, counts=age > COUNT_AFTER * self._run)
         totals: dict[int, float] = defaultdict(float)
         for charge in charges:
@@ -130,7 +138,9 @@ class _Inquiry:
                 for failure in charge.failures:
                     failure.culprit = 1 << charge.cause.owner
         settled = all(total > SURELY or total < 1 - SURELY for total in totals.values())
-        return _Finding(self._failures, charges, self._now, REST if settled else SHORT_REST)
+        return _Finding(
+            self._failures, charges, self._now, REST if settled else SHORT_REST, len(self._causes)
+        )
 
     def _options(self, index: int) -> dict[int, float]:
         """The weight of a flake, and of the new causes that explain each set of later failures."""

@@ -61,6 +61,10 @@ class CauseFinder:
         """The latest that the same defect could show in another build."""
         return failure.seconds * math.exp(CLEAR * self._spread) + self._slack
 
+    def awaits_sisters(self, failure: Failure) -> bool:
+        """Whether builds that started with the failed one are still running in its shard."""
+        return bool(failure.watch) and failure.watch[0].started <= failure.trial.started + self._slack
+
     def causes(self, failures: Sequence[Failure], index: int) -> list[Cause]:
         """Those of `failures[index]`. They all have one symptom."""
         failure = failures[index]

@@ -14,7 +14,9 @@ from tollgate.policy.scouted.rates import Rates
 # begun on it, and instead of them. Scouts are built on the longest prefix that is as likely as `SOLID`.
 LIKELY, SURE, SOLID = 0.4, 0.7, 0.99
 # A change leaves the chain at the first of these chances of failing, and is back at the second.
-PIN, UNPIN = 0.9, 0.6
+PIN, UNPIN = 0.95, 0.6
+# While results that bear on it are about to come.
+EARLY_PIN = 0.995
 # From this chance of being wrong about a change it is in doubt, and from this chance a future is built.
 DOUBT, POSSIBLE = 0.1, 0.25
 
@@ -79,7 +81,7 @@ class Outlook:
             chance, suspect = self._judge(change, candidate, members)
             if not suspect and id != guess and owner not in rivals:
                 doubts += chance
-            if DOUBT < chance < 1 - DOUBT and (charge := self.blame.strongest(owner)) and charge.ripe:
+            if DOUBT < chance < EARLY_PIN and (charge := self.blame.strongest(owner)) and charge.ripe:
                 chain.doubtful[id] = chance
             suspect |= id == guess
             risk = 0.0 if suspect else break_rate * (unseen or hidden.get(owner, 0.0))
@@ -105,8 +107,11 @@ class Outlook:
             return 0.0, False
         chance = self.blame.chance(owner, members)
         # One failure never cuts the chain: the builds on top of it are its free retry.
-        repeated = any(len(each.failures) > 1 and each.chance > DOUBT for each in self.blame.charges[owner])
-        return chance, repeated and chance >= (UNPIN if change.id in self.suspected else PIN)
+        repeated = [
+            each for each in self.blame.charges[owner] if len(each.failures) > 1 and each.chance > DOUBT
+        ]
+        needed = UNPIN if change.id in self.suspected else PIN if any(c.ripe for c in repeated) else EARLY_PIN
+        return chance, bool(repeated) and chance >= needed
 
     def _must_fail(self, change: Change, candidate: Candidate | None, members: int) -> bool:
         """By plain facts, whatever blame believes."""

@@ -116,6 +116,8 @@ class Observer:
         trial = self.evidence.shard_ended(build, result)
         if trial and result.outcome == "passed":
             self._rates.shard_passed(result.shard, result.seconds, at - trial.started)
+        elif result.outcome == "failed":
+            self._rates.named.add(result.test is not None, RUN_HORIZON)
 
     def _conflicted(self, candidate: Candidate) -> None:
         """It is taken to conflict with those ahead that touch the same files, or else with main."""

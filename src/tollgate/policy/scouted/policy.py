@@ -39,7 +39,7 @@ class Scouted:
         self._window = Window(config.queue, self.rates)
         self._observer = Observer(config, state, self.rates)
         self.evidence = self._observer.evidence
-        self.scouts = Scouts(self.evidence)
+        self.scouts = Scouts(self.evidence, self.rates)
         self.blame = Blame()
         self._suspects: dict[int, float] = {}
         self._hedged: list[int] = []
@@ -127,7 +127,7 @@ class Scouted:
             reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
         if self._state.next_build != first_build:
             self._built_at = now
-        self.scouts.send(planner, chain, run)
+        self.scouts.send(planner, chain, blame, run)
 
     def _guesses(self, chain: Chain, now: float, run: float) -> list[int]:
         """The doubtful changes to build without as well: those whose next result would come too late."""

@@ -35,6 +35,8 @@ class Rates(Struct, kw_only=True):
     capacity: int = 0
     flakes: Average = field(default_factory=lambda: Average(0.02, 50))
     breaks: Average = field(default_factory=lambda: Average(0.035, 100))
+    # The share of failures that name their test.
+    named: Average = field(default_factory=lambda: Average(0, 0))
     # Seconds from a build's start to its pass.
     run: Average = field(default_factory=lambda: Average(0, 0))
     # Seconds that a shard's result takes beyond its job: checkout, and the way back.

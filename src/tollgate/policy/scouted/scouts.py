@@ -10,20 +10,22 @@ from typing import NamedTuple
 
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
+from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.chain import Chain
 from tollgate.policy.scouted.evidence import Evidence, bits
 from tollgate.policy.scouted.pools import design
+from tollgate.policy.scouted.rates import Rates
 
 # New changes are gathered for this share of a run, or until there are this many.
 GATHER, BLOCK = 0.08, 28
-# How many pools of each kind a change joins.
-BARE, WITH_COMPANY = 2, 2
+# How many bare pools a change joins, and how many with company. Without the names of failed tests it
+# takes more to tell two defects apart.
+NAMED, UNNAMED = (2, 2), (3, 3)
 # Of the changes in a subject's projects, only so many of the latest go with it.
 MAX_MATES = 24
 MAX_PROBES = 3
 # The share of a run for which a scout is worth starting again.
 YOUNG = 0.3
-RELATED = True
 # With fewer changes than this, each has one scout to itself.
 SMALL_BLOCK = 8
 WHY_BARE, WHY_COMPANY = "tries new changes early", "tries new changes with others in their projects"
@@ -38,8 +40,8 @@ class Pool(NamedTuple):
 
 
 class Scouts:
-    def __init__(self, evidence: Evidence) -> None:
-        self._evidence = evidence
+    def __init__(self, evidence: Evidence, rates: Rates) -> None:
+        self._evidence, self._rates = evidence, rates
         self._gathered_at = 0.0
         self._young: list[tuple[Build, Pool]] = []
         self._probes: dict[int, list[Build]] = {}
@@ -49,9 +51,9 @@ class Scouts:
         all_open = len(planner.state.queue) == len(chain.links) and all(link.open for link in chain.links)
         return 0 if all_open else min(BLOCK, planner.capacity // 4)
 
-    def send(self, planner: Planner, chain: Chain, run_seconds: float) -> None:
+    def send(self, planner: Planner, chain: Chain, blame: Blame, run_seconds: float) -> None:
         self._resend(planner, chain, run_seconds)
-        self._probe(planner, chain)
+        self._probe(planner, chain, blame)
         state, waiting = planner.state, chain.unscouted
         live = sum(state.builds[build].kind == "scout" for build in state.live_builds) if waiting else 0
         due = abs(planner.now - self._gathered_at) >= GATHER * run_seconds
@@ -75,17 +77,18 @@ class Scouts:
         if size < SMALL_BLOCK:
             return [Pool([change], True, WHY_COMPANY) for change in block]
         members = sum(evidence.bit(change.id) for change in block)
-        bare = design(size, BARE)
+        in_bare, in_company = NAMED if self._rates.named.value > 0.5 else UNNAMED
+        bare = design(size, in_bare)
         pools = [Pool([block[index] for index in pool], False, WHY_BARE) for pool in bare]
         # Changes of one block don't bring each
         # other along, or they would always fail together. Instead they share one more pool.
-        company = design(size, WITH_COMPANY, bare)
+        company = design(size, in_company, bare)
         pools += (Pool([block[index] for index in pool], True, WHY_COMPANY, members) for pool in company)
         related = 0
         for change in block:
             if mates := evidence.neighbours(change.id - evidence.offset)[1] & members:
                 related |= mates | evidence.bit(change.id)
-        if related and RELATED:
+        if related:
             pools.append(
                 Pool([each for each in block if evidence.bit(each.id) & related], False, WHY_COMPANY)
             )
@@ -113,16 +116,20 @@ class Scouts:
             elif build.state != "lost":
                 self._start(planner, chain, pool._replace(why=f"replaces build {build.id}"))
 
-    def _probe(self, planner: Planner, chain: Chain) -> None:
+    def _probe(self, planner: Planner, chain: Chain, blame: Blame) -> None:
         """Tries alone each change that the evidence can neither clear nor convict."""
         self._probes = {id: own for id, own in self._probes.items() if self._evidence.is_queued(id)}
         for change in map(planner.state.changes.__getitem__, chain.doubtful):
             probes = self._probes.setdefault(change.id, [])
-            deciding = (build for build in planner.state.builds_of(change) if build.kind == "chain")
-            busy = any(build.live for build in (*probes, *deciding))
+            busy = any(build.live for build in probes)
             if busy or len(probes) >= MAX_PROBES or planner.room <= 0 or planner.spent:
                 continue
-            if build := self._start(planner, chain, Pool([change], True, "settles a doubt"), suspect=change):
+            charge = blame.strongest(change.id - self._evidence.offset)
+            partners = charge.cause.partners & self._evidence.queued if charge else 0
+            subjects = [planner.state.changes[id] for id in self._evidence.ids(partners)[-MAX_MATES:]]
+            company = bool(charge and (charge.cause.partners or charge.cause.context))
+            pool = Pool([*subjects, change], company, "settles a doubt", apart=-1)
+            if build := self._start(planner, chain, pool, suspect=change):
                 probes.append(build)
 
     def _start(
