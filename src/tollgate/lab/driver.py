@@ -17,6 +17,7 @@ from tollgate.lab.repository import Repository
 from tollgate.lab.workload import Approve, OutsidePush, Withdraw
 
 POLL_SECONDS = 0.1
+READERS = 32
 # A coordinator that takes longer than this over its status is asked again.
 STATUS_SECONDS = 2.0
 # Long enough for the lease of a worker that never heard that its build ended.
@@ -75,8 +76,8 @@ class Driver:
                 task.cancel()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(STALL_SECONDS):
-                await self._read_back()
                 await self._catch_up(clock)
+                await self._read_back()
 
     @property
     def busy_workers(self) -> int:
@@ -158,8 +159,13 @@ class Driver:
             promoted = fix
 
     async def _read_back(self) -> None:
-        for name, id in self.ids.items():
-            await self._send("read", name, "GET", f"/v1/changes/{id}")
+        unread = iter(self.ids.items())
+
+        async def read() -> None:
+            for name, id in unread:
+                await self._send("read", name, "GET", f"/v1/changes/{id}")
+
+        await asyncio.gather(*(read() for _ in range(READERS)))
 
     async def _send(
         self, action: Action, name: str, method: str, path: str, body: dict[str, Any] | None = None
