@@ -173,3 +173,9 @@ async def test_a_pin_that_an_old_leader_pushes_late_is_deleted(site):
     trap.go_on.set()
     await until(lambda: old.checkpoints.done["push pin"])
     await site.check()
+
+
+async def test_two_new_commits_in_one_batch_cannot_share_a_key(site):
+    await site.elect()
+    first, second = await at_once(site, *(request(site.host.change(name), "key") for name in "AB"))
+    assert (first[0].id, type(second)) == (1, Conflict)

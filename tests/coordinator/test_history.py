@@ -9,8 +9,11 @@ from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tollgate.coordinator import snapshots
 from tollgate.coordinator.takeover import EpochTooLow
 from tollgate.errors import Conflict, NotFound, TollgateError
+from tollgate.store.backend import Write, just_after
 from tollgate.store.backup import back_up, restore
 from tollgate.store.connect import open_backend
+from tollgate.store.interface import RESTORED_KEY
+from tollgate.store.layout import archive_key
 
 
 async def three_endings(site):
@@ -128,6 +131,20 @@ async def test_the_stored_state_is_the_live_one(site):
     assert stored == live
 
 
+@pytest.mark.parametrize("record", ["withdrawn", "paused"])
+async def test_no_row_snapshot_or_deleted_pin_gets_ahead_of_the_record(site, request, record):
+    leader = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    trap = leader.trap(f"before store {record}", alone=True)
+    asked = leader.desk.withdraw(change.id) if record == "withdrawn" else leader.desk.pause("hold")
+    site.unanswered.append(asyncio.create_task(asked))
+    await until(lambda: trap.sprung)
+    request.getfixturevalue("eager_snapshots")
+    await asyncio.sleep(1.5)
+    assert not {"put", "save_snapshot", "push unpin"} & set(leader.checkpoints.tried)
+
+
 async def test_a_gap_in_the_record_stops_a_new_leader(site):
     leader = await site.elect()
     await three_endings(site)
@@ -152,10 +169,13 @@ async def take_backup(site):
     await backend.close()
 
 
-async def go_back_to_backup(site, *traps):
+async def go_back_to_backup(site, *traps, marked=True):
+    """Unmarked, it is as if someone had copied an old file into place."""
     await site.use_store(site.folder / "restored.sqlite")
     backend = await open_backend(site.config)
     await restore(backend, site.folder / "backup", False, lambda _: None)
+    if not marked:
+        await backend.commit(Write(delete=[(mark := archive_key(RESTORED_KEY), just_after(mark))]))
     await backend.close()
     site.farm.running.clear()
     # As the election does: the first term learns that the origin has seen a later epoch.
@@ -183,7 +203,7 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
     await until(lambda: site.pins == 1)
     used_builds = set(site.farm.starts)
 
-    restored = await go_back_to_backup(site, trap := Trap(crash or "never"))
+    restored = await go_back_to_backup(site, trap := Trap(crash or "never"), marked=crash is not None)
     if crash:
         await until(lambda: trap.sprung)
         await restored.kill()

@@ -7,6 +7,7 @@ import pytest
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tollgate.coordinator import desk
 from tollgate.errors import Conflict
+from tollgate.git.merger import Merger
 from tollgate.git.mirror import PINS
 
 REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
@@ -177,3 +178,27 @@ async def test_a_term_that_ends_in_the_middle_of_a_push_leaves_no_lock_on_the_or
     await site.verdict(change.id)
     await site.check()
     assert site.titles() == ["A"]
+
+
+async def test_a_pass_does_not_land_if_the_new_leaders_git_merges_differently(site, monkeypatch):
+    old = await site.elect()
+    await site.ask(lambda desk: desk.pause("hold"))
+    change = await site.approve(site.host.change("A"))
+    await until(lambda: site.farm.starts and not old.leader.engine.state.live_builds)
+    await site.paused()
+    await old.kill()
+    merge, other = Merger.merge, site.host.change("B", parent=change.commit)
+    monkeypatch.setattr(Merger, "merge", lambda self, onto, _, *more: merge(self, onto, other, *more))
+    await site.elect()
+    await site.ask(lambda desk: desk.resume())
+    landed = await site.verdict(change.id)
+    assert (await site.ask(lambda desk: desk.build(landed.build))).tree == site.host.tree("main")
+    assert site.titles() == ["AB"]
+    assert "merging again" in (await site.events("landing_cancelled"))[0]["why"]
+
+
+async def test_a_leader_whose_election_is_not_stored_leaves_the_fence_alone(site):
+    leader = await site.elect(trap := Trap("before store elected", alone=True))
+    await until(lambda: trap.sprung)
+    await asyncio.sleep(1)
+    assert not leader.checkpoints.tried["push fence"]

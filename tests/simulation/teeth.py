@@ -17,11 +17,16 @@ import click
 from tests.simulation.safety_checks import CHECKS, Check
 
 ROOT = Path(__file__).parents[2]
+SUITES = {
+    "core": ["tests/stories", "tests/simulation"],
+    "coordinator": ["tests/coordinator"],
+    "git": ["tests/git"],
+}
 SCRATCH = shutil.ignore_patterns("__pycache__", "scratch")
 
 
 def suites_for(check: Check) -> list[str]:
-    return ["tests/stories", "tests/simulation"] if check.file.startswith("core/") else ["tests/coordinator"]
+    return SUITES[check.file.partition("/")[0]]
 
 
 def first_failure(copy: Path, suite: str) -> str | None:
