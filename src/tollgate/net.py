@@ -55,14 +55,16 @@ def client_context(tls_ca: str | None) -> ssl.SSLContext | bool:
 
 
 @contextlib.asynccontextmanager
-async def serve(app: web.Application, url: str, security: Security) -> AsyncIterator[None]:
+async def serve(
+    app: web.Application, url: str, security: Security, backlog: int = 4096
+) -> AsyncIterator[None]:
     host = listen_host(url, security)
     context = server_context(security) if url.startswith("https") else None
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
         try:
-            await web.TCPSite(runner, host, URL(url).port, ssl_context=context, backlog=4096).start()
+            await web.TCPSite(runner, host, URL(url).port, ssl_context=context, backlog=backlog).start()
         except OSError as error:
             raise TollgateError(f"can't listen on {url}: {error}") from None
         yield

@@ -22,6 +22,9 @@ log = structlog.get_logger()
 
 # Beats for which another cell must have had the leader, and this one not, before workers are sent there.
 STRANDED_BEATS = 2
+# When thousands of workers dial at once, those in a long backlog have given up before they are accepted,
+# and the cell spends itself on handshakes with nobody. Dials beyond this are repeated by the kernel.
+BACKLOG = 64
 
 
 async def run_cell(config: Config, name: str, dir: Path) -> None:
@@ -50,7 +53,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
         app.router.add_get("/metrics", metrics)
         peers = [url for other, url in config.cluster.cells.items() if other != name]
         beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
-        async with serve(app, config.cluster.cells[name], config.security):
+        async with serve(app, config.cluster.cells[name], config.security, BACKLOG):
             try:
                 await race(logs.keep_tidy(), _watch(hub, session, peers, beat_seconds))
             finally:
