@@ -26,6 +26,7 @@ from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.store.status import read_status
 
 ROWS_PER_CHANGE = 3
+LOAD_SECONDS = 1800
 
 
 def change_rows(number: int) -> dict[str, bytes]:
@@ -162,10 +163,10 @@ async def archive(folder: Path, kind: str, rows: int) -> None:
         await trio.kill("c")
         trio.wipe("c")
         trio.start("c")
-        print(f"empty member rejoins: {await timed(trio.ready()):.1f} s")
+        print(f"empty member rejoins: {await timed(trio.ready(LOAD_SECONDS)):.1f} s")
         await trio.kill(*NAMES)
         trio.start(*NAMES)
-        print(f"all three restart: {await timed(trio.ready()):.1f} s")
+        print(f"all three restart: {await timed(trio.ready(LOAD_SECONDS)):.1f} s")
 
 
 @click.command(help=__doc__)

@@ -53,7 +53,7 @@ class PlainTrio(Trio):
             self.guards[name] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         self._state = "existing"
 
-    async def ready(self, *names: str) -> str:
+    async def ready(self, seconds: float = 0) -> str:
         await asyncio.sleep(3)
         return "unknown"
 

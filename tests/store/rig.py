@@ -215,16 +215,16 @@ class Trio:
 
         await eventually(said)
 
-    async def ready(self, *names: str) -> str:
-        """Waits until `names`, or else all three, are in the quorum. Returns etcd's leader."""
+    async def ready(self, seconds: float = 90) -> str:
+        """Waits until all three are in the quorum. Returns etcd's leader."""
 
         async def leader() -> str | None:
             reports = await self.reports()
-            if all(name in reports and reports[name].quorum for name in names or NAMES):
+            if all(name in reports and reports[name].quorum for name in NAMES):
                 return next((name for name, report in reports.items() if report.leads), None)
             return None
 
-        return await eventually(leader)
+        return await eventually(leader, seconds)
 
 
 def is_alive(process: psutil.Process) -> bool:
