@@ -62,6 +62,16 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     assert set(findings.checked) == set(CHECKS)
 
 
+def test_squashed_siblings_merge_from_the_commit_that_they_share(tmp_path):
+    story = Story(tmp_path, "squash")
+    shared = story.approve({"readme": "second"})
+    story.record("withdrawn", change=shared, note="")
+    first, second = story.approve({"readme": "third"}, on=shared), story.approve(on=shared)
+    story.merge(first)
+    story.land(story.build(second, files=story.files | {f"file{second}": "new"}), second)
+    assert story.audit().breaches == []
+
+
 def test_a_carried_landing_passes(tmp_path):
     story = Story(tmp_path)
     a, b = story.approve(), story.approve()

@@ -65,8 +65,11 @@ class Origin:
     def _squashed_ancestors(self, onto: str, commit: str) -> set[str]:
         if not (ancestors := set(self._git.lines("rev-list", f"{onto}..{commit}")) - {commit}):
             return set()
-        landed = (change for each in self.line(onto, commit).values() for change in each.changes)
-        return ancestors.intersection(change[-1] for change in landed)
+        landed = self.present(
+            change[-1] for each in self.line(onto, commit).values() for change in each.changes
+        )
+        # A squashed sibling has brought in the commits that the two share.
+        return ancestors.intersection(self._git.lines("rev-list", "--stdin", f"^{onto}", feed=_lines(landed)))
 
     def _commit(self, tree: str, *parents: str) -> str:
         options = [word for parent in parents for word in ("-p", parent)]
