@@ -27,7 +27,8 @@ class Wide:
         return {}
 
     def observe(self, record: r.Record) -> None:
-        self._changed |= not isinstance(record, _ROUTINE)
+        outside = isinstance(record, r.Approved) and len(self._state.queue) > self.window + 1
+        self._changed |= not (outside or isinstance(record, _ROUTINE))
 
     def plan(self, planner: Planner) -> None:
         settings, state = self._settings, self._state
@@ -52,15 +53,18 @@ class Wide:
         why = "a change ahead is back in the chain"
         for position, id in enumerate(state.queue):
             may_start = position < self.window and not planner.spent
-            candidate = planner.extend(tip, state.changes[id]) if may_start else state.child(tip, id)
+            candidate = state.child(tip, id) or (
+                planner.extend(tip, state.changes[id]) if may_start else None
+            )
             if candidate is None:
                 break
             wanted.add(candidate.id)
             builds = state.chain_builds(candidate)
-            if any(build.state == "passed" for build in builds):
+            states = {build.state for build in builds}
+            if "passed" in states or states == {"running"}:
                 tip = candidate
                 continue
-            failures = planner.failures(candidate) if builds else []
+            failures = planner.failures(candidate) if "failed" in states else []
             settled = self._is_settled(candidate, failures)
             if may_start and not settled and not any(build.live for build in builds):
                 planner.start(candidate, "chain", position, "a second try" if failures else "its turn")

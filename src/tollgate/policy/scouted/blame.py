@@ -20,7 +20,7 @@ BEAM, BEHIND = 24, 1e-5
 # a failure is ripe it is counted as a flake or not.
 REST, SHORT_REST, COUNT_AFTER = 0.05, 0.01, 0.1
 # A hard finding stands for longer, even against new failures, and one pass only does so much.
-EASY, REST_PER_EFFORT, EFFORT_PER_PASS = 6, 0.002, 60
+EASY, REST_PER_EFFORT, WORK_PER_PASS = 6, 0.002, 5000
 SURELY = 0.98
 
 
@@ -86,12 +86,12 @@ class Blame:
         finder = CauseFinder(evidence, rates, run, now, main_passed)
         old = self._findings
         findings = {symptom: old[symptom] for symptom in evidence.failures if symptom in old}
-        effort = 0
         for symptom in sorted(evidence.failures, key=lambda each: old[each].made_at if each in old else 0):
             failures = sorted(evidence.failures[symptom], key=lambda failure: failure.trial.serial)
-            if effort < EFFORT_PER_PASS and (symptom not in old or old[symptom].is_stale(failures, run, now)):
+            if finder.work < WORK_PER_PASS and (
+                symptom not in old or old[symptom].is_stale(failures, run, now)
+            ):
                 findings[symptom] = _Inquiry(evidence, rates, finder, failures, run, now).finding()
-                effort += findings[symptom].effort
         self._findings, self.charges = findings, {}
         for finding in findings.values():
             for charge in finding.charges:

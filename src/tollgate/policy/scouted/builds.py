@@ -42,7 +42,7 @@ class Staffing:
         self._planner, self._rates, self._reserve, self._flush = planner, rates, reserve, flush
 
     def staff(self, links: list[Link], decided: set[int], cause: str) -> None:
-        """`decided`: the suspects that need no more builds. `cause`: why the chain last changed."""
+        """`decided`: the candidates that need no more builds. `cause`: why the chain last changed."""
         planner, state = self._planner, self._planner.state
         tries = [
             [build for build in state.chain_builds(link.candidate) if build.state != "cancelled"]
@@ -54,7 +54,7 @@ class Staffing:
         for index, (link, own) in enumerate(zip(links, tries, strict=True)):
             gap, gap_risk = gap + 1, gap_risk + link.risk
             behind = links[index + 1] if index + 1 < len(links) else None
-            if any(build.state == "passed" for build in own) or link.change.id in decided:
+            if any(build.state == "passed" for build in own) or link.candidate.id in decided:
                 for build in own:
                     planner.cancel(build, "another build has settled it")
                 gap, gap_risk = 0, 0.0

@@ -53,6 +53,8 @@ class Clue(NamedTuple):
 class CauseFinder:
     def __init__(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> None:
         self._evidence, self._now = evidence, now
+        # Roughly, the causes and builds that it has looked at.
+        self.work = 0
         self._prior, self._spread = rates.break_rate, rates.spread
         self._main_prior = TESTED_MAIN if main_passed else UNTESTED_MAIN
         self._slack = GRAIN * run + 2 * rates.lag.value
@@ -75,6 +77,7 @@ class CauseFinder:
             if other.seconds <= limit and failure.seconds <= self.limit(other)
         ]
         found = list(self._of_changes(failure, [clue for clue, _ in (*alike, *pending)]))
+        self.work += len(found) + len(alike) + len(pending)
         if not failure.main_cleared:
             since = [clue for clue, started in (*alike, *pending) if started >= failure.trial.started]
             odds = self._main_prior * math.prod(clue.factor for clue in since)
@@ -88,9 +91,14 @@ class CauseFinder:
         watch, kept, pending = failure.watch, [], []
         failure.owners &= ~self._evidence.merged
         watch.extend(self._evidence.trials_since(failure))
+        due = []
         while watch and now - watch[0].started >= earliest:
-            trial = watch.popleft()
-            if failure.main_cleared and not trial.members & failure.owners:
+            due.append(watch.popleft())
+        self.work += len(due) // 10
+        # The latest hold the most, and leave the others little to rule out.
+        for trial in reversed(due):
+            bears_on_main = not failure.main_cleared and trial.started >= failure.trial.started
+            if not (bears_on_main or trial.members & failure.owners):
                 continue
             survived = trial.survived(shard, now)
             if trial.members & failure.culprit and survived < math.inf:
@@ -105,7 +113,7 @@ class CauseFinder:
                     deviations = math.log(sure / max(failure.seconds, 1e-9)) / self._spread
                     factor = 1 / (1 + math.exp(1.5 * deviations))
                     pending.append((Clue(trial.members, factor, 0), trial.started))
-        watch.extendleft(reversed(kept))
+        watch.extendleft(kept)
         return pending
 
     def _of_changes(self, failure: Failure, clues: list[Clue]) -> Iterator[Cause]:

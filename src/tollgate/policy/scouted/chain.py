@@ -43,6 +43,8 @@ class Chain:
     links: list[Link] = field(default_factory=list)
     # The changes that are expected to fail, the ones past the last link too, and their chances.
     suspects: dict[int, float] = field(default_factory=dict)
+    # The same, as a set.
+    out: int = 0
     # Those that the builds so far can neither clear nor convict.
     doubtful: dict[int, float] = field(default_factory=dict)
     # The changes past the last open link that nothing is testing, in order.
@@ -90,6 +92,7 @@ class Outlook:
                 chain.links.append(Link(change, position, candidate, chance, suspect, risk, opening))
             if suspect:
                 chain.suspects[id] = chance
+                chain.out |= 1 << owner
                 continue
             if unseen and not opening:
                 chain.unscouted.append(change)

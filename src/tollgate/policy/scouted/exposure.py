@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from tollgate.policy.scouted.evidence import Evidence, bits
+from tollgate.policy.scouted.evidence import Evidence, Trial, bits
 from tollgate.policy.scouted.rates import Hiding
 
 
@@ -16,29 +16,34 @@ class Exposure:
 
 def measure_exposure(evidence: Evidence, spoilers: dict[int, int], hiding: Hiding, now: float) -> Exposure:
     """`spoilers`: by shard, the changes known to fail there. That shard says little of their company."""
-    usable = [t for t in evidence.trials.values() if t.members & evidence.queued and (t.live or t.complete)]
-    # Shards in which nothing has failed are all alike, so one stands for them.
-    troubled = {*spoilers, *(shard for trial in usable for shard in trial.failed_in)}
-    weights = dict.fromkeys(troubled, 1)
-    if calm := [shard for shard in range(evidence.shards) if shard not in troubled]:
-        weights[calm[0]] = len(calm)
-    exposure = Exposure(0, {})
-    hidden = exposure.hidden
-    for shard, weight in weights.items():
-        left, spoilt = evidence.queued, spoilers.get(shard, 0)
-        for trial in usable:
-            fresh = trial.members & left
-            if not fresh or trial.members & spoilt or shard in trial.failed_in:
-                continue
-            left ^= fresh
-            if shard not in trial.ends:
-                share = hiding.after(now - trial.started) * weight / evidence.shards
-                for bit in bits(fresh):
-                    hidden[bit] = hidden.get(bit, 0.0) + share
-        for members in evidence.planned.values():
-            if not members & spoilt:
-                for bit in bits(members & left):
-                    hidden[bit] = hidden.get(bit, 0.0) + weight / evidence.shards
-                left &= ~members
-        exposure.unseen |= left
+    exposure, spoilt = Exposure(0, {}), 0
+    for members in spoilers.values():
+        spoilt |= members
+
+    def cover(left: int, trials: list[Trial], shard: int | None, weight: float) -> int:
+        """Credits each change to the first of `trials` that holds it. Returns those in none."""
+        for trial in trials:
+            if fresh := trial.members & left:
+                left ^= fresh
+                if trial.live and shard not in trial.ends:
+                    share = weight * hiding.after(now - trial.started)
+                    for bit in bits(fresh):
+                        exposure.hidden[bit] = exposure.hidden.get(bit, 0.0) + share
+        return left
+
+    # Most changes are in some build that is sound in every shard.
+    sound: list[Trial] = []
+    flawed: list[Trial] = []
+    for trial in evidence.trials.values():
+        if trial.live or trial.complete:
+            (flawed if trial.failed_in or trial.members & spoilt else sound).append(trial)
+    rest = cover(evidence.queued, sound, None, 1.0)
+    flawed = [trial for trial in flawed if trial.members & rest]
+    planned = [Trial(build, members, now, 0) for build, members in evidence.planned.items() if members & rest]
+    for shard in range(evidence.shards):
+        here = spoilers.get(shard, 0)
+        usable = [
+            trial for trial in flawed + planned if shard not in trial.failed_in and not trial.members & here
+        ]
+        exposure.unseen |= cover(rest, usable, shard, 1 / evidence.shards)
     return exposure

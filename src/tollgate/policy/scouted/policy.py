@@ -43,6 +43,7 @@ class Scouted:
         self.blame = Blame()
         self._suspects: dict[int, float] = {}
         self._hedged: list[int] = []
+        # By candidate: the build that fails its change, should it come to the head.
         self._verdicts: dict[int, Build] = {}
         self._cause = "the gate planned afresh"
         self._planned_at: float | None = None
@@ -116,14 +117,16 @@ class Scouted:
         self._cut(planner, chain, hedges)
         self._suspects = chain.suspects
         self._verdicts = {
-            link.change.id: build
-            for link in chain.links
+            link.candidate.id: build
+            for future in (chain, *hedges)
+            for link in future.links
             if link.suspect and (build := deciding_build(planner, link, evidence, blame, rates))
         }
         flush = abs(now - self._built_at) >= FLUSH * run
         reserve, first_build = self.scouts.reserve(planner, chain), self._state.next_build
-        for future in (chain, *hedges):
-            Staffing(planner, rates, reserve, flush).staff(future.links, set(self._verdicts), self._cause)
+        causes = (self._cause, *(f"change {id} may fail" for id in self._hedged))
+        for future, cause in zip((chain, *hedges), causes, strict=True):
+            Staffing(planner, rates, reserve, flush).staff(future.links, set(self._verdicts), cause)
             reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
         if self._state.next_build != first_build:
             self._built_at = now
@@ -159,8 +162,8 @@ class Scouted:
 
     def _reject_head(self, planner: Planner) -> None:
         state = self._state
-        build = self._verdicts.get(state.queue[0]) if state.queue else None
-        head = state.child(state.root, state.queue[0]) if build else None
+        head = state.child(state.root, state.queue[0]) if state.queue else None
+        build = self._verdicts.get(head.id) if head else None
         if build and head and build in planner.failures(head) and not state.passed(head):
             planner.reject(build)
 

@@ -97,7 +97,6 @@ class Scouts:
     def _resend(self, planner: Planner, chain: Chain, run_seconds: float) -> None:
         """Replaces, once, a scout that met a conflict, or has hardly begun and holds a new suspect."""
         evidence = self._evidence
-        suspects = sum(map(evidence.bit, chain.suspects))
         young, self._young = self._young, []
         for build, pool in young:
             trial = evidence.trials.get(build.id)
@@ -106,7 +105,7 @@ class Scouts:
             if (
                 trial
                 and pool.company
-                and trial.members & suspects
+                and trial.members & chain.out
                 and not trial.failed_in
                 and not planner.spent
             ):
@@ -138,7 +137,7 @@ class Scouts:
         """Leaves out every suspect but the one named."""
         state, evidence = planner.state, self._evidence
         base, in_base = (chain.base, chain.base_members) if pool.company else (state.root, 0)
-        out = sum(evidence.bit(id) for id in chain.suspects if not (suspect and id == suspect.id))
+        out = chain.out & ~evidence.bit(suspect.id) if suspect else chain.out
         allowed = evidence.queued & ~in_base & ~out
         shunned = pool.apart | sum(evidence.bit(id) for id, chance in chain.doubtful.items() if chance > 0.5)
         wanted = 0

@@ -1,0 +1,79 @@
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.cli.main import main
+from tollgate.config import Queue
+from tollgate.core import rules
+from tollgate.lab.generate import generate
+from tollgate.lab.sim import Simulation, sim_config
+from tollgate.lab.workload import Approve, Defect, Fault, OutsidePush
+from tollgate.policy.registry import POLICIES
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_every_kind_of_fault_costs_only_time(policy):
+    workload = generate("light-faults")
+    report = Simulation(workload, sim_config(workload, Queue(policy=policy))).run()
+    assert report.clean
+    assert report.failover_seconds > 0
+    assert report.merged + report.failed == report.changes
+
+
+def test_builds_on_a_lost_machine_are_built_again():
+    report = Play(
+        [*changes(9, 100), Fault(at=RUN / 2, kind="kill", target="machine", share=0.9)]
+    ).to_the_end()
+    assert report.builds_lost > 0
+    assert report.merged == 9
+
+
+def test_a_gate_that_never_comes_back_leaves_changes_unfinished():
+    report = Play([*changes(3, 100), Fault(at=RUN / 2, kind="kill", target="store", count=2)]).sim.run()
+    assert (report.unfinished, report.clean) == (3, False)
+
+
+def test_the_fix_for_a_red_main_is_promoted_and_nobody_is_blamed():
+    bad = OutsidePush(
+        at=RUN, id="p", edits=((999, 0, 0),), defects=(Defect(test="m", at=0.3, unless=("fix",)),)
+    )
+    play = Play([*changes(120, 40), bad, Approve(at=2 * RUN, id="fix", edits=((999, 1, 0),))])
+    assert play.to_the_end().failed == 0
+    assert play.sim.referee.endings["fix"].at <= 3.1 * RUN
+
+
+def test_the_referee_sees_a_landing_without_a_pass(monkeypatch):
+    monkeypatch.setattr(rules, "has_passed", lambda build: bool(build.results))
+    play = Play(changes(3, 100, {2: defect(0.5)}), Queue(policy="classic"))
+    play.sim.run()
+    assert "the tree of c2 landed without a pass" in play.sim.referee.violations
+
+
+def test_the_referee_sees_a_verdict_without_a_failure(monkeypatch):
+    monkeypatch.setattr(rules, "failures", lambda state, candidate, machines: state.chain_builds(candidate))
+    monkeypatch.setattr(rules, "main_is_cleared", lambda *arguments: True)
+    play = Play(changes(1, 100), Queue(policy="classic"))
+    assert play.sim.run().violations == 1
+
+
+def test_a_written_workload_plays_the_same_as_its_name(tmp_path):
+    def tollgate(*arguments):
+        result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+        return result.stdout
+
+    file = str(tmp_path / "smoke.jsonl.gz")
+    assert "peak-blind" in tollgate("workload")
+    tollgate("workload", "smoke", file, "--seed", "4")
+    figures = json.loads(tollgate("sim", file, "--json"))
+    assert figures == json.loads(tollgate("sim", "smoke", "--seed", "4", "--json"))
+    assert (figures["policy"], figures["violations"]) == ("scouted", 0)
+    assert "wait, minutes" in tollgate("sim", file, "--policy", "wide")
+
+
+def test_an_unknown_workload_gets_one_line():
+    result = CliRunner().invoke(main, ["sim", "nonsense"])
+    assert (result.exit_code, len(result.output.splitlines())) == (1, 1)
+    assert "neither a file nor" in result.output

@@ -1,0 +1,170 @@
+import msgspec
+import pytest
+
+from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.config import Queue
+from tollgate.core import records as r
+from tollgate.lab.sim import Delays
+from tollgate.lab.workload import Fault, FlakeRate, Withdraw
+from tollgate.policy.scouted.evidence import Evidence
+from tollgate.policy.scouted.rates import Rates
+
+
+def windows(play: Play) -> list[int]:
+    return [record.memory["window"] for record in play.records if isinstance(record, r.Learned)]
+
+
+def test_the_window_caps_the_depth_and_grows_with_each_merge():
+    play = Play(changes(40, 1000), Queue(window_start=5)).until(0.9)
+    assert {build.change for build in play.chain_builds()} == {1, 2, 3, 4, 5}
+    play.until(1.5)
+    assert play.policy.window == 10
+    assert {build.change for build in play.chain_builds(live=True)} == set(range(6, 16))
+
+
+def test_the_window_stops_at_its_ceiling():
+    play = Play(changes(40, 1000), Queue(window_start=5, window_ceiling=7))
+    play.to_the_end()
+    assert max(windows(play)) == 7
+
+
+@pytest.mark.parametrize(("floor", "after"), [(3, 10), (15, 15)])
+def test_a_failure_that_forces_a_rebuild_shrinks_the_window(floor, after):
+    play = Play(changes(6, 1000, {2: defect(0.5)}), Queue(window_start=20, window_floor=floor)).until(0.9)
+    assert play.policy.window == after
+
+
+def test_a_failure_that_scouts_foresaw_costs_no_rebuild_and_leaves_the_window_alone():
+    play = Play(changes(400, 150, {300: defect(0.1)}), Queue(window_start=300))
+    play.to_the_end()
+    assert play.failed == [300]
+    assert windows(play) == sorted(windows(play))
+    assert not [build for build in play.chain_builds() if "prefix changed" in build.why]
+
+
+def test_every_build_on_top_of_a_failed_change_is_cancelled_and_rebuilt_without_it():
+    play = Play(changes(8, 1000, {3: defect(0.5)})).until(0.4)
+    on_top = play.live_on_top_of(3)
+    assert len(on_top) == 5
+    play.until(0.9)
+    assert not any(build.live for build in on_top)
+    assert not play.live_on_top_of(3)
+    assert [1, 2, 4, 5, 6, 7, 8] in map(play.state.members, play.chain_builds(live=True))
+    assert "its prefix changed: change 3" in play.chain_builds(live=True)[-1].why
+
+
+def test_a_suspect_is_explained_and_nobody_else_is():
+    play = Play(changes(8, 1000, {3: defect(0.5, test="test_login")})).until(0.9)
+    assert "failed test_login in shard" in " ".join(play.policy.suspicion(play.state.changes[3]))
+    assert play.policy.suspicion(play.state.changes[4]) == []
+
+
+def test_a_quiet_queue_needs_no_scouts():
+    play = Play(changes(30, 5))
+    report = play.to_the_end()
+    assert not [build for build in play.builds if build.kind == "scout"]
+    assert (report.wait_max, report.carried_share) == (pytest.approx(RUN / 60), 0)
+
+
+@pytest.mark.parametrize("names", [True, False])
+def test_scouts_find_a_pair_in_one_project_before_the_chain_could(names):
+    traffic = changes(450, 150, {320: defect(0.9, 280)}, project={320: 280})
+    play = Play(traffic, test_names=names).until(320 / 150 + 1.1)
+    assert "together with another change, such as 280" in " ".join(
+        play.policy.suspicion(play.state.changes[320])
+    )
+    play.to_the_end()
+    assert play.failed == [320]
+
+
+@pytest.mark.parametrize(
+    "cause", [defect(0.7, 40), defect(0.7, 20, 40)], ids=["a pair of strangers", "three together"]
+)
+def test_what_no_scout_holds_is_found_by_the_chain(cause):
+    play = Play(changes(150, 150, {60: cause}))
+    play.to_the_end()
+    assert play.failed == [60]
+
+
+def test_the_later_of_a_pair_lands_if_the_earlier_is_withdrawn():
+    play = Play([*changes(8, 1000, {5: defect(0.2, 3)}), Withdraw(at=0.5 * RUN, id="c3")])
+    assert play.to_the_end().merged == 7
+
+
+def test_a_conflict_has_one_build_in_each_future():
+    traffic = changes(12, 20, {3: defect(0.9)})
+    traffic[5] = msgspec.structs.replace(traffic[5], edits=traffic[4].edits)
+    traffic[3] = msgspec.structs.replace(traffic[3], at=traffic[2].at)
+    play = Play(traffic)
+    play.to_the_end()
+    assert play.failed == [3, 6]
+    tried = [build.candidate for build in play.chain_builds() if build.reason == "conflict"]
+    assert len(tried) == len(set(tried))
+
+
+def test_learnt_rates_and_evidence_survive_a_failover():
+    kill = Fault(at=2.6 * RUN, kind="kill", target="leader")
+    traffic = changes(450, 150, {330: defect(0.1), 200: defect(0.3, test="u")})
+    play = Play([*traffic, kill], flake_rate=0.1).until(2.599)
+    old, running = play.policy, play.chain_builds(live=True)
+    play.until(2.62)
+    assert play.policy is not old
+    assert play.policy.rates.run.value == pytest.approx(RUN)
+    assert play.policy.rates.flake_rate == pytest.approx(old.rates.flake_rate, rel=0.2)
+    assert old.rates.flake_rate > 2 * Rates().flake_rate
+    assert play.policy.rates.flaky_tests.keys() >= {"flaky/1", "flaky/2"}
+    assert play.policy.suspicion(play.state.changes[330])
+    assert running
+    assert not [build for build in running if "expected to fail" in play.state.builds[build.id].note]
+    assert not [build for build in running if "back in the chain" in play.state.builds[build.id].note]
+
+
+def test_a_flake_storm_is_followed_in_and_out_and_fails_nobody():
+    storm = [FlakeRate(at=2 * RUN, rate=0.2), FlakeRate(at=5 * RUN, rate=0.02)]
+    play = Play([*changes(1000, 100), *storm], flake_rate=0.02)
+    assert (height := play.until(5).policy.rates.flake_rate) > 0.12
+    assert len(play.sim.referee.endings) > 250
+    assert play.until(10).policy.rates.flake_rate < height / 2
+    report = play.to_the_end()
+    assert report.failed == 0
+    assert report.runs_per_change < 3
+
+
+def test_a_short_pool_thins_the_chain_and_keeps_up():
+    report = Play(changes(600, 150, {100: defect(0.5)}), Queue(max_carry=8), workers=640).to_the_end()
+    assert report.failed == 1
+    assert 1 < report.largest_carry <= 8
+    assert report.wait_max < 3 * RUN / 60
+
+
+@pytest.mark.parametrize("workers", [4, 8])
+def test_the_smallest_pool_clears_a_backlog(workers):
+    play = Play(changes(40, 1000, {7: defect(0.5), 8: defect(0.9), 30: defect(1, 25)}), workers=workers)
+    play.to_the_end()
+    assert play.failed == [7, 8, 30]
+
+
+def test_squashed_changes_are_built_twice_so_that_a_flake_holds_nobody_up():
+    report = Play(changes(300, 100), squash=True, flake_rate=0.02, workers=2000).to_the_end()
+    assert (report.largest_carry, report.failed) == (1, 0)
+    assert report.wait_p99 < 2.1 * RUN / 60
+
+
+def test_slow_merges_late_results_and_failovers_blame_only_the_broken():
+    broken = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 500, 37)}
+    kills = [Fault(at=runs * RUN, kind="kill", target="leader", seconds=1) for runs in (1.2, 2.1, 2.9)]
+    delays = Delays(failover=RUN / 10, merge=RUN / 5000, checkout=RUN / 50)
+    play = Play([*changes(500, 150, broken), *kills], delays=delays, flake_rate=0.02)
+    report = play.to_the_end()
+    assert play.failed == list(broken)
+    assert report.wait_max < 3 * RUN / 60
+
+
+def test_sets_of_changes_do_not_grow_with_history(monkeypatch):
+    monkeypatch.setattr(Evidence, "SLACK_BITS", 16)
+    broken = {number: defect(0.6, test=f"t{number}") for number in range(10, 600, 45)}
+    play = Play(changes(600, 50, broken)).until(11)
+    assert play.policy.evidence.queued.bit_length() < 250
+    assert len(play.policy.evidence.trials) < 400
+    play.to_the_end()
+    assert play.failed == list(broken)

@@ -1,0 +1,76 @@
+"""Hand-written traffic for the simulator. Times are in runs, and change N is called "cN"."""
+
+from tollgate.config import Queue
+from tollgate.core.model import Build
+from tollgate.core.records import Planned, Record
+from tollgate.lab.sim import Delays, Simulation, sim_config
+from tollgate.lab.workload import Approve, Defect, Event, Header, Workload
+
+RUN = 600.0
+
+
+def defect(at: float, *partners: int, test: str = "t") -> Defect:
+    return Defect(test=test, at=at, with_=tuple(f"c{partner}" for partner in partners))
+
+
+def changes(
+    count: int,
+    per_run: float,
+    defects: dict[int, Defect] | None = None,
+    project: dict[int, int] | None = None,
+) -> list[Event]:
+    """Evenly spaced. Each is in a project of its own, but those in `project`."""
+    defects, project = defects or {}, project or {}
+    return [
+        Approve(
+            at=number * RUN / per_run,
+            id=f"c{number}",
+            edits=((project.get(number, number), number % 20, number // 20 % 50),),
+            defects=(defects[number],) if number in defects else (),
+        )
+        for number in range(1, count + 1)
+    ]
+
+
+class Play:
+    """A simulation that keeps every record and build."""
+
+    def __init__(self, events, queue=None, *, squash=False, delays: Delays | None = None, **header) -> None:
+        settings = {"workers": 1200, "run_minutes": RUN / 60, "flake_rate": 0.0} | header
+        workload = Workload(Header(workload="test", **settings), tuple(sorted(events, key=lambda e: e.at)))
+        self.sim = Simulation(workload, sim_config(workload, queue or Queue(), squash=squash), delays=delays)
+        self.records: list[Record] = []
+        self.builds: list[Build] = []
+        self.sim.on_record = self._note
+
+    def _note(self, record: Record) -> None:
+        self.records.append(record)
+        if isinstance(record, Planned):
+            self.builds.append(self.state.builds[record.build])
+
+    @property
+    def state(self):
+        return self.sim.gate.state
+
+    @property
+    def policy(self):
+        return self.sim.gate.policy
+
+    def until(self, runs: float) -> "Play":
+        self.sim.run(until=runs * RUN)
+        return self
+
+    def to_the_end(self):
+        report = self.sim.run()
+        assert report.clean, (report, self.sim.referee.violations)
+        return report
+
+    @property
+    def failed(self) -> list[int]:
+        return [self.sim.ids[name] for name, end in self.sim.referee.endings.items() if end.state == "failed"]
+
+    def chain_builds(self, *, live: bool = False) -> list[Build]:
+        return [build for build in self.builds if build.kind == "chain" and (build.live or not live)]
+
+    def live_on_top_of(self, change: int) -> list[Build]:
+        return [build for build in self.chain_builds(live=True) if change in self.state.members(build)[:-1]]
