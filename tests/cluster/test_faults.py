@@ -2,11 +2,14 @@
 
 import asyncio
 import signal
+import time
+from pathlib import Path
 
 import pytest
 
 from tests.cluster.harness import until
 from tollgate.config import Config, Job, Repo
+from tollgate.coordinator.reach import STRANDED_CHECKS
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 
@@ -206,4 +209,28 @@ def test_without_a_quorum_nothing_is_acknowledged_and_work_resumes_unaided(gate,
     gate.cli("up")
 
     assert api.endings(first, api.approve(**approval)) == ["merged"] * 2
+    gate.check_promises()
+
+
+def test_a_leader_makes_way_only_if_it_alone_is_cut_off_from_the_origin(gate, project):
+    api = gate.up("--coordinators", 2, *CLASSIC)
+    gate.hold()
+    changes = approve(gate, "a")
+    builds = gate.chain_builds(1)
+    before = api.status()
+
+    away = project.origin.rename(project.origin.with_name("away.git"))
+    paused(api, "origin")
+    time.sleep(2 * STRANDED_CHECKS)
+    away.rename(project.origin)
+    until(lambda: api.status()["paused"] is None)
+    assert api.status()["epoch"] == before["epoch"]
+
+    mirror = Path(gate.cluster.node(before["leader"]).dir) / "mirror" / "fetched.git"
+    project.git(f"--git-dir={mirror}", "config", f"url.{away}.insteadOf", str(project.origin))
+    until(lambda: api.status()["leader"] not in (None, before["leader"]))
+    gate.release()
+
+    assert api.endings(*changes) == ["merged"]
+    assert gate.change_runs() == list(builds.values())
     gate.check_promises()

@@ -14,6 +14,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from tollgate.coordinator.election import Election
 from tollgate.coordinator.leader import Leader, Premises
 from tollgate.coordinator.openapi import openapi
+from tollgate.coordinator.reach import REACH_PATH, reaches_everything
 from tollgate.coordinator.routes import ROUTES, Created, Route, get_status
 from tollgate.dashboard.routes import add_routes
 from tollgate.errors import NotFound, TollgateError, Unavailable
@@ -41,6 +42,7 @@ class Api:
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
+        self.app.router.add_get(REACH_PATH, self._reach)
         self.app.router.add_get("/healthz", self._health)
         self.app.router.add_get("/metrics", self._metrics)
         self.app.router.add_get("/openapi.json", self._openapi)
@@ -139,6 +141,12 @@ class Api:
         if not self._election.leader:
             raise Unavailable("this coordinator does not lead")
         return await self._election.leader.publisher.handle(request)
+
+    async def _reach(self, request: web.Request) -> web.Response:
+        self._premises.tokens.require(request.headers.get("Authorization"), "cluster")
+        if not await reaches_everything(self._premises):
+            raise Unavailable("this coordinator can't reach the origin, or any cell")
+        return json_response({})
 
     async def _health(self, _: web.Request) -> web.Response:
         """200 while this coordinator can serve requests, itself or through the leader."""

@@ -6,6 +6,7 @@ import contextlib
 import structlog
 
 from tollgate.coordinator.leader import Leader, Premises
+from tollgate.coordinator.reach import Stranded, make_way
 from tollgate.coordinator.snapshots import load_state
 from tollgate.coordinator.takeover import EpochTooLow
 from tollgate.errors import TollgateError, Unavailable
@@ -72,6 +73,8 @@ class Election:
         except EpochTooLow as error:
             log.warning("the store is older than the origin", error=str(error))
             self._above_epoch, rest = error.epoch, 0
+        except Stranded as error:
+            log.warning("making way", epoch=term.epoch, why=str(error))
         except Unavailable as error:
             log.warning("no longer leading", epoch=term.epoch, why=str(error))
             rest = 0
@@ -96,4 +99,4 @@ class Election:
     async def _serve(self, term: Term) -> None:
         leader = Leader(self._premises, term, await load_state(self._store))
         self._announce(leader, None)
-        await leader.run()
+        await race(leader.run(), make_way(self._premises, self._name, leader.is_cut_off))

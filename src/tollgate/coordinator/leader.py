@@ -169,6 +169,9 @@ class Leader:
                 self._host_problem = None
                 await asyncio.Event().wait()
 
+    def is_cut_off(self) -> bool:
+        return bool(self.engine.gate.brakes.origin_down) or not self.pool.connected
+
     def readings(self) -> dict[str, float]:
         """For `metrics.GAUGES`."""
         engine, state = self.engine, self.engine.state

@@ -56,6 +56,11 @@ class Pool:
         self._results_due = asyncio.Event()
 
     @property
+    def connected(self) -> bool:
+        """To any cell."""
+        return self._cells.connected
+
+    @property
     def live(self) -> int:
         return self._roster.live
 
