@@ -37,9 +37,9 @@ from tollgate.lab.workload import Approve, Header, Workload
 from tollgate.local.ports import reserve_url
 from tollgate.net import client_session, json_errors, serve
 from tollgate.packs.publisher import Publisher
-from tollgate.pool.link import race
 from tollgate.pool.pool import Pool
 from tollgate.process import run_role
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 from tollgate.worker.main import run_workers
 

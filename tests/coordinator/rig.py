@@ -29,9 +29,9 @@ from tollgate.core.model import Seat, ShardResult
 from tollgate.errors import Unavailable
 from tollgate.git.merger import Merger
 from tollgate.git.mirror import FENCE, PINS, Mirror, OriginDown
-from tollgate.pool.link import race
 from tollgate.store.connect import open_store
 from tollgate.store.interface import Store, StoreUnavailable, Term
+from tollgate.tasks import race
 from tollgate.tokens import Tokens, create_tokens
 from tollgate.views import ApprovalRequest, ChangeView
 

@@ -14,8 +14,9 @@ from tollgate.cell.logs import LogStore
 from tollgate.config import Config
 from tollgate.net import client_session, json_errors, json_response, serve
 from tollgate.packs.relay import Relay
-from tollgate.pool.link import BEATS_PER_LEASE, race
+from tollgate.pool.link import BEATS_PER_LEASE
 from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, WORKER_PATH
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 
 log = structlog.get_logger()

@@ -20,8 +20,8 @@ from tollgate.dashboard.routes import add_routes
 from tollgate.errors import NotFound, TollgateError, Unavailable
 from tollgate.forge.gitea.settings import WEBHOOK_PATH
 from tollgate.net import json_errors, json_response
-from tollgate.pool.link import race
 from tollgate.store.interface import Term
+from tollgate.tasks import race
 from tollgate.views import Status, Workers
 
 MOST_BODY_BYTES = 2**16

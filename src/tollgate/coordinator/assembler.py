@@ -13,8 +13,8 @@ from tollgate.errors import Unavailable
 from tollgate.git.merger import Merged, Merger
 from tollgate.git.mirror import Main, Mirror
 from tollgate.packs.publisher import Publisher
-from tollgate.pool.link import race
 from tollgate.pool.pool import Pool
+from tollgate.tasks import race
 
 log = structlog.get_logger()
 

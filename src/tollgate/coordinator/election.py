@@ -10,8 +10,8 @@ from tollgate.coordinator.reach import Stranded, make_way
 from tollgate.coordinator.snapshots import load_state
 from tollgate.coordinator.takeover import EpochTooLow
 from tollgate.errors import TollgateError, Unavailable
-from tollgate.pool.link import race
 from tollgate.store.interface import StoreUnavailable, Term
+from tollgate.tasks import race
 
 log = structlog.get_logger()
 

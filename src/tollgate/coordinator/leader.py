@@ -35,9 +35,9 @@ from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin, PushRefused
 from tollgate.packs.publisher import Publisher
 from tollgate.policy.registry import POLICIES
-from tollgate.pool.link import race
 from tollgate.pool.pool import Pool
 from tollgate.store.interface import Store, Term
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 
 log = structlog.get_logger()

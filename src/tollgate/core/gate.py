@@ -74,7 +74,7 @@ class Gate:
     def _adopt_builds(self) -> None:
         state, ledger = self.state, self._ledger
         configured = self._is_configured()
-        for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+        for build in state.live():
             if not configured:
                 ledger.cancel(build, "the job definitions or the merge method changed")
             elif build.state == "running":
@@ -85,7 +85,7 @@ class Gate:
             elif broken := state.candidates[build.candidate].broken:
                 ledger.fail(build, broken)
         ledger.cancel_void()
-        for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+        for build in state.live():
             if build.state == "waiting" and build.attempt:
                 ledger.dispatch(build)
             elif build.state == "waiting":

@@ -41,7 +41,7 @@ class Ledger:
     def cancel_void(self, *, scouts_too: bool = False) -> None:
         """A scout is only a hint, so it may outlive its candidate, unless that can't be assembled."""
         state = self.state
-        for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+        for build in state.live():
             candidate = state.candidates[build.candidate]
             if candidate.id == state.root_id and build.kind != "main":
                 self.cancel(build, "it has landed")

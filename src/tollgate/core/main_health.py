@@ -74,7 +74,7 @@ def likely_fix(state: State) -> Change | None:
 def search_fix(planner: Planner) -> None:
     """Takes the policy's place while main is red: tries each change alone, and lands a head that passes."""
     state = planner.state
-    for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+    for build in state.live():
         if build.state == "waiting" and build.kind != "main" and build.why != SEARCH:
             planner.cancel(build, "main is red")
     front, candidate = [], state.root
@@ -108,6 +108,6 @@ def _try_alone(planner: Planner, change: Change, main_fails: set[str | None]) ->
 
 def end_search(planner: Planner) -> None:
     state = planner.state
-    for build in map(state.builds.__getitem__, sorted(state.live_builds)):
+    for build in state.live():
         if build.why == SEARCH and build.change not in state.queue[:1]:
             planner.cancel(build, "main passes again")

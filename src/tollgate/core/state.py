@@ -110,6 +110,10 @@ class State(Struct, kw_only=True):
                 stack += (self.candidates[child] for child in top.children.values())
                 yield top
 
+    def live(self) -> list[Build]:
+        """The waiting and running builds, oldest first."""
+        return [self.builds[build] for build in sorted(self.live_builds)]
+
     def builds_of(self, owner: Candidate | Change) -> list[Build]:
         return [self.builds[build] for build in owner.builds if build in self.builds]
 

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import AsyncIterator, Callable, Coroutine
-from typing import Any, TypeVar
+from collections.abc import AsyncIterator, Callable
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp import web
+
+from tollgate.tasks import race
 
 T = TypeVar("T")
 Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
@@ -35,18 +37,6 @@ def jittered(seconds: float) -> float:
 
 def describe(error: BaseException) -> str:
     return str(error) or type(error).__name__
-
-
-async def race(*contenders: Coroutine[Any, Any, T]) -> T:
-    """The result or the exception of the first to end, once the others have been cancelled and are gone."""
-    tasks = [asyncio.create_task(contender) for contender in contenders]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    return next(task for task in tasks if task in done).result()
 
 
 @contextlib.asynccontextmanager

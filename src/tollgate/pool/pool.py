@@ -14,10 +14,10 @@ from tollgate.core.model import Build
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.cells import Cells, News
 from tollgate.pool.interface import PoolListener
-from tollgate.pool.link import race
 from tollgate.pool.protocol import LOG_CHUNK_BYTES, Gone, Report, Synced
 from tollgate.pool.roster import MachineSummary
 from tollgate.pool.scheduler import Scheduler
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 
 TICK_SECONDS = 0.1

@@ -9,7 +9,7 @@ from pathlib import Path
 from tollgate.errors import TollgateError
 from tollgate.net import client_session
 from tollgate.packs.cache import ObjectCache
-from tollgate.pool.link import race
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 from tollgate.worker.node import Node
 from tollgate.worker.shard import Host

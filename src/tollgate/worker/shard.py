@@ -12,8 +12,9 @@ from tollgate.core.model import Outcome
 from tollgate.errors import TollgateError
 from tollgate.packs.cache import ObjectCache
 from tollgate.packs.ticket import FetchFailed
-from tollgate.pool.link import jittered, race
+from tollgate.pool.link import jittered
 from tollgate.pool.protocol import LOG_PATH, Ending, Start
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 from tollgate.worker.history import History
 from tollgate.worker.joblog import JobLog

@@ -11,7 +11,8 @@ from pathlib import Path
 import psutil
 
 from tollgate.errors import TollgateError
-from tollgate.pool.link import BEATS_PER_LEASE, race
+from tollgate.pool.link import BEATS_PER_LEASE
+from tollgate.tasks import race
 from tollgate.worker import keeper
 from tollgate.worker.checkout import check_out
 from tollgate.worker.failures import FailureWatch, first_junit_failure

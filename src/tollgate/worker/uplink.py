@@ -21,10 +21,10 @@ from tollgate.pool.link import (
     hang_up,
     jittered,
     patience,
-    race,
     silence_seconds,
 )
 from tollgate.pool.protocol import WORKER_PATH, Report, Start, Stop, Welcome
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
 
 log = structlog.get_logger()
