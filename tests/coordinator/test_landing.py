@@ -202,3 +202,15 @@ async def test_a_leader_whose_election_is_not_stored_leaves_the_fence_alone(site
     await until(lambda: trap.sprung)
     await asyncio.sleep(1)
     assert not leader.checkpoints.tried["push fence"]
+
+
+async def test_an_earlier_landing_on_the_fence_is_not_taken_for_the_one_in_doubt(site):
+    old = await site.elect()
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    trap = old.trap("before push main", alone=True)
+    change = await site.approve(site.host.change("B"))
+    await until(lambda: trap.sprung)
+    await old.kill()
+    await site.elect()
+    assert (await site.verdict(change.id)).merged_as == site.host.main
+    assert site.titles() == ["A", "B"]

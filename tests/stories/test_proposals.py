@@ -257,3 +257,11 @@ def test_a_pass_is_void_if_a_new_leader_merges_it_differently(gate, conflict):
         gate.world.gate.assembled(gate.world.now, build.candidate, "another tree")
     with pytest.raises(Refused, match="void"):
         land(gate, build)
+
+
+def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_retried(gate):
+    for names, kind in [("A", "scout")] * 2 + [("AB", "chain")] * 5:
+        start(gate, names, kind)
+        gate.wait(30)
+        gate.loses(names)
+    assert f"change {gate.ids['A']} keep taking workers down" in gate.paused

@@ -14,7 +14,7 @@ from tollgate.core import records as r
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Effect
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build, Seat, ShardResult
+from tollgate.core.model import Build, Candidate, Seat, ShardResult
 from tollgate.core.planner import Planner
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
@@ -214,13 +214,18 @@ class Gate:
         candidate = state.candidates[build.candidate]
         if machine and build.kind == "chain" and state.paused is None and candidate.parent is not None:
             deaths = self._deaths(candidate.id)
-            on_others = len(set(deaths)) >= min(3, self.brakes.machines)
-            first_of_its_line = candidate.parent == state.root_id or len(self._deaths(candidate.parent)) < 2
-            if len(deaths) % DEADLY_LOSSES == 0 and on_others and first_of_its_line:
-                reason = (
-                    f"the builds of change {build.change} keep taking workers down: withdraw it, or resume"
-                )
-                self._ledger.write(r.Paused(now, reason, build.change))
+            if len(deaths) % DEADLY_LOSSES == 0 and len(set(deaths)) >= min(3, self.brakes.machines):
+                change = self._first_deadly(candidate).change
+                reason = f"the builds of change {change} keep taking workers down: withdraw it, or resume"
+                self._ledger.write(r.Paused(now, reason, change))
+
+    def _first_deadly(self, candidate: Candidate) -> Candidate:
+        """The changes behind a deadly one die with it, and theirs may be the only builds that are retried."""
+        for ahead in list(self.state.lineage(candidate, self.state.root.depth))[1:]:
+            if len(self._deaths(ahead.id)) < 2 or self.state.passed(ahead):
+                break
+            candidate = ahead
+        return candidate
 
     def _deaths(self, candidate_id: int) -> list[str]:
         builds = self.state.builds_of(self.state.candidates[candidate_id])
