@@ -1,0 +1,122 @@
+"""Every check of the independent verifier is quiet on an honest record, and fails on a doctored one."""
+
+import ast
+import sys
+from pathlib import Path
+
+import pytest
+
+import verification
+from tests.verification.sample import Sample
+from verification import checks, history, origin
+
+APPROVE = ("POST", "/v1/changes")
+
+
+def again(s: Sample, number: int, reply: dict, status: int, **body) -> None:
+    s.call(6, *APPROVE, reply, s.approved[number]["body"] | body, status)
+
+
+# By check and lie.
+LIES = {
+    "forward: an overwritten push": lambda s: s.end["moves"].insert(2, "gone"),
+    "forward: a rewind": lambda s: s.end["moves"].insert(3, "root"),
+    "passed: a shard never ended": lambda s: s.record.remove(s.find("job", build=1, outcome="pass")[0]),
+    "passed: on another tree": lambda s: setattr(s.line[1], "tree", "untested"),
+    "passed: too late": lambda s: s.edit("job", {"build": 1, "outcome": "pass"}, at=10.5),
+    "same_base: an equal tree reached another way": lambda s: s.builds[7].update(base="main-1"),
+    "same_base: a change ahead did not land": lambda s: s.builds[6].update(base="pushed", ahead=[7, 2]),
+    "same_base: a scout": lambda s: s.builds[1].update(kind="scout"),
+    "content: a stray file": lambda s: s.line[1].difference.update({"p/stray": "00"}),
+    "content: earlier work undone": lambda s: s.line[4].difference.update({"p/7": None}),
+    "content: on a red main": lambda s: s.line[2].difference.update({"p/broken-x.0": "00"}),
+    "shape: a missing parent": lambda s: s.line[1].parents.pop(),
+    "shape: a squash with two parents": lambda s: s.edit("start", {}, merge_method="squash"),
+    "never_lost: it never ends": lambda s: s.read(99, 2),
+    "never_lost: not found": lambda s: s.call(6, "GET", "/v1/changes/2", {"error": "no"}, status=404),
+    "stable: a stale read": lambda s: (s.read(12, 1), s.read(13, 1, **s.verdicts[1])),
+    "stable: an id for two commits": lambda s: s.read(6, 1, commit="work-2"),
+    "merged_once: twice": lambda s: s.line[4].changes.append(s.line[1].changes[0]),
+    "merged_once: not on main": lambda s: s.verdicts[2].update(state="merged"),
+    "merged_once: failed, and on main": lambda s: s.verdicts[1].update(state="failed"),
+    "merged_once: told early": lambda s: s.read(8, 1, **s.verdicts[1]),
+    "asked_for: after a refusal": lambda s: s.approved[1].update(status=409, reply={"error": "no"}),
+    "covers: a hidden commit": lambda s: s.read(6, 1, covers=[]),
+    "covers: another's commit": lambda s: s.read(6, 1, covers=["work-1", "work-6"]),
+    "covers: a known commit of main": lambda s: s.read(99, 1, covers=["work-1", "root"]),
+    "keys: two changes": lambda s: again(s, 1, s.approved[2]["reply"], 200),
+    "keys: forgotten": lambda s: again(s, 1, {"error": "in main"}, 409),
+    "keys: queued twice": lambda s: again(s, 2, s.approved[2]["reply"] | {"id": 8, "seq": 8}, 201, key="b"),
+    "withdrawals: it landed": lambda s: s.call(6, "DELETE", "/v1/changes/1", {}),
+    "withdrawals: unasked": lambda s: s.withdrawal.update(status=409),
+    "pins: none": lambda s: s.edit("pins", {"change": 1}, commits=[]),
+    "pins: left behind": lambda s: s.end["pins"].append("refs/tollgate/pins/1-1"),
+    "answers: a crash": lambda s: again(s, 1, {"error": "oops"}, 500),
+    "answers: no message": lambda s: again(s, 1, {}, 503),
+    "answers: in main, but it is not": lambda s: again(s, 6, {"error": "in main"}, 409, key="b"),
+    "acknowledgement_order: overtaken": lambda s: s.verdicts[1].update(seq=9),
+    "queue_order: no promote": lambda s: s.promote.update(status=409),
+    "queue_order: an earlier change was queued": lambda s: s.read(25.5, 2),
+    "queue_order: failed on an old main": lambda s: s.builds[2].update(base="root"),
+    "promotes: ignored": lambda s: s.promote.update(path="/v1/changes/6/promote"),
+    "stacks: an orphan": lambda s: s.verdicts[6].update(after=2),
+    "exact_prefix: a change ahead did not land": lambda s: s.builds[3].update(ahead=[2]),
+    "exact_prefix: main had moved": lambda s: s.builds[2].update(base="root"),
+    "exact_prefix: not landed yet": lambda s: s.builds[2].update(base="main-7"),
+    "exact_prefix: a lost build": lambda s: s.builds[2].update(state="lost"),
+    "justified: another tree failed": lambda s: s.edit("job", {"build": 2}, tree="other"),
+    "justified: a red main": lambda s: s.line[0].difference.update({"p/broken-2.0": s.tree["p/6"]}),
+    "justified: no conflict": lambda s: s.verdicts[5].update(reason="conflict"),
+    "justified: no parent": lambda s: s.verdicts[5].update(after=1),
+    "justified: a timeout": lambda s: s.verdicts[2].update(reason="timeout"),
+    "one_flake: no retry": lambda s: s.edit("job", {"outcome": "fail"}, outcome="flake"),
+    "void_stays_void: revived": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1] | {"state": "lost"}),
+    "outside_push_voids: an old build": lambda s: s.edit("job", {"build": 7, "outcome": "started"}, at=33),
+    "true_passes: early": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1]),
+    "true_passes: a shard failed": lambda s: s.edit("job", {"build": 1, "at": 7}, outcome="fail"),
+    "clean_checkouts: litter": lambda s: s.edit("job", {"build": 2}, tree="littered"),
+    "one_job_at_a_time: a survivor": lambda s: s.edit("job", {"build": 1, "outcome": "pass"}, uptime=18),
+    "admin_pause: a landing": lambda s: s.pause.update(at=45),
+    "admin_pause: forgotten": lambda s: s.status.update(sent=65, at=66),
+    "no_quorum: an acknowledgement": lambda s: s.outage.update({"from": 0, "to": 2}),
+    "no_quorum: a landing": lambda s: s.outage.update({"from": 45}),
+    "no_quorum: a failure": lambda s: s.outage.update({"from": 15, "to": 22}),
+    "visible_pause: too few workers": lambda s: s.status["reply"]["workers"].update(live=1),
+}
+
+
+def test_an_honest_record_has_no_breach():
+    assert not any(checks.breaches(Sample().run()).values())
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_a_doctored_record_fails_its_check(lie):
+    sample = Sample()
+    LIES[lie](sample)
+    assert checks.breaches(sample.run())[lie.partition(":")[0]]
+
+
+def test_every_check_has_a_lie():
+    assert {lie.partition(":")[0] for lie in LIES} == {check.__name__ for check in checks.CHECKS}
+
+
+def test_the_model_of_a_tree_agrees_with_git(tmp_path):
+    repo = tmp_path / "origin.git"
+    origin.create(repo)
+    files = {"p1/a": "one", "p1.x": "sorts before the folder", "base/README": None}
+    origin.write_commit(repo, origin.MAIN, "ann", files, [origin.git(repo, "rev-parse", "main")])
+    origin.git(repo, "bundle", "create", "main.bundle", origin.MAIN)
+    root, tip = history.read(repo / "main.bundle")
+    assert tip.difference == history.blobs(files)
+    assert history.tree_id(root.difference | tip.difference) == tip.tree
+
+
+def test_the_verifier_imports_only_the_standard_library():
+    imported = set()
+    for path in Path(verification.__file__).parent.rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                imported |= {alias.name for alias in node.names}
+            elif isinstance(node, ast.ImportFrom):
+                imported.add(node.module)
+    assert {name.partition(".")[0] for name in imported} - sys.stdlib_module_names == {"verification"}

@@ -1,0 +1,147 @@
+"""Promise 2: an acknowledged approval is never lost, and ends once."""
+
+from math import inf
+
+from verification.evidence import Run, grouped, target
+from verification.wire import UNSETTLED
+
+FACTS = ("seq", "commit", "key", "after")
+VERDICT = ("state", "build", "reason", "merged_as")
+
+
+def never_lost(run: Run):
+    for change, final in run.changes.items():
+        if final["state"] not in ("merged", "failed", "withdrawn"):
+            yield f"change {change} is still {final['state']}"
+    for call in run.calls("GET", "/v1/changes/ID", 404):
+        if target(call) in run.changes and run.acknowledged_at(target(call)) < call["sent"]:
+            yield f"change {target(call)} was not found after its acknowledgement"
+
+
+def stable(run: Run):
+    for change, calls in run.views.items():
+        final, (_, ended_by) = run.changes[change], run.ending(change)
+        for call in calls:
+            over = call["reply"]["state"] != "queued" or call["sent"] > ended_by
+            for field in FACTS + VERDICT * over:
+                if call["reply"][field] != final[field]:
+                    yield f"change {change}: {field} {call['reply'][field]} at {call['at']} did not last"
+
+
+def merged_once(run: Run):
+    places = [(change, commit) for _, commit in run.landings for change, _, _ in commit.changes]
+    for change, found in grouped(places, lambda place: place[0]).items():
+        final, commit = run.changes.get(change, {}), found[0][1]
+        told = [final.get(field) for field in ("state", "merged_as", "build")]
+        if len(found) > 1 or told != ["merged", commit.id, commit.build]:
+            yield f"change {change} is on main as {[each.id for _, each in found]}, but the gate says {told}"
+        elif (change, final["commit"], final["key"]) not in commit.changes:
+            yield f"{commit.id} names another commit or key for change {change}"
+    arrived = {commit for push in run.outside.values() for commit in push["merging"]}
+    for change in run.ended("merged"):
+        if (change["id"] in run.landed) == (change["commit"] in arrived):
+            yield f"change {change['id']} is merged, but did not reach main exactly once"
+        elif run.ending(change["id"])[1] < run.came[run.index.get(change["merged_as"], -1)][0]:
+            yield f"change {change['id']} was reported merged before main had it"
+    for commit, same in grouped(run.ended("merged"), lambda change: change["commit"]).items():
+        if len(same) > 1:
+            yield f"{commit} was merged {len(same)} times"
+    for change in run.ended("failed"):
+        if change["commit"] in arrived:
+            yield f"change {change['id']} arrived from outside, and was failed"
+
+
+def asked_for(run: Run):
+    """After a 4xx nothing has changed, and a change is what its client sent."""
+    bodies = [call["body"] for call in run.approvals if call["status"] in (201, *UNSETTLED)]
+    asked = {(body["commit"], body["key"], body.get("after")) for body in bodies}
+    for change in run.changes.values():
+        if (change["commit"], change["key"], change["after"]) not in asked:
+            yield f"no request could have made change {change['id']}"
+
+
+def covers(run: Run):
+    """A commit of main may be listed only until the gate has shown that it knows of that commit."""
+    arrived = dict(run.index)
+    for index, commit in enumerate(run.line):
+        for tip in [*commit.parents[1:], *(approved for _, approved, _ in commit.changes)]:
+            arrived = dict.fromkeys(run.lineage(tip), index) | arrived
+    statuses = run.calls("GET", "/v1/status", 200)
+
+    def known_by(index: int) -> float:
+        return min((s["at"] for s in statuses if run.index.get(s["reply"]["main"], -1) >= index), default=inf)
+
+    for number, change in run.changes.items():
+        lineage = run.lineage(change["commit"])
+        base = run.index.get(run.commits[lineage[-1]]["parent"], -1) if lineage else -1
+        inherited = {each for parent in run.parents(change) for each in run.lineage(parent["commit"])}
+        for call in run.views[number]:
+            listed = set(call["reply"]["covers"])
+            extra = [arrived.get(each, inf) for each in listed - set(lineage)]
+            wrong = any(index > base or known_by(index) < call["sent"] for index in extra)
+            if wrong or set(lineage) - inherited - listed:
+                yield f"change {number} covers {sorted(listed)} at {call['at']}, not {sorted(lineage)}"
+
+
+def keys(run: Run):
+    for key, calls in grouped(run.approvals, lambda call: call["body"]["key"]).items():
+        taken = [call for call in calls if call["status"] in (200, 201)]
+        if len({call["reply"]["id"] for call in taken}) > 1:
+            yield f"the key {key} names several changes"
+        if any(call["reply"]["commit"] != call["body"]["commit"] for call in taken):
+            yield f"the key {key} was answered with another commit"
+        first = min(taken, key=lambda call: call["at"], default={"at": inf})
+        for call in calls:
+            again = call["sent"] > first["at"] and call["body"] == first["body"]
+            if again and call["status"] not in (200, *UNSETTLED):
+                yield f"the key {key} got {call['status']} when it was sent again"
+    for change, calls in run.acks.items():
+        if sum(call["status"] == 201 for call in calls) > 1:
+            yield f"change {change} was created twice"
+    for commit, same in grouped(run.changes.values(), lambda change: change["commit"]).items():
+        for old in same:
+            later = [run.acknowledged_at(new["id"]) for new in same if new["seq"] > old["seq"]]
+            if later and (old["state"] == "merged" or min(later) < run.ending(old["id"])[0]):
+                yield f"{commit} was queued again while change {old['id']} was queued or merged"
+
+
+def withdrawals(run: Run):
+    for call in run.calls("DELETE", "/v1/changes/ID", 200):
+        if run.changes[target(call)]["state"] != "withdrawn" or target(call) in run.landed:
+            yield f"change {target(call)} went on after its withdrawal was acknowledged"
+    for change in run.ended("withdrawn"):
+        if not run.withdrawals[change["id"]]:
+            yield f"nobody withdrew change {change['id']}"
+
+
+def pins(run: Run):
+    for seen in run.entries["pins"]:
+        change = run.changes[seen["change"]]
+        if change["commit"] not in seen["commits"]:
+            # A landing deletes the pin before its verdict shows.
+            landed = run.came[run.index.get(change["merged_as"], -1)][0]
+            if seen["at"] < min(run.ending(change["id"])[0], landed):
+                yield f"change {change['id']} was acknowledged and queued without a pin"
+    if run.end["pins"]:
+        yield f"{len(run.end['pins'])} pins were left, such as {run.end['pins'][0]}"
+
+
+def answers(run: Run):
+    for call in run.entries["call"]:
+        status, reply = call["status"], call["reply"]
+        if status not in (*(call["expect"] or (200, 404)), *UNSETTLED):
+            yield f"{call['method']} {call['path']} {call['body']} got {status}: {reply}"
+        elif status >= 400 and not (isinstance(reply, dict) and reply.get("error")):
+            yield f"{call['method']} {call['path']} got {status} without an error: {reply}"
+        elif call["path"] == "/v1/status" and status == 503:
+            yield f"status got 503: {reply}"
+    merged = {change["commit"]: change for change in run.ended("merged")}
+    for call in run.calls("POST", "/v1/changes", 409):
+        change = merged.get(call["body"]["commit"], {"merged_as": None})
+        if 200 in call["expect"] and call["at"] < run.came[run.index.get(change["merged_as"], -1)][0]:
+            yield f"{call['body']} got 409 before it was in main: {call['reply']}"
+    for crash in run.entries["crash"]:
+        yield f"the story {crash['story']} crashed: {crash['error']}"
+
+
+CHECKS = [never_lost, stable, merged_once, asked_for, covers, keys, withdrawals, pins, answers]

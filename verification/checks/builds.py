@@ -1,0 +1,62 @@
+"""Promise 4: void and lost builds never count. Also what a job is promised."""
+
+from itertools import pairwise
+
+from verification.evidence import Run, grouped
+
+VOID = ("cancelled", "lost")
+
+
+def void_stays_void(run: Run):
+    deciding = {change["build"] for change in run.changes.values()}
+    for build, calls in run.build_views.items():
+        dead = [call for call in calls if call["reply"]["state"] in (*VOID, "failed")]
+        if build in deciding and any(call["reply"]["state"] in VOID for call in dead):
+            yield f"build {build} was void, and decided a change"
+        for call in calls:
+            alive = call["reply"]["state"] in ("waiting", "running", "passed")
+            if alive and dead and call["sent"] > min(each["at"] for each in dead):
+                yield f"build {build} was {dead[0]['reply']['state']}, and then {call['reply']['state']}"
+
+
+def outside_push_voids(run: Run):
+    """By the jobs' own reports, whatever the gate says of a build's base."""
+    decided = [(index, commit.build) for index, commit in run.landings]
+    decided += [(run.prefix(change) or 0, change["build"]) for change in run.ended("failed")]
+    for index, build in decided:
+        for commit, push in run.outside.items():
+            early = any(report["at"] < push["sent"] for report in run.reports[build])
+            if early and run.index.get(commit, index + 1) <= index:
+                yield f"build {build} began before the outside push {commit}, and decided after it"
+
+
+def true_passes(run: Run):
+    for build, calls in run.build_views.items():
+        for call in calls:
+            if call["reply"]["state"] == "passed":
+                if run.passed_at(build, call["reply"]["tree"]) > call["at"]:
+                    yield f"build {build} was shown as passed before all its jobs had passed"
+                if run.results(build, "fail", "flake"):
+                    yield f"build {build} was shown as passed, and one of its jobs failed"
+
+
+def clean_checkouts(run: Run):
+    for build, reports in run.reports.items():
+        trees = {report[field] for report in reports for field in ("tree", "head", "told")}
+        trees |= {call["reply"]["tree"] for call in run.build_views.get(build, [])} - {None}
+        if len(trees) > 1:
+            yield f"build {build} has the trees {sorted(trees)}"
+        if any(not 0 <= report["shard"] < report["shards"] == run.start["shards"] for report in reports):
+            yield f"build {build} ran with wrong shard numbers"
+
+
+def one_job_at_a_time(run: Run):
+    for place, reports in grouped(run.entries["job"], lambda report: report["place"]).items():
+        jobs = grouped(reports, lambda report: report["run"]).values()
+        spans = sorted(sorted((report["uptime"], report["build"]) for report in job) for job in jobs)
+        for old, new in pairwise(spans):
+            if old[-1][0] > new[0][0]:
+                yield f"build {old[0][1]} still ran in {place} after build {new[0][1]} had begun"
+
+
+CHECKS = [void_stays_void, outside_push_voids, true_passes, clean_checkouts, one_job_at_a_time]

@@ -1,0 +1,58 @@
+"""Promise 5: without a quorum or enough workers, merging pauses. So it does for an admin."""
+
+from verification.evidence import Run, target
+
+
+def _verdicts_during(run: Run, start: float, end: float, exempt: set[int]):
+    """One push whose intent was stored may still finish. Nothing else may."""
+    pushes = set()
+    for index, commit in run.landings:
+        inside = start < run.came[index][0] and run.came[index][1] < end
+        if inside and not {change for change, _, _ in commit.changes} <= exempt:
+            pushes.add(min(run.index[tip] for tip in run.end["moves"] if run.index.get(tip, 0) >= index))
+            if run.passed_at(commit.build, commit.tree) > start:
+                yield f"{commit.id} passed and landed"
+    if len(pushes) > 1:
+        yield f"main moved {len(pushes)} times"
+    for change in run.ended("failed"):
+        not_before, ended_by = run.ending(change["id"])
+        if start < not_before and ended_by < end and change["id"] not in exempt:
+            yield f"change {change['id']} was failed"
+
+
+def admin_pause(run: Run):
+    resumes = [call["sent"] for call in run.calls("POST", "/v1/resume")]
+    end = min(resumes, default=run.end["at"])
+    for pause in run.calls("POST", "/v1/pause", 200):
+        urgent = {change for call in run.promotes if call["body"]["urgent"] for change in run.promoted(call)}
+        for breach in _verdicts_during(run, pause["at"], end, urgent):
+            yield f"during the pause, {breach}"
+        for call in run.calls("GET", "/v1/status", 200):
+            if pause["at"] < call["sent"] and call["at"] < end and not call["reply"]["paused"]:
+                yield f"status showed no pause at {call['at']}"
+
+
+def no_quorum(run: Run):
+    """Needs outages.jsonl: the times at which the store had no quorum, from whoever broke it."""
+    writes = run.calls("POST", "/v1/changes", 201)
+    writes += [
+        call
+        for call in run.calls("DELETE", "/v1/changes/ID", 200)
+        if call is run.withdrawals[target(call)][0]
+    ]
+    for outage in run.entries["outage"]:
+        for breach in _verdicts_during(run, outage["from"], outage["to"], set()):
+            yield f"without a quorum, {breach}"
+        for call in writes:
+            if outage["from"] < call["sent"] and call["at"] < outage["to"]:
+                yield f"without a quorum, {call['method']} {call['path']} was acknowledged at {call['at']}"
+
+
+def visible_pause(run: Run):
+    for call in run.calls("GET", "/v1/status", 200):
+        status = call["reply"]
+        if not status["paused"] and (not status["leader"] or status["workers"]["live"] < run.start["shards"]):
+            yield f"no pause with the leader {status['leader']} and the workers {status['workers']}"
+
+
+CHECKS = [admin_pause, no_quorum, visible_pause]

@@ -1,0 +1,67 @@
+"""Promise 1: main only advances to a tree that passed, on that same base."""
+
+from itertools import pairwise
+
+from verification.evidence import Run
+from verification.history import is_broken
+
+MAX_CARRY = 16
+
+
+def forward(run: Run):
+    tips = [seen["commit"] for seen in run.entries["main"]]
+    for commit in {run.start["root"], *run.end["moves"], *tips, *run.outside} - run.index.keys():
+        yield f"main was {commit}, which is no longer on its first-parent line"
+    for moves in (run.end["moves"], tips):
+        for old, new in pairwise(moves):
+            if run.index.get(new, 0) < run.index.get(old, 0):
+                yield f"main went back from {old} to {new}"
+
+
+def passed(run: Run):
+    for index, commit in run.landings:
+        if run.passed_at(commit.build, commit.tree) >= run.came[index][1]:
+            yield f"{commit.id} landed before every shard of build {commit.build} had passed on its tree"
+
+
+def same_base(run: Run):
+    for index, commit in run.landings:
+        build = run.builds.get(commit.build)
+        if not build or (build["kind"], build["state"], build["tree"]) != ("chain", "passed", commit.tree):
+            yield f"{commit.id} names build {commit.build}, which is no passed chain build of its tree"
+        elif run.reached(build, [*build["ahead"], build["change"]]) != index:
+            yield f"{commit.id} is not the base of build {commit.build} plus exactly its changes"
+
+
+def content(run: Run):
+    tree = {}
+    for index, commit in enumerate(run.line):
+        if index and commit.id not in run.outside:
+            wanted = {}
+            for change, approved, _ in commit.changes:
+                for path, blob in run.files(approved).items():
+                    held = wanted.get(path, tree.get(path))
+                    if blob and held not in (None, blob):
+                        yield f"change {change} landed over a conflict in {path}"
+                    if held != blob:
+                        wanted[path] = blob
+            if commit.difference != wanted:
+                yield f"{commit.id} changes {sorted(commit.difference)}, and its changes {sorted(wanted)}"
+            if is_broken(tree | commit.difference):
+                yield f"{commit.id} has a broken tree"
+        tree |= commit.difference
+
+
+def shape(run: Run):
+    squash = run.start["merge_method"] == "squash"
+    for _, commit in run.landings:
+        approved = [each for _, each, _ in commit.changes]
+        if not 1 <= len(approved) <= (1 if squash else MAX_CARRY):
+            yield f"{commit.id} carries {len(approved)} changes"
+        elif commit.parents[1:] != ([] if squash else approved):
+            yield f"{commit.id} has the parents {commit.parents}"
+        elif squash and commit.author != run.commits.get(approved[0], {}).get("author"):
+            yield f"{commit.id} lost its author"
+
+
+CHECKS = [forward, passed, same_base, content, shape]

@@ -1,0 +1,189 @@
+"""What the clients do. Each story runs in a thread of its own, so the stories overlap."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from verification.origin import Files, Origin
+from verification.tape import now
+from verification.wire import Gate
+
+PAUSE_REASON = "verification"
+PROJECTS = 150
+
+
+class Client:
+    def __init__(self, name: str, gate: Gate, origin: Origin, acknowledged: set[int], options) -> None:
+        self.name, self.gate, self.origin, self.acknowledged = name, gate, origin, acknowledged
+        self.run = options.job_seconds
+        self.random = random.Random(f"{options.seed}/{name}")
+        self.project = f"p{self.random.randrange(PROJECTS)}"
+        self.shard = self.random.randrange(options.shards)
+        self.branches: list[str] = []
+
+    def commit(self, extra: Files | None = None, parent: str | None = None) -> str:
+        """Each commit adds a file of its own, so a tree shows which commits are in it."""
+        branch = f"{self.name}-{len(self.branches)}"
+        self.branches.append(branch)
+        files = {f"{self.project}/{branch}": branch} | (extra or {})
+        return self.origin.commit(branch, f"author-{self.name}", files, parent)
+
+    def approve(self, commit: str, key: str = "", expect=(200, 201), **fields) -> int | None:
+        body = {"commit": commit, "key": key or f"review/{commit[:12]} é", **fields}
+        status, change = self.gate.settle("POST", "/v1/changes", body, expect=expect)
+        if status == 201:
+            self.origin.note_pins(change["id"])
+        if status not in (200, 201):
+            return None
+        self.acknowledged.add(change["id"])
+        self.gate.once("GET", f"/v1/changes/{change['id']}")
+        return change["id"]
+
+    def withdraw(self, change: int | None) -> None:
+        if change:
+            self.gate.settle("DELETE", f"/v1/changes/{change}", expect=(200, 409))
+
+    def promote(self, change: int | None, urgent: bool = False) -> None:
+        if change:
+            self.gate.settle("POST", f"/v1/changes/{change}/promote", {"urgent": urgent}, expect=(200, 409))
+
+    def wait(self, most_runs: float) -> None:
+        time.sleep(self.random.uniform(0, most_runs * self.run))
+
+    def marker(self, word: str) -> Files:
+        return {f"{self.project}/{word}-{self.name}.{self.shard}": word}
+
+    def tidy(self) -> None:
+        """From here on, only a pin holds a queued commit."""
+        for branch in self.branches:
+            self.origin.delete_branch(branch)
+
+
+def good(client: Client) -> None:
+    client.approve(client.commit())
+
+
+def two_commits(client: Client) -> None:
+    inner = client.commit()
+    client.approve(client.commit(parent=inner))
+    client.approve(inner, expect=(409,))
+
+
+def broken(client: Client) -> None:
+    client.approve(client.commit(client.marker("broken")))
+
+
+def pair(client: Client) -> None:
+    left, right = client.commit(client.marker("left")), client.commit(client.marker("right"))
+    client.approve(left)
+    client.wait(0.5)
+    client.approve(right)
+
+
+def conflict(client: Client) -> None:
+    base, path = client.origin.main(), f"{client.project}/contested-{client.name}"
+    for text in ("ours", "theirs"):
+        client.approve(client.commit({path: text}, base))
+        client.wait(1)
+
+
+def stack(client: Client) -> None:
+    commit, changes = None, []
+    for _ in range(3):
+        commit = client.commit(client.marker("broken") if client.random.random() < 0.1 else {}, commit)
+        changes.append(client.approve(commit))
+    if client.random.random() < 0.2:
+        client.withdraw(changes[0])
+
+
+def after(client: Client) -> None:
+    first = client.approve(client.commit(client.marker("broken") if client.random.random() < 0.2 else {}))
+    client.wait(1)
+    client.approve(client.commit(), after=first)
+
+
+def repeats(client: Client) -> None:
+    """The same key and a new one, both at once and much later."""
+    commit = client.commit()
+    keys = [f"{client.name}/{suffix}" for suffix in "aab"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda key: client.approve(commit, key, expect=(200, 201, 409)), keys))
+    client.wait(4)
+    client.approve(commit, keys[0], expect=(200, 409))
+    client.approve(commit, f"{client.name}/c", expect=(200, 201, 409))
+
+
+def withdrawal(client: Client) -> None:
+    commit = client.commit()
+    change = client.approve(commit)
+    client.wait(2.5)
+    client.withdraw(change)
+    client.approve(commit, expect=(200,))
+    if client.random.random() < 0.5:
+        client.approve(commit, f"{client.name}/again", expect=(200, 201, 409))
+
+
+def bad_requests(client: Client) -> None:
+    commit, other = client.commit(), client.commit()
+    client.approve(commit, client.name)
+    client.approve(other, client.name, expect=(409,))
+    client.approve(other, after=10**9, expect=(400,))
+    client.approve(other[:12], expect=(400,))
+    client.approve(f"{client.random.getrandbits(160):040x}", expect=(400,))
+    client.approve(client.origin.main(), f"{client.name}/main", expect=(409,))
+    client.gate.settle("POST", "/v1/changes", {"commit": other, "key": other}, token="wrong", expect=(401,))
+
+
+def promotion(client: Client) -> None:
+    parent = client.commit()
+    client.approve(parent)
+    client.promote(client.approve(client.commit(parent=parent)))
+
+
+def freeze(client: Client) -> None:
+    client.gate.settle("POST", "/v1/pause", {"reason": PAUSE_REASON}, expect=(200,))
+    time.sleep(client.run / 2)
+    client.promote(client.approve(client.commit()), urgent=True)
+    time.sleep(client.run * 1.5)
+    client.gate.settle("POST", "/v1/resume", {}, expect=(200,))
+
+
+def outside_push(client: Client) -> None:
+    """It leaves the tree as it was, so only the base tells the old builds from good ones."""
+    client.origin.push_past_the_gate({}, [])
+
+
+def outside_merge(client: Client) -> None:
+    commit = client.commit()
+    client.approve(commit)
+    client.origin.push_past_the_gate({f"{client.project}/{client.branches[0]}": client.branches[0]}, [commit])
+
+
+def red_main(client: Client) -> None:
+    breakage = client.marker("broken")
+    client.origin.push_past_the_gate(breakage, [])
+    fix = client.approve(client.commit(dict.fromkeys(breakage)))
+    deadline = now() + 2 * client.run
+    while now() < deadline:
+        status, reply = client.gate.once("GET", "/v1/status")
+        if status == 200 and reply["likely_fix"] == fix:
+            break
+        time.sleep(0.5)
+    client.promote(fix)
+
+
+# (story, weight, the changes that it makes)
+EVERYDAY = [
+    (good, 78, 1),
+    (two_commits, 3, 1),
+    (broken, 2.5, 1),
+    (pair, 0.6, 2),
+    (conflict, 1, 2),
+    (stack, 2, 3),
+    (after, 2, 2),
+    (repeats, 6, 1),
+    (withdrawal, 2, 1.3),
+    (bad_requests, 1, 1),
+]
+# Each of these rebuilds the whole chain, so it happens once: (story, the share of the run before it).
+RARE = [(promotion, 0.2), (outside_push, 0.35), (freeze, 0.5), (outside_merge, 0.8), (red_main, 0.97)]

@@ -1,0 +1,155 @@
+"""One run's evidence, indexed for the checks.
+
+A call was sent at `sent` and answered at `at`. It took effect between the two, or, if it was not
+settled, at any time after `sent` or never.
+"""
+
+import gzip
+import json
+import re
+from collections import defaultdict
+from math import inf
+from pathlib import Path
+
+from verification import history
+from verification.history import Commit, Tree
+from verification.tape import FORMAT
+from verification.wire import UNSETTLED
+
+Entry = dict
+
+
+def load(folder: Path) -> "Run":
+    with gzip.open(folder / "record.jsonl.gz") as lines:
+        record = [json.loads(line) for line in lines]
+    if record[0]["format"] != FORMAT:
+        raise SystemExit(f"{folder}: the record has format {record[0]['format']}, not {FORMAT}")
+    outages = folder / "outages.jsonl"
+    if outages.exists():
+        record += [{"kind": "outage"} | json.loads(line) for line in outages.read_text().splitlines()]
+    return Run(record, history.read(folder / "main.bundle"))
+
+
+def grouped(entries, key) -> defaultdict:
+    groups = defaultdict(list)
+    for entry in entries:
+        groups[key(entry)].append(entry)
+    return groups
+
+
+def target(call: Entry) -> int:
+    """The id in a call's path."""
+    return int(call["path"].split("/")[3])
+
+
+class Run:
+    def __init__(self, record: list[Entry], line: list[Commit]) -> None:
+        self.entries = grouped(record, lambda entry: entry["kind"])
+        self.start, self.end = self.entries["start"][0], self.entries["end"][0]
+        self._calls = grouped(
+            self.entries["call"], lambda c: (c["method"], re.sub(r"/\d+", "/ID", c["path"]))
+        )
+        self.commits = {entry["commit"]: entry for entry in self.entries["commit"]}
+        self.outside = {entry["commit"]: entry for entry in self.entries["outside"]}
+        self.reports = grouped(self.entries["job"], lambda report: report["build"])
+
+        self.approvals = self.calls("POST", "/v1/changes")
+        self.acks = grouped(self.calls("POST", "/v1/changes", 200, 201), lambda call: call["reply"]["id"])
+        self.withdrawals = grouped(self.calls("DELETE", "/v1/changes/ID", 200, *UNSETTLED), target)
+        self.promotes = self.calls("POST", "/v1/changes/ID/promote", 200, *UNSETTLED)
+        # Every reply that shows a change or a build, and the last word on each.
+        shown = self.calls("GET", "/v1/changes/ID", 200) + self.calls("POST", "/v1/changes", 200, 201)
+        self.views = grouped(sorted(shown, key=lambda call: call["sent"]), lambda call: call["reply"]["id"])
+        self.changes = {change: calls[-1]["reply"] for change, calls in self.views.items()}
+        self.build_views = grouped(self.calls("GET", "/v1/builds/ID", 200), target)
+        self.builds = {build: calls[-1]["reply"] for build, calls in self.build_views.items()}
+
+        self.line = line
+        self.index = {commit.id: index for index, commit in enumerate(line)}
+        self.landings = [(i, commit) for i, commit in enumerate(line) if i and commit.id not in self.outside]
+        # The index at which the gate landed each change.
+        self.landed = {change: i for i, commit in self.landings for change, _, _ in commit.changes}
+        self.came = self._when_commits_came()
+
+    def calls(self, method: str, path: str, *statuses: int) -> list[Entry]:
+        calls = [call for call in self._calls[method, path] if not statuses or call["status"] in statuses]
+        return sorted(calls, key=lambda call: call["sent"])
+
+    def _when_commits_came(self) -> list[tuple[float, float]]:
+        """For each index, and one past the last: main got there between these two times."""
+        came = []
+        for seen in self.entries["main"]:
+            came += [(seen["since"], seen["at"])] * (self.index.get(seen["commit"], -1) + 1 - len(came))
+        return came + [(inf, inf)] * (len(self.line) + 1 - len(came))
+
+    def ended(self, state: str, *reasons: str) -> list[Entry]:
+        changes = [change for change in self.changes.values() if change["state"] == state]
+        return [change for change in changes if not reasons or change["reason"] in reasons]
+
+    def lineage(self, commit: str) -> list[str]:
+        """The commit, and its ancestors back to where it left main."""
+        return [commit, *self.lineage(self.commits[commit]["parent"])] if commit in self.commits else []
+
+    def files(self, commit: str) -> Tree:
+        made = [self.commits[each]["files"] for each in reversed(self.lineage(commit))]
+        return history.blobs({path: text for files in made for path, text in files.items()})
+
+    def tree(self, index: int) -> Tree:
+        return {path: blob for commit in self.line[: index + 1] for path, blob in commit.difference.items()}
+
+    def reached(self, build: Entry, changes: list[int]) -> int | None:
+        """The index at which main was exactly the build's base plus these changes, if it ever was."""
+        index, landed = self.index.get(build["base"]), []
+        while index is not None and len(landed) < len(changes):
+            index += 1
+            if index == len(self.line) or not self.line[index].changes:
+                return None
+            landed += [change for change, _, _ in self.line[index].changes]
+        return index if landed == changes else None
+
+    def prefix(self, change: Entry) -> int | None:
+        """The index of the main on which a failed change was built."""
+        build = self.builds.get(change["build"])
+        return build and self.reached(build, build["ahead"])
+
+    def results(self, build: int, *outcomes: str) -> list[Entry]:
+        return [report for report in self.reports[build] if report["outcome"] in outcomes]
+
+    def passed_at(self, build: int, tree: str) -> float:
+        """When the last shard first said that it had passed on this tree."""
+        passes = grouped(self.results(build, "pass"), lambda report: (report["shard"], report["tree"]))
+        shards = range(self.start["shards"])
+        return max(min((report["at"] for report in passes[shard, tree]), default=inf) for shard in shards)
+
+    def acknowledged_at(self, change: int) -> float:
+        return min(call["at"] for call in self.views[change])
+
+    def ending(self, change: int) -> tuple[float, float]:
+        """The change ended between these two times."""
+        views, final = self.views[change], self.changes[change]
+        before = [call["sent"] for call in views if call["reply"]["state"] == "queued"]
+        after = [call["at"] for call in views if call["reply"]["state"] != "queued"]
+        after += [call["at"] for call in self.withdrawals[change] if call["status"] == 200]
+        if final["state"] == "withdrawn":
+            before += [call["sent"] for call in self.withdrawals[change][:1]]
+        if final["state"] == "failed":
+            before += [report["at"] for report in self.results(final["build"], "fail", "flake")[:1]]
+        if final["merged_as"] in self.index:
+            before.append(self.came[self.index[final["merged_as"]]][0])
+        return max(before, default=0), min(after, default=inf)
+
+    def parents(self, change: Entry) -> list[Entry]:
+        """The earlier changes that it contains, or names in `after`."""
+        ancestors = self.lineage(change["commit"])[1:]
+        if not ancestors and not change["after"]:
+            return []
+        earlier = [other for other in self.changes.values() if other["seq"] < change["seq"]]
+        return [other for other in earlier if other["commit"] in ancestors or other["id"] == change["after"]]
+
+    def promoted(self, call: Entry) -> set[int]:
+        """The changes that a promote moves."""
+        moved, waiting = set(), [self.changes[target(call)]]
+        while waiting:
+            moved.add(waiting[-1]["id"])
+            waiting += self.parents(waiting.pop())
+        return moved

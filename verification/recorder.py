@@ -1,0 +1,127 @@
+"""Plays the clients' stories against a gate, reads along, and waits for the queue to drain."""
+
+import random
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+
+from verification import clients
+from verification.origin import Origin
+from verification.tape import FORMAT, Tape, now
+from verification.wire import Gate, JobReports
+
+READERS = 6
+# The gate sweeps the pins of ended changes in its own time.
+SWEEP_SECONDS = 30
+
+
+def schedule(options) -> list:
+    """(second, story) for the whole run, from the seed alone."""
+    dice = random.Random(options.seed)
+    stories, weights, _ = zip(*clients.EVERYDAY, strict=True)
+    changes_per_story = sum(weight * size for _, weight, size in clients.EVERYDAY) / sum(weights)
+    plan = [(share * options.duration, story) for story, share in clients.RARE]
+    second = 0.0
+    while (second := second + dice.expovariate(options.rate / changes_per_story)) < options.duration:
+        plan.append((second, dice.choices(stories, weights)[0]))
+    return sorted(plan, key=lambda entry: entry[0])
+
+
+def spawn(target, *args) -> threading.Thread:
+    thread = threading.Thread(target=target, args=args, daemon=True)
+    thread.start()
+    return thread
+
+
+class Recorder:
+    def __init__(self, options) -> None:
+        options.out.mkdir(parents=True, exist_ok=True)
+        self.options = options
+        self.tape = Tape(options.out)
+        self.origin = Origin(options.origin, self.tape)
+        self.deadline = now() + options.duration + options.drain
+        token = options.token_file.read_text().split()[0]
+        self.gate = Gate(options.api.split(","), token, options.ca, self.tape, self.deadline)
+        self.acknowledged: set[int] = set()
+        self.ended: set[int] = set()
+        self.builds = [1]
+        self.stop = threading.Event()
+
+    def run(self) -> None:
+        settings = ("seed", "duration", "rate", "job_seconds", "shards", "merge_method")
+        chosen = {name: getattr(self.options, name) for name in settings}
+        self.tape.write("start", format=FORMAT, root=self.origin.main(), **chosen)
+        spawn(JobReports(self.options.listen, self.tape).serve_forever)
+        spawn(self.origin.watch, self.stop)
+        for _ in range(READERS):
+            spawn(self.read_along)
+        try:
+            self.play()
+            self.drain()
+            self.read_everything()
+        finally:
+            self.stop.set()
+            self.origin.save(self.options.out)
+            self.tape.close()
+
+    def play(self) -> None:
+        start, threads = now(), []
+        for number, (second, story) in enumerate(schedule(self.options)):
+            time.sleep(max(0, start + second - now()))
+            threads.append(spawn(self.tell, story, f"s{number}"))
+        for thread in threads:
+            thread.join()
+
+    def tell(self, story, name: str) -> None:
+        client = clients.Client(name, self.gate, self.origin, self.acknowledged, self.options)
+        try:
+            story(client)
+            client.tidy()
+        except Exception:
+            self.tape.write("crash", story=story.__name__, error=traceback.format_exc())
+
+    def read_along(self) -> None:
+        """Mostly reads the front of the queue, where the verdicts are."""
+        while not self.stop.wait(0.1):
+            waiting, dice = sorted(self.acknowledged - self.ended), random.random()
+            if dice < 0.1 or not waiting:
+                self.gate.once("GET", "/v1/status", timeout=3)
+            elif dice < 0.25:
+                build = random.choice(self.builds[-2000:]) + random.randrange(3)
+                self.gate.once("GET", f"/v1/builds/{build}", timeout=3)
+            elif dice < 0.35:
+                self.read_change(random.choice(list(self.acknowledged)))
+            else:
+                self.read_change(random.choice(waiting[:12] if dice < 0.85 else waiting))
+
+    def read_change(self, change: int) -> None:
+        status, reply = self.gate.once("GET", f"/v1/changes/{change}", timeout=3)
+        if status == 200 and reply["state"] != "queued":
+            self.ended.add(change)
+        if status == 200 and reply["current_build"]:
+            self.builds.append(reply["current_build"])
+
+    def drain(self) -> None:
+        while now() < self.deadline:
+            status, reply = self.gate.once("GET", "/v1/status")
+            if status == 200 and reply["leader"] and not reply["queued"]:
+                break
+            # A frozen coordinator can deliver a copy of the pause long after the resume.
+            if status == 200 and clients.PAUSE_REASON in (reply["paused"] or ""):
+                self.gate.once("POST", "/v1/resume", {})
+            time.sleep(1)
+        deadline = now() + SWEEP_SECONDS
+        while self.origin.pins() and now() < deadline:
+            time.sleep(1)
+
+    def read_everything(self) -> None:
+        """Every id, acknowledged or not, and every deciding build."""
+
+        def read(change: int) -> None:
+            status, reply = self.gate.settle("GET", f"/v1/changes/{change}")
+            if status == 200 and reply["build"]:
+                self.gate.settle("GET", f"/v1/builds/{reply['build']}", expect=(200,))
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(read, range(1, max(self.acknowledged, default=0) + 20)))

@@ -1,0 +1,80 @@
+"""HTTP in both directions: requests to the gate, and reports from jobs. All of it goes on the tape."""
+
+import http.client
+import json
+import random
+import ssl
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, urlsplit
+
+from verification.tape import Tape, now
+
+NO_ANSWER = 0
+UNSETTLED = (NO_ANSWER, 503)
+
+
+class Gate:
+    def __init__(self, urls: list[str], token: str, ca: str | None, tape: Tape, deadline: float) -> None:
+        self._urls, self._token, self._tape, self._deadline = urls, token, tape, deadline
+        self._tls = ssl.create_default_context(cafile=ca)
+
+    def once(self, method: str, path: str, body=None, *, expect=None, token=None, timeout=8.0):
+        """Asks any coordinator. `expect` lists the right statuses, for the checker."""
+        url = random.choice(self._urls)
+        address = urlsplit(url)
+        if address.scheme == "https":
+            connection = http.client.HTTPSConnection(address.netloc, timeout=timeout, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(address.netloc, timeout=timeout)
+        headers = {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"}
+        request = {"url": url, "method": method, "path": path, "body": body, "expect": expect, "sent": now()}
+        try:
+            connection.request(method, path, None if body is None else json.dumps(body), headers)
+            response = connection.getresponse()
+            status, text = response.status, response.read().decode()
+            reply = json.loads(text) if "json" in response.getheader("Content-Type", "") else text
+        except (OSError, http.client.HTTPException) as error:
+            status, reply = NO_ANSWER, repr(error)
+        finally:
+            connection.close()
+        self._tape.write("call", **request, status=status, reply=reply)
+        return status, reply
+
+    def settle(self, method: str, path: str, body=None, **options):
+        """Repeats a request unchanged until it is answered, as the API asks."""
+        delay = 0.2
+        while True:
+            status, reply = self.once(method, path, body, **options)
+            if status not in UNSETTLED or now() > self._deadline:
+                return status, reply
+            time.sleep(delay)
+            delay = min(delay * 1.5, 3)
+
+
+class JobReports(ThreadingHTTPServer):
+    # Every job of a long chain can start in the same second.
+    request_queue_size = 4096
+
+    def __init__(self, listen: str, tape: Tape) -> None:
+        host, _, port = listen.rpartition(":")
+        super().__init__((host, int(port)), _Report)
+        self.tape = tape
+
+
+class _Report(BaseHTTPRequestHandler):
+    timeout = 10
+
+    def do_POST(self) -> None:
+        length = int(self.headers["Content-Length"])
+        body = self.rfile.read(length)
+        if len(body) < length:
+            return  # The job was killed half way.
+        report = dict(parse_qsl(body.decode(), keep_blank_values=True))
+        numbers = {name: int(report[name]) for name in ("build", "shard", "shards")}
+        self.server.tape.write("job", **report | numbers | {"uptime": float(report["uptime"])})
+        self.send_response(204)
+        self.end_headers()
+
+    def log_message(self, *_: object) -> None:
+        """The tape has it."""
