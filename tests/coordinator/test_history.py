@@ -200,8 +200,7 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
     landed = await site.verdict((await site.approve(site.host.change("B"))).id)
     site.farm.held = True
     queued = await site.approve(site.host.change("C"))
-    await until(lambda: site.pins == 1)
-    used_builds = set(site.farm.starts)
+    await until(lambda: site.pins == 1 and site.farm.running)
 
     restored = await go_back_to_backup(site, trap := Trap(crash or "never"), marked=crash is not None)
     if crash:
@@ -214,7 +213,8 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
     assert f"did not land, and why is lost: {known[1].id}." in await site.paused()
     site.farm.held = False
     await site.ask(lambda desk: desk.resume())
-    assert (await site.verdict(queued.id)).build not in used_builds
+    assert (await site.verdict(queued.id)).state == "merged"
+    assert set(site.farm.starts.values()) == {1}, "a build's id was used again"
     assert (await site.approve(site.host.change("D"))).id > queued.id
     await site.check()
     assert site.titles() == ["A", "B", "C", "D"]
