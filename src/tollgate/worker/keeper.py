@@ -22,6 +22,7 @@ PASSED = 0
 FAILED = 3
 INTERRUPTED = 4
 PR_SET_CHILD_SUBREAPER = 36
+GROUP_SECONDS = 1.0
 
 
 def start(user: str, command: str) -> subprocess.Popen[bytes]:
@@ -66,6 +67,12 @@ def kill_all(job: int) -> None:
     """Each child that dies hands its own children up to the keeper, until there are none."""
     with contextlib.suppress(ProcessLookupError):
         os.killpg(job, signal.SIGKILL)
+    # Most jobs are only that group. Waiting for it spares a scan of every process on the machine.
+    deadline = time.monotonic() + GROUP_SECONDS
+    with contextlib.suppress(ChildProcessError):
+        while time.monotonic() < deadline:
+            if not os.waitpid(-job, os.WNOHANG)[0]:
+                time.sleep(0.002)
     with contextlib.suppress(ChildProcessError):
         while True:
             time.sleep(0.002)
