@@ -69,19 +69,14 @@ def stop_at_first_failure() -> list:
 
 def thin_hedges() -> list:
     """A second future is built at every eighth change only."""
-    staff, stride = builds.Staffing.staff, builds.Staffing._stride
+    staff = builds.Staffing.staff
 
-    def staff_and_note(self, links, *rest):
-        self.is_hedge = any(link.suspect and link.chance < chain.PIN for link in links)
-        staff(self, links, *rest)
+    def staff_thinly(self, decided, cause):
+        if cause.endswith("may fail"):
+            self.stride = 8
+        staff(self, decided, cause)
 
-    def thin(self, ready):
-        return max(stride(self, ready), 8 * self.is_hedge)
-
-    return [
-        patch.object(builds.Staffing, "staff", staff_and_note),
-        patch.object(builds.Staffing, "_stride", thin),
-    ]
+    return [patch.object(builds.Staffing, "staff", staff_thinly)]
 
 
 def author_priors() -> list:

@@ -19,8 +19,8 @@ BEAM, BEHIND = 24, 1e-5
 # As shares of a run: how long a finding stands if it leaves no doubt, and if it does. Then how long after
 # a failure is ripe it is counted as a flake or not.
 REST, SHORT_REST, COUNT_AFTER = 0.05, 0.01, 0.1
-# A hard finding stands for longer, even against new failures, and one pass only does so much.
-EASY, REST_PER_EFFORT, WORK_PER_PASS = 6, 0.002, 5000
+# A hard finding stands for longer, even against new failures, and one call only does so much.
+EASY, REST_PER_EFFORT, WORK_PER_CALL, MAX_WORK = 6, 0.002, 2000, 6000
 SURELY = 0.98
 
 
@@ -54,6 +54,8 @@ class Blame:
     # By the bit of their owner.
     charges: dict[int, list[Charge]] = field(default_factory=dict)
     _findings: dict[Symptom, _Finding] = field(default_factory=dict)
+    # The symptoms that an unfinished update has yet to look at.
+    _round: list[Symptom] | None = None
 
     def chance(self, owner: int, members: int) -> float:
         """That `owner` fails when it is built on `members`."""
@@ -81,21 +83,24 @@ class Blame:
                 found[failure.symptom.shard] |= 1 << owner
         return found
 
-    def update(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> None:
-        """`now`: the time up to which every result is in."""
-        finder = CauseFinder(evidence, rates, run, now, main_passed)
-        old = self._findings
-        findings = {symptom: old[symptom] for symptom in evidence.failures if symptom in old}
-        for symptom in sorted(evidence.failures, key=lambda each: old[each].made_at if each in old else 0):
-            failures = sorted(evidence.failures[symptom], key=lambda failure: failure.trial.serial)
-            if finder.work < WORK_PER_PASS and (
-                symptom not in old or old[symptom].is_stale(failures, run, now)
-            ):
+    def update(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> bool:
+        """`now`: the time up to which every result is in. Returns False if it must be called again first."""
+        finder, findings = CauseFinder(evidence, rates, run, now, main_passed), self._findings
+        if self._round is None:
+            self._round = list(evidence.failures)
+        while self._round and finder.work < WORK_PER_CALL:
+            symptom = self._round.pop()
+            failures = sorted(evidence.failures.get(symptom, ()), key=lambda failure: failure.trial.serial)
+            if symptom not in findings or findings[symptom].is_stale(failures, run, now):
                 findings[symptom] = _Inquiry(evidence, rates, finder, failures, run, now).finding()
-        self._findings, self.charges = findings, {}
-        for finding in findings.values():
+        if finder.work >= WORK_PER_CALL:
+            return False
+        self._round, self.charges = None, {}
+        self._findings = {symptom: each for symptom, each in findings.items() if symptom in evidence.failures}
+        for finding in self._findings.values():
             for charge in finding.charges:
                 self.charges.setdefault(charge.cause.owner, []).append(charge)
+        return True
 
 
 # From one set of explained failures to the next, with its weight. The last item is what a new cause
@@ -118,6 +123,7 @@ class _Inquiry:
     ) -> None:
         self._evidence, self._rates, self._finder = evidence, rates, finder
         self._failures, self._run, self._now = failures, run, now
+        self._put_off: set[int] = set()
         # By failure, and then by the later failures that they explain.
         self._causes: dict[int, dict[int, list[Cause]]] = {}
 
@@ -127,7 +133,7 @@ class _Inquiry:
             failure = self._failures[index]
             age = self._now - failure.trial.started - self._finder.limit(failure)
             charges += self._charges(index, chances, ripe=age > 0 or not self._finder.awaits_sisters(failure))
-            self._learn(failure, chances, counts=age > COUNT_AFTER * self._run)
+            self._learn(failure, chances, counts=age > COUNT_AFTER * self._run and index not in self._put_off)
         totals: dict[int, float] = defaultdict(float)
         for charge in charges:
             totals[charge.cause.owner] += charge.chance
@@ -138,15 +144,18 @@ class _Inquiry:
                 for failure in charge.failures:
                     failure.culprit = 1 << charge.cause.owner
         settled = all(total > SURELY or total < 1 - SURELY for total in totals.values())
-        return _Finding(
-            self._failures, charges, self._now, REST if settled else SHORT_REST, len(self._causes)
-        )
+        rest = REST if settled and not self._put_off else SHORT_REST
+        return _Finding(self._failures, charges, self._now, rest, len(self._causes))
 
     def _options(self, index: int) -> dict[int, float]:
         """The weight of a flake, and of the new causes that explain each set of later failures."""
         failure = self._failures[index]
         first, repeat = self._rates.flake_odds(failure.symptom.test, self._evidence.shards, failure.flake)
         grouped = self._causes[index] = defaultdict(list)
+        # In a tangle too large for one pass, the latest failures wait until the earlier ones are clear.
+        if self._finder.work > MAX_WORK:
+            self._put_off.add(index)
+            return {_FLAKE: repeat}
         for cause in self._finder.causes(self._failures, index):
             grouped[cause.explains].append(cause)
         weights = {later: sum(c.odds for c in group) * repeat / first for later, group in grouped.items()}

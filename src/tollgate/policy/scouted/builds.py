@@ -1,6 +1,7 @@
 """Chooses which links of the chain get a build, and how many."""
 
 import math
+from collections.abc import Container
 
 from tollgate.core.model import Build
 from tollgate.core.planner import Planner
@@ -15,6 +16,8 @@ CONVICTED = 0.995
 SPARE_IS_WORTH, MAX_COPIES = 0.5, 4
 # The chain is thinned once less than this share of the pool is free, but not past this risk in one build.
 COMFORTABLE, BATCH_RISK = 0.1, 0.25
+# From these chances of failing, a change has a build of its own, and one more after a failure.
+NEVER_THINNED_FROM, RETRY_FROM = 0.03, 0.2
 
 
 def deciding_build(
@@ -35,53 +38,75 @@ def deciding_build(
 
 
 class Staffing:
-    """One pass over the links, front first."""
+    """One pass over the links of one future, front first."""
 
-    def __init__(self, planner: Planner, rates: Rates, reserve: int, flush: bool) -> None:
-        """`reserve` builds' room is left for scouts. `flush`: don't wait for a thinned batch to fill."""
-        self._planner, self._rates, self._reserve, self._flush = planner, rates, reserve, flush
-
-    def staff(self, links: list[Link], decided: set[int], cause: str) -> None:
-        """`decided`: the candidates that need no more builds. `cause`: why the chain last changed."""
-        planner, state = self._planner, self._planner.state
-        tries = [
-            [build for build in state.chain_builds(link.candidate) if build.state != "cancelled"]
+    def __init__(self, planner: Planner, rates: Rates, links: list[Link], reserve: int, flush: bool) -> None:
+        """`reserve` builds' room is left for others. `flush`: don't wait for a thinned batch to fill."""
+        self._planner, self._rates, self._links = planner, rates, links
+        self._reserve, self._flush = reserve, flush
+        builds = planner.state.builds
+        # For each link, its chain builds that were not cancelled.
+        self._tries = [
+            [
+                build
+                for id in link.candidate.builds
+                if (build := builds.get(id)) and build.kind == "chain" and build.state != "cancelled"
+            ]
             for link in links
         ]
-        stride = self._stride(sum(link.open and not own for link, own in zip(links, tries, strict=True)))
-        last_built = max((index for index, own in enumerate(tries) if own), default=0)
-        gap, gap_risk = 0, 0.0
-        for index, (link, own) in enumerate(zip(links, tries, strict=True)):
-            gap, gap_risk = gap + 1, gap_risk + link.risk
-            behind = links[index + 1] if index + 1 < len(links) else None
-            if any(build.state == "passed" for build in own) or link.candidate.id in decided:
+        self._last_built = max((index for index, own in enumerate(self._tries) if own), default=0)
+        ready = sum(link.open and not own for link, own in zip(links, self._tries, strict=True))
+        self.stride = self._stride(ready)
+        # The changes since the last build that may yet pass, and their risk.
+        self._gap, self._gap_risk = 0, 0.0
+
+    def staff(self, decided: Container[int], cause: str) -> None:
+        """`decided`: the candidates that need no more builds. `cause`: why the chain last changed."""
+        planner = self._planner
+        for index, (link, own) in enumerate(zip(self._links, self._tries, strict=True)):
+            self._gap += 1
+            self._gap_risk += link.risk
+            states = [build.state for build in own]
+            if "passed" in states or link.candidate.id in decided:
                 for build in own:
                     planner.cancel(build, "another build has settled it")
-                gap, gap_risk = 0, 0.0
-                continue
-            # What is already built on depends on this link, so it may wait in the pool for workers.
-            needed = index <= last_built or bool(link.candidate.broken)
-            if planner.spent or not (needed or (link.open and planner.room > self._reserve)):
-                break
-            live = any(build.live for build in own)
-            uncarried = link.suspect or gap >= planner.max_carry or bool(behind and behind.suspect)
-            at_end = behind is None or not (behind.open or index < last_built)
-            if not own:
-                due = gap >= stride or gap_risk >= BATCH_RISK or (at_end and (self._flush or needed))
-                left_out = index < last_built and not state.chain_builds(link.candidate)
-                wanted = uncarried or link.chance > 0.03 or (due and not left_out)
             else:
-                next_failed = behind and tries[index + 1] and not any(map(_is_hopeful, tries[index + 1]))
-                wanted = uncarried or at_end or index == 0 or link.chance > 0.2 or bool(next_failed)
-            count = int(wanted and not live)
-            if uncarried and not link.suspect and stride == 1:
-                count = max(count, self._copies() - len(own))
-            for _ in range(count):
-                rebuilt = any(build.kind == "chain" for build in state.builds_of(link.change))
-                why = _why(link, own, rebuilt, cause)
-                own.append(planner.start(link.candidate, "chain", link.position, why))
-            if live or count:
-                gap, gap_risk = 0, 0.0
+                # What is already built on depends on this link, so it may wait in the pool for workers.
+                needed = index <= self._last_built or link.candidate.broken
+                if planner.spent or not (needed or (link.open and planner.room > self._reserve)):
+                    return
+                live = "running" in states or "waiting" in states
+                missing = self._missing(index, live)
+                for _ in range(missing):
+                    why = _why(planner, link, own, cause)
+                    own.append(planner.start(link.candidate, "chain", link.position, why))
+                if not (live or missing):
+                    continue
+            self._gap, self._gap_risk = 0, 0.0
+
+    def _missing(self, index: int, live: bool) -> int:
+        """How many builds to start on this link."""
+        link, own = self._links[index], self._tries[index]
+        behind = self._links[index + 1] if index + 1 < len(self._links) else None
+        if link.suspect:
+            return int(not live)
+        # A suspect's verdict needs main to be exactly its prefix, so no pass from behind it can help.
+        if self._gap >= self._planner.max_carry or (behind and behind.suspect):
+            return max(int(not live), (self._copies() if self.stride == 1 else 1) - len(own))
+        if live:
+            return 0
+        at_end = behind is None or not (behind.open or index < self._last_built)
+        if own:
+            # The next pass would carry it. It is tried again if there may be none, or it may be no flake.
+            next_tries = self._tries[index + 1] if behind else []
+            next_failed = bool(next_tries) and not any(map(_is_hopeful, next_tries))
+            return int(at_end or next_failed or index == 0 or link.chance > RETRY_FROM)
+        if link.chance > NEVER_THINNED_FROM:
+            return 1
+        if index < self._last_built and not self._planner.state.chain_builds(link.candidate):
+            return 0  # An earlier pass thinned it out.
+        batch_is_full = self._gap >= self.stride or self._gap_risk >= BATCH_RISK
+        return int(batch_is_full or (at_end and (self._flush or index <= self._last_built)))
 
     def _stride(self, ready: int) -> int:
         """One build for how many changes."""
@@ -105,11 +130,12 @@ def _is_hopeful(build: Build) -> bool:
     return build.live or build.state == "passed"
 
 
-def _why(link: Link, own: list[Build], rebuilt: bool, cause: str) -> str:
+def _why(planner: Planner, link: Link, own: list[Build], cause: str) -> str:
     if own and own[-1].live:
         return "a spare, as no later pass could carry it past a flake"
     if own:
         return f"build {own[-1].id} {'was lost' if own[-1].state == 'lost' else 'failed, and may be a flake'}"
     if link.suspect:
         return "it is expected to fail, and this build decides"
+    rebuilt = any(build.kind == "chain" for build in planner.state.builds_of(link.change))
     return f"its prefix changed: {cause}" if rebuilt else "its prefix is likely to land"

@@ -7,6 +7,7 @@ the time of the failure, in the same shard, rules out all that it holds.
 
 import math
 from collections.abc import Iterator, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 from tollgate.policy.scouted.evidence import Evidence, Failure, bits, lowest
@@ -21,6 +22,8 @@ UNTESTED_MAIN, TESTED_MAIN = 0.1, 1e-5
 CLEAR = 3.0
 # Times closer than this share of a run can't be told apart.
 GRAIN = 0.005
+# Only the latest so many are weighed. The builds ahead of the others soon clear them, or fail too.
+MAX_OWNERS = 200
 MAIN = -1
 
 
@@ -56,12 +59,17 @@ class CauseFinder:
         # Roughly, the causes and builds that it has looked at.
         self.work = 0
         self._prior, self._spread = rates.break_rate, rates.spread
-        self._main_prior = TESTED_MAIN if main_passed else UNTESTED_MAIN
+        self._main_passed = main_passed
         self._slack = GRAIN * run + 2 * rates.lag.value
 
     def limit(self, failure: Failure) -> float:
         """The latest that the same defect could show in another build."""
         return failure.seconds * math.exp(CLEAR * self._spread) + self._slack
+
+    def _same_main(self, failure: Failure, started: float) -> bool:
+        """If main caused `failure`, would it fail a build that started then? One that has passed broke later."""
+        on_untested = not self._main_passed and started > self._evidence.earlier_main_until
+        return on_untested or started >= failure.trial.started
 
     def awaits_sisters(self, failure: Failure) -> bool:
         """Whether builds that started with the failed one are still running in its shard."""
@@ -79,8 +87,10 @@ class CauseFinder:
         found = list(self._of_changes(failure, [clue for clue, _ in (*alike, *pending)]))
         self.work += len(found) + len(alike) + len(pending)
         if not failure.main_cleared:
-            since = [clue for clue, started in (*alike, *pending) if started >= failure.trial.started]
-            odds = self._main_prior * math.prod(clue.factor for clue in since)
+            since = [clue for clue, started in (*alike, *pending) if self._same_main(failure, started)]
+            odds = (TESTED_MAIN if self._main_passed else UNTESTED_MAIN) * math.prod(
+                clue.factor for clue in since
+            )
             found.append(Cause(odds, sum(clue.failure for clue in since), MAIN))
         return found
 
@@ -94,10 +104,10 @@ class CauseFinder:
         due = []
         while watch and now - watch[0].started >= earliest:
             due.append(watch.popleft())
-        self.work += len(due) // 10
+        self.work += len(due) // 5
         # The latest hold the most, and leave the others little to rule out.
         for trial in reversed(due):
-            bears_on_main = not failure.main_cleared and trial.started >= failure.trial.started
+            bears_on_main = not failure.main_cleared and self._same_main(failure, trial.started)
             if not (bears_on_main or trial.members & failure.owners):
                 continue
             survived = trial.survived(shard, now)
@@ -105,6 +115,7 @@ class CauseFinder:
                 kept += [trial] if trial.running(shard) else []
             elif survived > limit:
                 failure.rule_out(trial)
+                failure.main_cleared |= bears_on_main
                 if trial.running(shard):
                     trial.vouched[shard] = max(limit, trial.vouched.get(shard, 0.0))
             elif trial.running(shard):
@@ -117,7 +128,9 @@ class CauseFinder:
         return pending
 
     def _of_changes(self, failure: Failure, clues: list[Clue]) -> Iterator[Cause]:
-        members = failure.trial.members
+        members, owners = failure.trial.members, failure.owners
+        if owners.bit_count() > MAX_OWNERS:
+            owners = sum(1 << owner for owner in islice(bits(owners), MAX_OWNERS))
         # A build that holds all of `members` below some bit holds every cause of the owners below it.
         whole: list[tuple[int, Clue]] = []
         partial: dict[int, list[Clue]] = {}
@@ -125,11 +138,11 @@ class CauseFinder:
             missing = members & ~clue.members
             cut = lowest(missing) if missing else members.bit_length()
             whole.append((cut, clue))
-            for owner in bits((clue.members & failure.owners) >> cut << cut):
+            for owner in bits((clue.members & owners) >> cut << cut):
                 partial.setdefault(owner, []).append(clue)
         whole.sort()
         odds, explains = self._prior, 0
-        for owner in bits(failure.owners):
+        for owner in bits(owners):
             while whole and whole[-1][0] > owner:
                 clue = whole.pop()[1]
                 odds, explains = odds * clue.factor, explains | clue.failure

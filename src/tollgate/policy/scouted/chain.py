@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.blame import Blame
-from tollgate.policy.scouted.evidence import Evidence
+from tollgate.policy.scouted.evidence import Evidence, bits
 from tollgate.policy.scouted.exposure import Exposure
 from tollgate.policy.scouted.rates import Rates
 
@@ -72,15 +72,23 @@ class Outlook:
         members, opening, risks, doubts = evidence.merged, True, 0.0, 0.0
         rivals = self.blame.rivals(guess - evidence.offset) if guess else ()
         break_rate, hidden = self.rates.break_rate, self.exposure.hidden
+        charged, conflicts = self.blame.charges, evidence.conflicts
+        unseen_bits = set(bits(self.exposure.unseen))
         # Scouts go ahead of the window, so that changes enter it with their evidence.
         for position, id in enumerate(state.queue[: 2 * self.window]):
             change, owner = state.changes[id], id - evidence.offset
-            unseen = self.exposure.unseen >> owner & 1
+            unseen = owner in unseen_bits
             if opening:
                 likely = math.exp(-risks) >= (SURE if unseen else LIKELY) and 1 - doubts >= POSSIBLE
                 opening = likely and position < self.window and not planner.spent
             candidate = tip and (state.child(tip, id) or (planner.extend(tip, change) if opening else None))
-            chance, suspect = self._judge(change, candidate, members)
+            if candidate is None and guess:
+                break
+            plain = not (owner in charged or change.needs or id in conflicts)
+            if plain and (candidate is None or (len(candidate.builds) < 2 and not candidate.broken)):
+                chance, suspect = 0.0, False
+            else:
+                chance, suspect = self._judge(change, candidate, members)
             if not suspect and id != guess and owner not in rivals:
                 doubts += chance
             if DOUBT < chance < EARLY_PIN and (charge := self.blame.strongest(owner)) and charge.ripe:

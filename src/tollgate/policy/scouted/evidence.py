@@ -85,7 +85,6 @@ class Failure:
 
     def rule_out(self, witness: Trial) -> None:
         """`witness` got past this failure, so it holds no cause of it."""
-        self.main_cleared |= witness.started >= self.trial.started
         missing = self.trial.members & ~witness.members
         cut = lowest(missing) if missing else self.trial.members.bit_length()
         self.owners = self.owners >> cut << cut
@@ -107,6 +106,8 @@ class Evidence:
         # By build, in order of their start.
         self.trials: dict[int, Trial] = {}
         self.failures: dict[Symptom, list[Failure]] = {}
+        # When the last build on an earlier main started. It matters while this one is untested.
+        self.earlier_main_until = -math.inf
         self._serial = 0
         self._in_project: dict[str, int] = {}
         # By change id: the oldest change that was queued when it came, and its projects.

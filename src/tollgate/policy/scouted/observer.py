@@ -58,6 +58,8 @@ class Observer:
                 evidence.shard_ended(build.id, result)
             if build.ended_at is not None:
                 evidence.stopped(build.id, build.ended_at, lost=build.state == "lost")
+            if build.base != state.main:
+                evidence.earlier_main_until = max(evidence.earlier_main_until, build.started_at)
             self.heard_at = max(self.heard_at, build.ended_at or build.started_at)
         of_main = {
             (build.base, failure.shard, failure.test)

@@ -75,15 +75,15 @@ class Scouted:
         pause = max(run / PASSES_PER_RUN, MIN_PAUSE_SECONDS)
         since = pause if self._planned_at is None else now - self._planned_at
         # The margin keeps a wake-up that rounding made a hair early from being lost.
-        if (
-            not 0 <= since < 0.99 * pause
-            or self._unfinished
-            or (self._news and len(state.queue) <= SHORT_QUEUE)
-        ):
+        due = not 0 <= since < 0.99 * pause or (self._news and len(state.queue) <= SHORT_QUEUE)
+        land_front(planner)
+        if due or self._unfinished:
+            if not self._weigh(now, run):
+                self._unfinished = True
+                return now
             self._count_exposure(min(max(since, 0), pause * 2), run)
             self._replan(planner, run)
             self._planned_at, self._news, self._unfinished, since = now, False, planner.spent, 0
-        land_front(planner)
         self._reject_head(planner)
         return now + pause - since if state.queue and (state.live_builds or self._news) else None
 
@@ -100,15 +100,17 @@ class Scouted:
             running = sum(trial.live for trial in self.evidence.trials.values())
             self.rates.flakes.add(0, FLAKE_HORIZON, weight=running * seconds / run)
 
-    def _replan(self, planner: Planner, run: float) -> None:
-        evidence, rates, now = self.evidence, self.rates, planner.now
-        if self._observer.tidy():
+    def _weigh(self, now: float, run: float) -> bool:
+        """Brings blame up to date. False: that takes another pass."""
+        if not self._unfinished and self._observer.tidy():
             self.blame = Blame()
-        blame = self.blame
         # Results that came during a failover may still be on their way. Until then silence proves nothing.
         self._began_at = min(now, self._began_at)
         heard = now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)
-        blame.update(evidence, rates, run, heard, self._state.main_passed)
+        return self.blame.update(self.evidence, self.rates, run, heard, self._state.main_passed)
+
+    def _replan(self, planner: Planner, run: float) -> None:
+        evidence, rates, blame, now = self.evidence, self.rates, self.blame, planner.now
         spoilers = blame.spoilers(id - evidence.offset for id in self._suspects)
         exposure = measure_exposure(evidence, spoilers, Hiding(rates, run), now)
         outlook = Outlook(planner, evidence, blame, exposure, rates, self.window, self._suspects)
@@ -126,7 +128,7 @@ class Scouted:
         reserve, first_build = self.scouts.reserve(planner, chain), self._state.next_build
         causes = (self._cause, *(f"change {id} may fail" for id in self._hedged))
         for future, cause in zip((chain, *hedges), causes, strict=True):
-            Staffing(planner, rates, reserve, flush).staff(future.links, set(self._verdicts), cause)
+            Staffing(planner, rates, future.links, reserve, flush).staff(self._verdicts, cause)
             reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
         if self._state.next_build != first_build:
             self._built_at = now
