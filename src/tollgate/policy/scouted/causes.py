@@ -67,7 +67,7 @@ class CauseFinder:
         return failure.seconds * math.exp(CLEAR * self._spread) + self._slack
 
     def _same_main(self, failure: Failure, started: float) -> bool:
-        """If main caused `failure`, would it fail a build that started then? One that has passed broke later."""
+        """If main caused `failure`, would it fail a build that started then?"""
         on_untested = not self._main_passed and started > self._evidence.earlier_main_until
         return on_untested or started >= failure.trial.started
 

@@ -124,10 +124,13 @@ class Observer:
     def _conflicted(self, candidate: Candidate) -> None:
         """It is taken to conflict with those ahead that touch the same files, or else with main."""
         state, evidence = self._state, self.evidence
-        _, *ahead = [each.change or 0 for each in state.lineage(candidate, state.root.depth)] or [0]
-        ahead = [id for id in ahead if evidence.is_queued(id) and id in state.changes]
+        # It may be void by now, on an older main whose candidates are partly archived.
+        ahead, above = [], candidate
+        while (parent := state.candidates.get(above.parent or 0)) and evidence.is_queued(parent.change or 0):
+            ahead.append(parent.change or 0)
+            above = parent
         paths = set(candidate.conflicts)
-        rivals = [id for id in ahead if paths.intersection(state.changes[id].paths)]
+        rivals = [id for id in ahead if id in state.changes and paths.intersection(state.changes[id].paths)]
         if candidate.change is not None and evidence.is_queued(candidate.change):
             evidence.conflicts[candidate.change] = sum(map(evidence.bit, rivals))
 
