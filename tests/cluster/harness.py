@@ -232,8 +232,10 @@ class Gate:
         return [int(line) for line in self._runs.read_text().split()]
 
     def change_runs(self) -> list[int]:
-        """The same, in order of id, without the builds of bare main."""
-        return sorted(build for build in self.runs() if self.api.get(f"/v1/builds/{build}")["kind"] != "main")
+        """The same, in order of id, without the build of bare main. That one must not restart either."""
+        kinds = [(build, self.api.get(f"/v1/builds/{build}")["kind"]) for build in sorted(self.runs())]
+        assert sum(kind == "main" for _, kind in kinds) <= 1, kinds
+        return [build for build, kind in kinds if kind != "main"]
 
     def chain_builds(self, count: int) -> dict[int, int]:
         """Waits until that many changes have a chain build running. Returns the builds, by change."""

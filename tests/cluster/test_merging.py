@@ -152,3 +152,13 @@ def test_up_without_a_repository_makes_one_to_try(gate, project):
     assert {node["role"] for node in manifest["nodes"]} == {"git", "cell", "coordinator", "worker"}
     assert all(Path(node["dir"]).is_dir() for node in manifest["nodes"])
     gate.check_promises()
+
+
+def test_a_ref_is_only_shown_even_if_it_reads_as_a_refspec(gate, project):
+    api = gate.up()
+    refspec = "main:refs/heads/other"
+
+    change = api.verdict(api.approve(project.branch("a"), ref=refspec))
+
+    assert (change["state"], change["ref"]) == ("merged", refspec)
+    assert not project.origin_git("for-each-ref", "refs/heads/other")
