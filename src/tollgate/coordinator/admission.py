@@ -1,6 +1,7 @@
 """Takes approvals in batches: inspect the commits, pin them on the origin, then record them."""
 
 import asyncio
+import contextlib
 from dataclasses import dataclass, field
 
 import msgspec
@@ -15,6 +16,7 @@ from tollgate.errors import TollgateError, Unavailable
 from tollgate.git.inspection import Inspected
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin, pin_ref
+from tollgate.tasks import race
 from tollgate.views import ApprovalRequest
 
 BATCH = 500
@@ -22,7 +24,7 @@ MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
 
 
-@dataclass
+@dataclass(eq=False)
 class _Applicant:
     request: ApprovalRequest
     # The change, and whether this request made it.
@@ -36,6 +38,23 @@ class _Applicant:
     def refuse(self, error: TollgateError) -> None:
         if not self.answer.done():
             self.answer.set_exception(error)
+
+
+class _Line:
+    def __init__(self) -> None:
+        self._waiting: list[_Applicant] = []
+        self._joined = asyncio.Event()
+
+    def join(self, applicants: list[_Applicant]) -> None:
+        self._waiting += applicants
+        self._joined.set()
+
+    async def take(self) -> list[_Applicant]:
+        while not self._waiting:
+            self._joined.clear()
+            await self._joined.wait()
+        batch, self._waiting = self._waiting[:BATCH], self._waiting[BATCH:]
+        return batch
 
 
 class Admission:
@@ -52,38 +71,49 @@ class Admission:
         self._engine, self._state, self._requests = engine, engine.state, engine.gate.requests
         self._archive, self._mirror, self._origin, self._assembler = archive, mirror, origin, assembler
         self._pins, self._main_turn = pins, main_turn
-        self._waiting: list[_Applicant] = []
-        self._due = asyncio.Event()
+        self._to_fetch, self._to_admit = _Line(), _Line()
+        self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
 
     async def submit(self, request: ApprovalRequest) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it."""
-        if len(self._waiting) >= MOST_WAITING:
+        if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        self._waiting.append(applicant := _Applicant(request))
-        self._due.set()
-        return await applicant.answer
+        self._unanswered.add(applicant := _Applicant(request))
+        self._to_fetch.join([applicant])
+        try:
+            return await applicant.answer
+        finally:
+            self._unanswered.discard(applicant)
 
     async def run(self) -> None:
-        batch: list[_Applicant] = []
         try:
-            while True:
-                await self._due.wait()
-                batch, self._waiting = self._waiting[:BATCH], self._waiting[BATCH:]
+            await race(self._keep_fetching(), self._keep_admitting())
+        finally:
+            for applicant in self._unanswered:
+                applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
+
+    async def _keep_fetching(self) -> None:
+        """Gets the next batch's commits while the last one is pinned. Admitting finds any error again."""
+        while True:
+            batch = await self._to_fetch.take()
+            if not self._engine.gate.brakes.origin_down:
+                with contextlib.suppress(TollgateError):
+                    await self._mirror.fetch(each.request.commit for each in batch)
+            self._to_admit.join(batch)
+
+    async def _keep_admitting(self) -> None:
+        while True:
+            batch = await self._to_admit.take()
+            while batch := [each for each in batch if not each.answer.done()]:
                 try:
                     async with self._main_turn:
-                        await self._admit([each for each in batch if not each.answer.done()])
+                        await self._admit(batch)
                 except TollgateError as error:
                     for applicant in batch:
                         applicant.refuse(error)
                 self._engine.stir()
-                self._waiting[:0] = [each for each in batch if not each.answer.done()]
-                if not self._waiting:
-                    self._due.clear()
-        finally:
-            for applicant in (*batch, *self._waiting):
-                applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
 
     async def _admit(self, batch: list[_Applicant]) -> None:
         """Those left without an answer overlap with another of the batch, and go in the next."""
