@@ -21,7 +21,7 @@ BEAM, BEHIND = 24, 1e-5
 REST, SHORT_REST, COUNT_AFTER = 0.05, 0.01, 0.1
 # A hard finding stands for longer, even against new failures, and one call only does so much.
 EASY, REST_PER_EFFORT, WORK_PER_CALL, MAX_WORK = 6, 0.002, 2000, 6000
-SURELY = 0.98
+SURELY, PROVEN = 0.98, 0.997
 
 
 @dataclass(slots=True)
@@ -92,7 +92,8 @@ class Blame:
             symptom = self._round.pop()
             failures = sorted(evidence.failures.get(symptom, ()), key=lambda failure: failure.trial.serial)
             if symptom not in findings or findings[symptom].is_stale(failures, run, now):
-                findings[symptom] = _Inquiry(evidence, rates, finder, failures, run, now).finding()
+                earlier = findings[symptom].charges if symptom in findings else []
+                findings[symptom] = _Inquiry(evidence, rates, finder, failures, run, now).finding(earlier)
         if finder.work >= WORK_PER_CALL:
             return False
         self._round, self.charges = None, {}
@@ -127,17 +128,19 @@ class _Inquiry:
         # By failure, and then by the later failures that they explain.
         self._causes: dict[int, dict[int, list[Cause]]] = {}
 
-    def finding(self) -> _Finding:
-        charges: list[Charge] = []
+    def finding(self, earlier: list[Charge]) -> _Finding:
+        everything = self._failures
+        charges = [upheld for charge in earlier if (upheld := self._uphold(charge))]
         for index, chances in self._chances():
             failure = self._failures[index]
-            age = self._now - failure.trial.started - self._finder.limit(failure)
-            charges += self._charges(index, chances, ripe=age > 0 or not self._finder.awaits_sisters(failure))
-            self._learn(failure, chances, counts=age > COUNT_AFTER * self._run and index not in self._put_off)
+            ripe = self._overdue(failure) > 0 or not self._finder.awaits_sisters(failure)
+            charges += self._charges(index, chances, ripe)
+            if index not in self._put_off:
+                self._learn(failure, chances)
         totals: dict[int, float] = defaultdict(float)
         for charge in charges:
             totals[charge.cause.owner] += charge.chance
-        for failure in self._failures:
+        for failure in everything:
             failure.culprit = 0
         for charge in charges:
             if totals[charge.cause.owner] > SURELY and charge.chance > 0.2:
@@ -145,7 +148,26 @@ class _Inquiry:
                     failure.culprit = 1 << charge.cause.owner
         settled = all(total > SURELY or total < 1 - SURELY for total in totals.values())
         rest = REST if settled and not self._put_off else SHORT_REST
-        return _Finding(self._failures, charges, self._now, rest, len(self._causes))
+        return _Finding(everything, charges, self._now, rest, len(self._causes))
+
+    def _overdue(self, failure: Failure) -> float:
+        """For how long every build that started with it should have failed too, if it was going to."""
+        return self._now - failure.trial.started - self._finder.limit(failure)
+
+    def _uphold(self, charge: Charge) -> Charge | None:
+        """A change that surely fails alone stays charged until a pass clears it, and leaves the lattice."""
+        cause, first = charge.cause, charge.failures[0]
+        if charge.chance < PROVEN or cause.partners or cause.context or first not in self._failures:
+            return None
+        self._finder.narrow(first)
+        bit = 1 << cause.owner
+        if not first.owners & ~first.cleared_alone & bit:
+            return None
+        own = [f for f in self._failures if f.trial.members & bit and self._finder.alike(first, f)]
+        self._failures = [failure for failure in self._failures if failure not in own]
+        for failure in own:
+            self._learn(failure, {0: 1.0} if failure is first else {})
+        return Charge(cause, charge.chance, own, ripe=True)
 
     def _options(self, index: int) -> dict[int, float]:
         """The weight of a flake, and of the new causes that explain each set of later failures."""
@@ -155,7 +177,7 @@ class _Inquiry:
         # In a tangle too large for one pass, the latest failures wait until the earlier ones are clear.
         if self._finder.work > MAX_WORK:
             self._put_off.add(index)
-            return {_FLAKE: repeat}
+            return {_FLAKE: 1.0}
         for cause in self._finder.causes(self._failures, index):
             grouped[cause.explains].append(cause)
         weights = {later: sum(c.odds for c in group) * repeat / first for later, group in grouped.items()}
@@ -204,8 +226,8 @@ class _Inquiry:
             )
         return charges
 
-    def _learn(self, failure: Failure, chances: dict[int, float], counts: bool) -> None:
-        if not counts:
+    def _learn(self, failure: Failure, chances: dict[int, float]) -> None:
+        if self._overdue(failure) < COUNT_AFTER * self._run:
             return
         if not failure.counted:
             failure.counted, failure.flake = True, chances.get(_FLAKE, 0) > 0.5

@@ -59,12 +59,16 @@ class CauseFinder:
         # Roughly, the causes and builds that it has looked at.
         self.work = 0
         self._prior, self._spread = rates.break_rate, rates.spread
-        self._main_passed = main_passed
+        self._main_passed, self._stretch = main_passed, math.exp(CLEAR * self._spread)
         self._slack = GRAIN * run + 2 * rates.lag.value
 
     def limit(self, failure: Failure) -> float:
         """The latest that the same defect could show in another build."""
-        return failure.seconds * math.exp(CLEAR * self._spread) + self._slack
+        return failure.seconds * self._stretch + self._slack
+
+    def alike(self, one: Failure, other: Failure) -> bool:
+        """Whether they came at about the same time in their jobs."""
+        return other.seconds <= self.limit(one) and one.seconds <= self.limit(other)
 
     def _same_main(self, failure: Failure, started: float) -> bool:
         """If main caused `failure`, would it fail a build that started then?"""
@@ -78,11 +82,11 @@ class CauseFinder:
     def causes(self, failures: Sequence[Failure], index: int) -> list[Cause]:
         """Those of `failures[index]`. They all have one symptom."""
         failure = failures[index]
-        pending, limit = self.narrow(failure), self.limit(failure)
+        pending = self.narrow(failure)
         alike = [
             (Clue(other.trial.members, 1.0, 1 << later), other.trial.started)
             for later, other in enumerate(failures[index + 1 :], index + 1)
-            if other.seconds <= limit and failure.seconds <= self.limit(other)
+            if self.alike(failure, other)
         ]
         found = list(self._of_changes(failure, [clue for clue, _ in (*alike, *pending)]))
         self.work += len(found) + len(alike) + len(pending)
