@@ -263,17 +263,32 @@ def _evict(state: State, record: r.Archived) -> None:
         change = state.changes.pop(id)
         for key in (change.key, *change.other_keys):
             state.keys.pop(key, None)
+    state.root.builds = [id for id in state.root.builds if id in state.builds]
+    kept = _still_built_on(state)
+    for candidate in [each for each in state.candidates.values() if each.void and each.id not in kept]:
+        del state.candidates[candidate.id]
+        parent = state.candidates.get(candidate.parent or 0)
+        if parent and parent.children.get(candidate.change or 0) == candidate.id:
+            del parent.children[candidate.change or 0]
+    for tree in state.attempts.keys() - {each.tree for each in state.candidates.values()}:
+        del state.attempts[tree]
+
+
+def _still_built_on(state: State) -> set[int]:
+    """The void candidates, and some others, that lie between a build in the state and its base."""
+    # A candidate that is not void hangs from the root, so one walk from there serves all such builds.
+    oldest_base, walks = state.root.depth, []
+    for build in state.builds.values():
+        if state.candidates[build.candidate].void:
+            walks.append((build.base_depth, build.candidate))
+        elif build.base_depth < oldest_base:
+            oldest_base = build.base_depth
     kept: set[int] = set()
     # Oldest base first, so that a walk can stop at the first candidate that is already kept.
-    for build in sorted(state.builds.values(), key=lambda build: build.base_depth):
-        candidate = state.candidates[build.candidate]
-        while candidate.id not in kept:
-            kept.add(candidate.id)
-            if candidate.depth > build.base_depth and candidate.parent is not None:
-                candidate = state.candidates[candidate.parent]
-    state.candidates = {id: each for id, each in state.candidates.items() if id in kept or not each.void}
-    for each in state.candidates.values():
-        each.children = {change: id for change, id in each.children.items() if id in state.candidates}
-    state.root.builds = [id for id in state.root.builds if id in state.builds]
-    trees = {each.tree for each in state.candidates.values()}
-    state.attempts = {tree: count for tree, count in state.attempts.items() if tree in trees}
+    for base_depth, id in sorted([*walks, (oldest_base, state.root_id)]):
+        while id not in kept:
+            kept.add(id)
+            candidate = state.candidates[id]
+            if candidate.depth > base_depth and candidate.parent is not None:
+                id = candidate.parent
+    return kept
