@@ -1,0 +1,57 @@
+# Checking the promises from outside
+
+## The problem
+
+`tollgate audit` reads the gate's own record, and was written beside the gate. A misreading of a promise that both
+share would pass, and so would a record that is consistent but untrue. So [`verification/`](../verification/README.md)
+was written from the design brief and the manual alone, without reading the core, the coordinator, the policies or the
+audit. It uses the API, git and the standard library. Its README lists the 29 checks, and what it leaves out.
+
+## The method
+
+| question | choice | why not the alternative |
+| --- | --- | --- |
+| What ran? | The job hashes its own files, and reports straight to the recorder. | Events and workers' logs come from the code under test. |
+| A job that can't reach the recorder? | It waits, and exits only once its result is recorded. | With best-effort reports, every missing pass could be excused by a partition. The cost: a machine that is cut off from the recorder gives its results late. |
+| When did things happen? | One clock, the recorder's. It also holds the origin, and reads main every 10 ms. | The gate's own times are claims, and the reflog has only seconds. The cost: the origin's machine is never broken. |
+| Is a tree right? | Each commit adds a file of its own, so the checker computes each tree without merging. | `git merge-tree` is what the gate uses. The cost: no renames or merges within a file. |
+| Same base, or only an equal tree? | One outside push is an empty commit. No job that began before it may decide anything after it. | Tree hashes can't tell the two apart. |
+| Was there a quorum? | Whoever breaks the store writes down when. | The gate's `status` would be judging itself. |
+
+## Can the checks fail?
+
+- `tests/verification` tells 63 lies about an honest record, at least one for each check. That found a bug in the
+  checker: a pattern read `/v1/pause` as a path with an id, so `admin_pause` saw no pause and passed the first run unseen.
+- On a real gate whose job exited 0 after reporting a failure, `passed`, `content`, `promotes` and `true_passes` failed.
+  `tollgate audit` found nothing, as it must: it takes an exit status on trust.
+
+## Runs
+
+On one shared machine: etcd, three coordinators, `scouted`, 96 workers, 2 shards of 5 s, 2 changes a second. The faults
+came 4 to 9 s apart: the leader killed, frozen or wiped; a store member wiped; two frozen; all stores and coordinators
+killed; the cell killed; workers frozen or wiped.
+
+| seed | method | faults | changes | merged | failed | withdrawn | leaders' terms | breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | merge | no | 146 | 134 | 8 | 4 | 1 | `covers`, see below |
+| 2 | squash | yes | 267 | 252 | 12 | 3 | 5 | 0 |
+| 3 | merge | yes | 313 | 281 | 27 | 5 | 6 | 0 |
+| 4 | squash | yes | 272 | 251 | 19 | 2 | 6 | 0 |
+| 5 | merge | yes | 304 | 286 | 15 | 3 | 5 | 0 |
+
+## Findings
+
+- **`covers` lags behind an outside push.** A change made on top of a push that the gate had not yet seen listed that
+  push's commit, and dropped it later. The first check wanted `covers` never to change, which nothing promises. Its
+  replacement tests every reply, not just the last, but does allow this lag: a commit of main may be listed until
+  `status` has shown that commit. The API page now says so.
+- **`promote --urgent` during a pause** answered "waiting for the pause to end", and then landed at once.
+
+## Tests that their authors had changed
+
+| test | as strict? | done |
+| --- | --- | --- |
+| `test_without_any_cell_…` expects the loss once a cell is back | Yes. The behaviour changed on purpose. The job must still die with its lease, no machine is blamed, and it now also checks that the job did not start again. A new test covers the time without a cell. | Nothing |
+| The "no build restarts" tests ignore builds of bare main | For changes' builds, yes. But bare main could have restarted any number of times. | `change_runs` now allows one run of it. |
+| `ref: "main:refs/heads/other"` is no longer expected to be refused | No: it was dropped with nothing in its place. Accepting it is right, as `ref` is only shown. | A test approves with it, and checks that it stays text and makes no ref. |
+| The Gitea tests wait until Gitea has noticed the first push | Yes. It is set-up, before any gate runs. The same commit added an assertion. | Nothing |
