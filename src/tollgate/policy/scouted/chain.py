@@ -69,7 +69,8 @@ class Outlook:
         planner, state, evidence = self.planner, self.planner.state, self.evidence
         chain = Chain(state.root, evidence.merged)
         tip: Candidate | None = state.root
-        members, opening, risks, doubts = evidence.merged, True, 0.0, 0.0
+        members, opening = evidence.merged, True
+        risks = doubts = forks = 0.0
         rivals = self.blame.rivals(guess - evidence.offset) if guess else ()
         break_rate, hidden = self.rates.break_rate, self.exposure.hidden
         charged, conflicts = self.blame.charges, evidence.conflicts
@@ -79,7 +80,7 @@ class Outlook:
             change, owner = state.changes[id], id - evidence.offset
             unseen = owner in unseen_bits
             if opening:
-                likely = math.exp(-risks) >= (SURE if unseen else LIKELY) and 1 - doubts >= POSSIBLE
+                likely = math.exp(-risks) >= (SURE if unseen else LIKELY) and 1 - forks >= POSSIBLE
                 opening = likely and position < self.window and not planner.spent
             candidate = tip and (state.child(tip, id) or (planner.extend(tip, change) if opening else None))
             if candidate is None and guess:
@@ -91,6 +92,8 @@ class Outlook:
                 chance, suspect = self._judge(change, candidate, members)
             if not suspect and id != guess and owner not in rivals:
                 doubts += chance
+                # A doubt spread over many changes stops nothing: their own builds are the search.
+                forks += chance if chance >= POSSIBLE else 0.0
             if DOUBT < chance < EARLY_PIN and (charge := self.blame.strongest(owner)) and charge.ripe:
                 chain.doubtful[id] = chance
             suspect |= id == guess
