@@ -58,7 +58,8 @@ def _current_build(gate: Gate, change: Change) -> Build | None:
 
 
 def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tuple[Phase, str]:
-    state, paused = gate.state, gate.brakes.reason
+    state = gate.state
+    paused = None if change.urgent and gate.brakes.may_decide(urgent=True) else gate.brakes.reason
     if state.landing and any(change.id in step.changes for step in state.landing.steps):
         return "landing", "the push to main"
     if build and build.live:
@@ -75,7 +76,7 @@ def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tu
         return "failing", turn or f"a passing build to show that main is not why build {build.id} failed"
     if scouts := [each.id for each in state.builds_of(change) if each.live]:
         return "scouting", f"scout {scouts[-1]}, and for the changes ahead to be likely to land"
-    if not gate.brakes.may_build or state.health == "red":
+    if paused and (not gate.brakes.may_build or state.health == "red"):
         return "waiting", f"the pause to end: {paused}"
     if ahead >= gate.policy.window:
         return "waiting", f"room in the window of {gate.policy.window} changes"
