@@ -129,6 +129,9 @@ class World:
         if self._recover() != self.state:
             raise AssertionError("the last snapshot and the records after it do not give the live state")
         self._snapshot = msgspec.json.encode(self.state)
+        for build in self.state.builds.values():
+            if tuple(self.state.members(build)) != self.referee.builds[build.id].path[build.base_depth :]:
+                raise AssertionError(f"after archiving, the state no longer tells what build {build.id} held")
 
     def archive_ended(self, limit: int) -> None:
         """Call it just after `step`."""
