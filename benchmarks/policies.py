@@ -28,7 +28,7 @@ from tollgate.policy.registry import POLICIES
 TARGETS = "peak peak-messy peak-blind messy-blind burst flood storm quiet red-main overload".split()  # noqa: SIM905
 # What a cluster's delays come to when it plays a workload 60 times as fast.
 ROUGH = Delays(failover=180, merge=0.25, checkout=20)
-LOADS = (10, 20, 50, 100, 200, 350, 550, 700, 900)
+LOADS = (10, 20, 50, 100, 200, 350, 550, 900)
 
 
 class Case(NamedTuple):
@@ -99,7 +99,7 @@ def table(workloads, policies, seeds, squash, rough, files, jobs) -> None:
 
 def play_load(case: tuple[str, int, int]) -> Report:
     policy, load, seed = case
-    workload = cook(replace(RECIPES["peak"], traffic=((4, load),)), "load", seed)
+    workload = cook(replace(RECIPES["peak"], traffic=((3, load),)), "load", seed)
     return Simulation(workload, sim_config(workload, Queue(policy=policy))).run()
 
 
@@ -108,7 +108,7 @@ def play_load(case: tuple[str, int, int]) -> Report:
 @click.option("--seeds", default="101-103", callback=seed_range)
 @click.option("--jobs", default=8)
 def plot(file, seeds, jobs) -> None:
-    """Waits against load: four hours of peak's mix of changes, at each rate."""
+    """Waits against load: three hours of peak's mix of changes, at each rate."""
     import matplotlib.pyplot as plt
 
     plt.rcParams["svg.fonttype"] = "none"

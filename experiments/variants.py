@@ -97,7 +97,7 @@ def author_priors() -> list:
         observe(self, record)
 
     def weighted_causes(self, failure, owner, odds, *rest):
-        return of_owner(self, failure, owner, odds * factor(owner + self._evidence.offset), *rest)
+        return of_owner(self, failure, owner, odds * factor(owner + self.evidence.offset), *rest)
 
     def weighted_exposure(evidence, *rest):
         exposure = measure(evidence, *rest)

@@ -1,26 +1,24 @@
 """Weighs the explanations of all recent failures against each other.
 
-Failures are sorted by symptom: the shard, and the test's name if the job gives one. Within a symptom
-they are taken oldest first. Each is either explained already, or a flake, or the first sign of a new
-cause, which explains some later ones too. Those choices form a lattice of explanations, and summing over
-it gives the chance of each cause. So a change is not blamed for what a likelier cause accounts for.
+Failures are sorted by symptom: the shard, and the test's name if the job gives one. `causes.py` lists what
+could have caused each, and `lattice.py` sums over the ways to explain them all. So a change is not blamed
+for what a likelier cause accounts for.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from tollgate.policy.scouted.causes import MAIN, Cause, CauseFinder
 from tollgate.policy.scouted.evidence import Evidence, Failure, Symptom, bits
+from tollgate.policy.scouted.lattice import FLAKE, Lattice
 from tollgate.policy.scouted.rates import Rates
 
-# At each failure only so many partial explanations are kept, and none this far behind the best.
-BEAM, BEHIND = 24, 1e-5
 # As shares of a run: how long a finding stands if it leaves no doubt, and if it does. Then how long after
 # a failure is ripe it is counted as a flake or not.
 REST, SHORT_REST, COUNT_AFTER = 0.05, 0.01, 0.1
-# A hard finding stands for longer, even against new failures, and one call only does so much.
-EASY, REST_PER_EFFORT, WORK_PER_CALL, MAX_WORK = 6, 0.002, 2000, 6000
+# One call only does so much, so that it never holds up the leader's loop.
+WORK_PER_CALL = 2000
 SURELY, PROVEN = 0.98, 0.997
 
 
@@ -41,12 +39,9 @@ class _Finding:
     made_at: float
     # The share of a run for which it stands, unless another failure comes.
     rest: float
-    # For how many failures it had to list the causes.
-    effort: int
 
     def is_stale(self, failures: list[Failure], run: float, now: float) -> bool:
-        rest = self.rest if failures == self.failures else 0.0
-        return not 0 <= now - self.made_at < max(rest, REST_PER_EFFORT * (self.effort - EASY)) * run
+        return failures != self.failures or not 0 <= now - self.made_at < self.rest * run
 
 
 @dataclass(slots=True)
@@ -56,6 +51,7 @@ class Blame:
     _findings: dict[Symptom, _Finding] = field(default_factory=dict)
     # The symptoms that an unfinished update has yet to look at.
     _round: list[Symptom] | None = None
+    _inquiry: "_Inquiry | None" = None
 
     def chance(self, owner: int, members: int) -> float:
         """That `owner` fails when it is built on `members`."""
@@ -85,17 +81,23 @@ class Blame:
 
     def update(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> bool:
         """`now`: the time up to which every result is in. Returns False if it must be called again first."""
-        finder, findings = CauseFinder(evidence, rates, run, now, main_passed), self._findings
+        findings, work = self._findings, 0
         if self._round is None:
             self._round = list(evidence.failures)
-        while self._round and finder.work < WORK_PER_CALL:
+        while self._round or self._inquiry:
+            if work >= WORK_PER_CALL:
+                return False
+            if inquiry := self._inquiry:
+                work += inquiry.proceed()
+                if inquiry.finding:
+                    findings[inquiry.symptom], self._inquiry = inquiry.finding, None
+                continue
             symptom = self._round.pop()
             failures = sorted(evidence.failures.get(symptom, ()), key=lambda failure: failure.trial.serial)
-            if symptom not in findings or findings[symptom].is_stale(failures, run, now):
-                earlier = findings[symptom].charges if symptom in findings else []
-                findings[symptom] = _Inquiry(evidence, rates, finder, failures, run, now).finding(earlier)
-        if finder.work >= WORK_PER_CALL:
-            return False
+            old = findings.get(symptom)
+            if failures and (old is None or old.is_stale(failures, run, now)):
+                finder = CauseFinder(evidence, rates, run, now, main_passed)
+                self._inquiry = _Inquiry(finder, failures, old.charges if old else [])
         self._round, self.charges = None, {}
         self._findings = {symptom: each for symptom, each in findings.items() if symptom in evidence.failures}
         for finding in self._findings.values():
@@ -104,51 +106,48 @@ class Blame:
         return True
 
 
-# From one set of explained failures to the next, with its weight. The last item is what a new cause
-# explains, or None for a flake or a failure that needs no explaining.
-_Edge = tuple[int, int, float, int | None]
-_FLAKE = -1
-
-
 class _Inquiry:
-    """Into the failures of one symptom."""
+    """Into the failures of one symptom, a step at a time."""
 
-    def __init__(
-        self,
-        evidence: Evidence,
-        rates: Rates,
-        finder: CauseFinder,
-        failures: list[Failure],
-        run: float,
-        now: float,
-    ) -> None:
-        self._evidence, self._rates, self._finder = evidence, rates, finder
-        self._failures, self._run, self._now = failures, run, now
-        self._put_off: set[int] = set()
+    def __init__(self, finder: CauseFinder, failures: list[Failure], earlier: list[Charge]) -> None:
+        self._finder, self._evidence, self._rates = finder, finder.evidence, finder.rates
+        self._run, self._now = finder.run, finder.now
+        self.symptom = failures[0].symptom
+        self.finding: _Finding | None = None
+        self._everything = self._failures = failures
+        self._upheld = [upheld for charge in earlier if (upheld := self._uphold(charge))]
+        self._lattice = Lattice()
         # By failure, and then by the later failures that they explain.
         self._causes: dict[int, dict[int, list[Cause]]] = {}
 
-    def finding(self, earlier: list[Charge]) -> _Finding:
-        everything = self._failures
-        charges = [upheld for charge in earlier if (upheld := self._uphold(charge))]
-        for index, chances in self._chances():
+    def proceed(self) -> int:
+        """Takes in one more failure, or concludes. Returns the work that this took."""
+        if len(self._lattice) < len(self._failures):
+            self._lattice.add_failure(self._options)
+        else:
+            self.finding = self._conclude()
+        work, self._finder.work = self._finder.work, 0
+        return work + 1
+
+    def _conclude(self) -> _Finding:
+        charges = self._upheld
+        for index, chances in self._lattice.chances():
             failure = self._failures[index]
             ripe = self._overdue(failure) > 0 or not self._finder.awaits_sisters(failure)
             charges += self._charges(index, chances, ripe)
-            if index not in self._put_off:
-                self._learn(failure, chances)
+            self._learn(failure, chances)
         totals: dict[int, float] = defaultdict(float)
         for charge in charges:
             totals[charge.cause.owner] += charge.chance
-        for failure in everything:
+        for failure in self._everything:
             failure.culprit = 0
         for charge in charges:
             if totals[charge.cause.owner] > SURELY and charge.chance > 0.2:
                 for failure in charge.failures:
                     failure.culprit = 1 << charge.cause.owner
         settled = all(total > SURELY or total < 1 - SURELY for total in totals.values())
-        rest = REST if settled and not self._put_off else SHORT_REST
-        return _Finding(everything, charges, self._now, rest, len(self._causes))
+        rest = REST if settled else SHORT_REST
+        return _Finding(self._everything, charges, self._now, rest)
 
     def _overdue(self, failure: Failure) -> float:
         """For how long every build that started with it should have failed too, if it was going to."""
@@ -174,47 +173,15 @@ class _Inquiry:
         failure = self._failures[index]
         first, repeat = self._rates.flake_odds(failure.symptom.test, self._evidence.shards, failure.flake)
         grouped = self._causes[index] = defaultdict(list)
-        # In a tangle too large for one pass, the latest failures wait until the earlier ones are clear.
-        if self._finder.work > MAX_WORK:
-            self._put_off.add(index)
-            return {_FLAKE: 1.0}
         for cause in self._finder.causes(self._failures, index):
             grouped[cause.explains].append(cause)
         weights = {later: sum(c.odds for c in group) * repeat / first for later, group in grouped.items()}
-        return {_FLAKE: repeat} | weights
-
-    def _chances(self) -> Iterator[tuple[int, dict[int, float]]]:
-        """For each failure, the chance of each of its options: forward through the lattice, then back."""
-        layers: list[tuple[dict[int, float], list[_Edge]]] = []
-        reach = {0: 1.0}
-        for index in range(len(self._failures)):
-            bit = 1 << index
-            options = self._options(index) if any(not explained & bit for explained in reach) else {}
-            edges: list[_Edge] = []
-            for explained in reach:
-                if explained & bit:
-                    edges.append((explained, explained ^ bit, 1.0, None))
-                else:
-                    edges += ((explained, explained | max(key, 0), w, key) for key, w in options.items())
-            layers.append((reach, edges))
-            reach = _advance(reach, edges)
-        onward = dict.fromkeys(reach, 1.0)
-        for index, (reach, edges) in reversed(list(enumerate(layers))):
-            before: dict[int, float] = defaultdict(float)
-            chances: dict[int, float] = defaultdict(float)
-            for start, end, weight, key in edges:
-                if value := weight * onward.get(end, 0.0):
-                    before[start] += value
-                    if key is not None:
-                        chances[key] += reach[start] * value
-            total = sum(reach[start] * value for start, value in before.items())
-            onward = {start: value / total for start, value in before.items()}
-            yield index, {key: value / total for key, value in chances.items()}
+        return {FLAKE: repeat} | weights
 
     def _charges(self, index: int, chances: dict[int, float], ripe: bool) -> list[Charge]:
         charges: list[Charge] = []
         for later, chance in chances.items():
-            if later == _FLAKE or chance < 1e-3:
+            if later == FLAKE or chance < 1e-3:
                 continue
             group = self._causes[index][later]
             failures = [self._failures[each] for each in sorted((index, *bits(later)))]
@@ -230,20 +197,10 @@ class _Inquiry:
         if self._overdue(failure) < COUNT_AFTER * self._run:
             return
         if not failure.counted:
-            failure.counted, failure.flake = True, chances.get(_FLAKE, 0) > 0.5
+            failure.counted, failure.flake = True, chances.get(FLAKE, 0) > 0.5
             if sum(chances.values()) > 0.5:
                 self._rates.failure_came(failure.seconds)
             if failure.flake:
                 self._rates.flaked(failure.symptom.test)
-        if chances.get(_FLAKE, 0) > (SURELY if failure.owners & self._evidence.queued else 0.5):
+        if chances.get(FLAKE, 0) > (SURELY if failure.owners & self._evidence.queued else 0.5):
             self._evidence.forget([failure])
-
-
-def _advance(reach: dict[int, float], edges: list[_Edge]) -> dict[int, float]:
-    sums: dict[int, float] = defaultdict(float)
-    for start, end, weight, _ in edges:
-        sums[end] += reach[start] * weight
-    # Of equals, keep the one that has less left to explain.
-    best = sorted(sums.items(), key=lambda item: (-item[1], -item[0].bit_count()))[:BEAM]
-    top = best[0][1]
-    return {explained: weight / top for explained, weight in best if weight > BEHIND * top}

@@ -55,7 +55,7 @@ class Clue(NamedTuple):
 
 class CauseFinder:
     def __init__(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> None:
-        self._evidence, self._now = evidence, now
+        self.evidence, self.rates, self.run, self.now = evidence, rates, run, now
         # Roughly, the causes and builds that it has looked at.
         self.work = 0
         self._prior, self._spread = rates.break_rate, rates.spread
@@ -72,7 +72,7 @@ class CauseFinder:
 
     def _same_main(self, failure: Failure, started: float) -> bool:
         """If main caused `failure`, would it fail a build that started then?"""
-        on_untested = not self._main_passed and started > self._evidence.earlier_main_until
+        on_untested = not self._main_passed and started > self.evidence.earlier_main_until
         return on_untested or started >= failure.trial.started
 
     def awaits_sisters(self, failure: Failure) -> bool:
@@ -100,11 +100,11 @@ class CauseFinder:
 
     def narrow(self, failure: Failure) -> list[tuple[Clue, float]]:
         """Rules out what it can for good. Returns the builds that are near its time, and their starts."""
-        now, limit, shard = self._now, self.limit(failure), failure.symptom.shard
+        now, limit, shard = self.now, self.limit(failure), failure.symptom.shard
         earliest = failure.seconds * math.exp(-self._spread)
         watch, kept, pending = failure.watch, [], []
-        failure.owners &= ~self._evidence.merged
-        watch.extend(self._evidence.trials_since(failure))
+        failure.owners &= ~self.evidence.merged
+        watch.extend(self.evidence.trials_since(failure))
         due = []
         while watch and now - watch[0].started >= earliest:
             due.append(watch.popleft())
@@ -160,7 +160,7 @@ class CauseFinder:
         if not failure.cleared_alone >> owner & 1:
             factor = math.prod(clue.factor for clue in clues)
             yield Cause(odds * factor, explains | sum(clue.failure for clue in clues), owner)
-        peers, mates = self._evidence.neighbours(owner)
+        peers, mates = self.evidence.neighbours(owner)
         if not (explains or mates or any(clue.failure for clue in clues)):
             return  # One failure is too little to suggest a pair of strangers.
         if not (ahead := failure.trial.members & peers):
