@@ -8,6 +8,8 @@ from tollgate.core.state import RED_AFTER_FAILURES, State
 
 FIRST = -(10**9)
 MAX_RETEST_SECONDS = 60.0
+# How far down the queue to look for a build that will clear main.
+NEXT_IN_LINE = 16
 SEARCH = "looks for a change that repairs main"
 
 
@@ -50,7 +52,9 @@ def _answer_is_coming(state: State, failed: Build) -> bool:
     """A build that began during the failed one would clear main sooner than a new one, and is free."""
     return state.main_passed and any(
         failed.started_index < build.started_index < failed.ended_index and not build.failure
-        for build in map(state.builds.__getitem__, state.live_builds)
+        for id in state.queue[1:NEXT_IN_LINE]
+        for build in state.builds_of(state.changes[id])
+        if build.live
     )
 
 

@@ -100,11 +100,13 @@ class Simulation:
         while (due := min(self._agenda[0][0] if self._agenda else math.inf, self._wake_at)) < math.inf:
             if due > min(until, self._progress_at + patience):
                 break
-            self.now, self._wake_at = max(self.now, due), math.inf
+            self.now = max(self.now, due)
             while self._agenda and self._agenda[0][0] <= self.now:
                 heapq.heappop(self._agenda)[2]()
-            if self._gate_is_up:
-                self._step()
+            if self._wake_at <= self.now:
+                self._wake_at = math.inf
+                if self._gate_is_up:
+                    self._step()
         return make_report(
             self.workload,
             self.config.queue.policy,
@@ -123,6 +125,7 @@ class Simulation:
         """Runs it now, or as soon as there is a leader."""
         if self._gate_is_up:
             action()
+            self._wake_at = self.now
         else:
             self._for_gate.append(action)
 

@@ -16,8 +16,8 @@ class Tree:
         self.hash = hashlib.sha1(commits.to_bytes(len(bits) // 8 + 1)).hexdigest()
 
     def __contains__(self, name: object) -> bool:
-        bit = self._bits.get(str(name))
-        return bit is not None and bool(self.commits & bit) and not self.reverted & bit
+        bit = self._bits.get(str(name), 0)
+        return bool(self.commits & bit) and not self.reverted & bit
 
 
 class ModelGit:
@@ -40,6 +40,9 @@ class ModelGit:
         self.main_tree = self.trees[tree.hash] = tree
         self._advances += 1
         return self.main
+
+    def bit(self, name: str) -> int:
+        return self._bits[name]
 
     def ancestry(self, name: str) -> list[str]:
         """The commit, and those that it was made on."""

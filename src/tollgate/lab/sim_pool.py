@@ -26,6 +26,7 @@ class Run:
 class ModelPool:
     def __init__(self, truth: Truth, git: ModelGit) -> None:
         self._truth, self._git = truth, git
+        self._defects = [(git.bit(owned.owner), owned) for owned in truth.defects]
         header = truth.header
         machines = min(MACHINES, header.workers)
         self.seats = [Seat(f"w{number}", f"m{number % machines}") for number in range(header.workers)]
@@ -73,7 +74,8 @@ class ModelPool:
             while free and len(seats) < order.shards:
                 seats.append(free.pop())
         self._idle -= order.shards
-        firing = self._truth.firing(self._git.trees[order.tree])
+        tree = self._git.trees[order.tree]
+        firing = [owned for bit, owned in self._defects if tree.commits & bit and owned.fires_in(tree)]
         results = [
             ShardResult(
                 shard=shard,

@@ -3,6 +3,8 @@
 A change leaves the chain when the build behind it has failed too, and is failed by two builds of its own.
 """
 
+import math
+
 from tollgate.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
@@ -12,6 +14,7 @@ from tollgate.policy.base import Memory
 from tollgate.policy.front import cancel_other_futures, land_front
 
 FAILURES_TO_REJECT = 2
+WALKS_PER_RUN, SHORT_QUEUE = 64, 64
 _ROUTINE = (r.Planned, r.Started, r.ShardEnded, r.Extended, r.Assembled, r.LandingIntended, r.Learned)
 
 
@@ -20,7 +23,7 @@ class Wide:
         self._settings, self._state = config.queue, state
         self.window = config.queue.window_floor
         self._failing: dict[int, Build] = {}
-        self._changed = True
+        self._changed, self._walked_at = True, -math.inf
 
     @property
     def memory(self) -> Memory:
@@ -30,19 +33,24 @@ class Wide:
         outside = isinstance(record, r.Approved) and len(self._state.queue) > self.window + 1
         self._changed |= not (outside or isinstance(record, _ROUTINE))
 
-    def plan(self, planner: Planner) -> None:
-        settings, state = self._settings, self._state
+    def plan(self, planner: Planner) -> float | None:
+        settings, state, now = self._settings, self._state, planner.now
         window = max(
             settings.window_floor, min(planner.capacity, settings.window_ceiling or planner.capacity)
         )
-        if self._changed or window != self.window:
-            self.window = window
+        self._changed |= window != self.window
+        self.window = window
+        # One break fails many builds within moments. A long chain is cut once for them all.
+        pause = (state.trend.run_seconds or 0) / WALKS_PER_RUN if len(state.queue) > SHORT_QUEUE else 0
+        if self._changed and not 0 <= now - self._walked_at < 0.99 * pause:
             self._walk(planner)
             self._changed = planner.spent
+            self._walked_at = -math.inf if planner.spent else now
         land_front(planner)
         head = state.child(state.root, state.queue[0]) if state.queue else None
         if head and not state.passed(head) and self._is_settled(head, failures := planner.failures(head)):
             planner.reject(failures[-1])
+        return max(now, self._walked_at + pause) if self._changed else None
 
     def _is_settled(self, candidate: Candidate, failures: list[Build]) -> bool:
         return len(failures) >= (1 if candidate.broken else FAILURES_TO_REJECT)
