@@ -64,14 +64,14 @@ class Outlook:
     # The suspects of the last pass.
     suspected: dict[int, float]
 
-    def lay(self, guess: int | None = None) -> Chain:
-        """The future in which only the proven suspects fail, or in which the change `guess` does too."""
+    def lay(self, guesses: frozenset[int] = frozenset()) -> Chain:
+        """The future in which only the proven suspects fail, and the changes in `guesses`."""
         planner, state, evidence = self.planner, self.planner.state, self.evidence
         chain = Chain(state.root, evidence.merged)
         tip: Candidate | None = state.root
         members, opening = evidence.merged, True
         risks = doubts = forks = 0.0
-        rivals = self.blame.rivals(guess - evidence.offset) if guess else ()
+        rivals = {rival for id in guesses for rival in self.blame.rivals(id - evidence.offset)}
         break_rate, hidden = self.rates.break_rate, self.exposure.hidden
         charged, conflicts = self.blame.charges, evidence.conflicts
         unseen_bits = set(bits(self.exposure.unseen))
@@ -83,20 +83,20 @@ class Outlook:
                 likely = math.exp(-risks) >= (SURE if unseen else LIKELY) and 1 - forks >= POSSIBLE
                 opening = likely and position < self.window and not planner.spent
             candidate = tip and (state.child(tip, id) or (planner.extend(tip, change) if opening else None))
-            if candidate is None and guess:
+            if candidate is None and guesses:
                 break
             plain = not (owner in charged or change.needs or id in conflicts)
             if plain and (candidate is None or (len(candidate.builds) < 2 and not candidate.broken)):
                 chance, suspect = 0.0, False
             else:
                 chance, suspect = self._judge(change, candidate, members)
-            if not suspect and id != guess and owner not in rivals:
+            if not suspect and id not in guesses and owner not in rivals:
                 doubts += chance
                 # A doubt spread over many changes stops nothing: their own builds are the search.
                 forks += chance if chance >= POSSIBLE else 0.0
-            if DOUBT < chance < EARLY_PIN and (charge := self.blame.strongest(owner)) and charge.ripe:
+            if DOUBT < chance < EARLY_PIN or (chance > DOUBT and not suspect):
                 chain.doubtful[id] = chance
-            suspect |= id == guess
+            suspect |= id in guesses
             risk = 0.0 if suspect else break_rate * (unseen or hidden.get(owner, 0.0))
             risks += risk
             if candidate:

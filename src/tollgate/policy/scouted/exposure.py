@@ -1,5 +1,6 @@
 """How much of each queued change's testing is still to come."""
 
+from collections import deque
 from dataclasses import dataclass
 
 from tollgate.policy.scouted.evidence import Evidence, Trial, bits
@@ -37,13 +38,21 @@ def measure_exposure(evidence: Evidence, spoilers: dict[int, int], hiding: Hidin
     for trial in evidence.trials.values():
         if trial.live or trial.complete:
             (flawed if trial.failed_in or trial.members & spoilt else sound).append(trial)
-    rest = cover(evidence.queued, sound, None, 1.0)
-    flawed = [trial for trial in flawed if trial.members & rest]
-    planned = [Trial(build, members, now, 0) for build, members in evidence.planned.items() if members & rest]
+    # Those that were in a flawed build well before any sound one are worked out shard by shard.
+    left, rest, earlier, waiting = evidence.queued, 0, 0, deque(flawed)
+    for trial in sound:
+        while waiting and waiting[0].started < trial.started - hiding.grain:
+            earlier |= waiting.popleft().members
+        rest |= trial.members & left & earlier
+        left &= ~trial.members
+    cover(evidence.queued & ~rest, sound, None, 1.0)
+    rest |= left
+    trials = [
+        trial for trial in evidence.trials.values() if trial.members & rest and (trial.live or trial.complete)
+    ]
+    trials += (Trial(build, members, now, 0) for build, members in evidence.planned.items() if members & rest)
     for shard in range(evidence.shards):
         here = spoilers.get(shard, 0)
-        usable = [
-            trial for trial in flawed + planned if shard not in trial.failed_in and not trial.members & here
-        ]
+        usable = [trial for trial in trials if shard not in trial.failed_in and not trial.members & here]
         exposure.unseen |= cover(rest, usable, shard, 1 / evidence.shards)
     return exposure

@@ -27,8 +27,10 @@ MIN_PAUSE_SECONDS = 0.05
 # Shares of a run: for which a thinned batch may wait to fill, and in which late results reach a new leader.
 FLUSH, CATCH_UP = 0.05, 0.1
 # Both futures of a doubtful change are built if the doubt would outlast this share of a run from its
-# approval: for so many changes at once, and leaving this share of the pool free.
+# approval: so many more futures at once, and leaving this share of the pool free.
 LATE, MAX_HEDGES, HEDGE_RESERVE = 0.9, 2, 0.1
+# From this chance of failing, the likeliest future leaves a change out.
+LIKELIER = 0.7
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
 
 
@@ -42,7 +44,7 @@ class Scouted:
         self.scouts = Scouts(self.evidence, self.rates)
         self.blame = Blame()
         self._suspects: dict[int, float] = {}
-        self._hedged: list[int] = []
+        self._hedged: list[frozenset[int]] = []
         # By candidate: the build that fails its change, should it come to the head.
         self._verdicts: dict[int, Build] = {}
         self._cause = "the gate planned afresh"
@@ -126,7 +128,7 @@ class Scouted:
         }
         flush = abs(now - self._built_at) >= FLUSH * run
         reserve, first_build = self.scouts.reserve(planner, chain), self._state.next_build
-        causes = (self._cause, *(f"change {id} may fail" for id in self._hedged))
+        causes = (self._cause, *(f"change {min(ids)} may fail" for ids in self._hedged))
         for future, cause in zip((chain, *hedges), causes, strict=True):
             Staffing(planner, rates, future.links, reserve, flush).staff(self._verdicts, cause)
             reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
@@ -134,15 +136,30 @@ class Scouted:
             self._built_at = now
         self.scouts.send(planner, chain, blame, run)
 
-    def _guesses(self, chain: Chain, now: float, run: float) -> list[int]:
-        """The doubtful changes to build without as well: those whose next result would come too late."""
-        guesses = []
-        for id, chance in chain.doubtful.items():
-            known_in = self.blame.against(id - self.evidence.offset)[0].seconds
-            late = now + known_in - self._state.changes[id].approved_at > LATE * run
-            if id not in chain.suspects and chance >= POSSIBLE and (late or id in self._hedged):
-                guesses.append((chance + (0.1 if id in self._hedged else 0), id))
-        self._hedged = [id for _, id in sorted(guesses, reverse=True)[:MAX_HEDGES]]
+    def _guesses(self, chain: Chain, now: float, run: float) -> list[frozenset[int]]:
+        """The other futures to build, each as the doubtful changes that it leaves out.
+
+        First the likeliest. Then the same but for one doubt, if its next result would come too late.
+        """
+        doubts = {id: chance for id, chance in chain.doubtful.items() if id not in chain.suspects}
+        hedged = {id for guesses in self._hedged for id in guesses}
+        likeliest = frozenset(
+            id for id, chance in doubts.items() if chance > (0.5 if id in hedged else LIKELIER)
+        )
+        others = []
+        for id, chance in doubts.items():
+            charge = self.blame.strongest(id - self.evidence.offset)
+            if charge and charge.ripe and POSSIBLE <= chance <= 1 - POSSIBLE:
+                late = now + charge.failures[0].seconds - self._state.changes[id].approved_at > LATE * run
+                future = likeliest ^ {id}
+                if id not in likeliest:
+                    future -= {
+                        rival + self.evidence.offset for rival in self.blame.rivals(charge.cause.owner)
+                    }
+                if future and (late or future in self._hedged):
+                    others.append((future in self._hedged, -abs(chance - 0.5), -id, future))
+        futures = [likeliest, *(future for *_, future in sorted(others, reverse=True))]
+        self._hedged = list(dict.fromkeys(filter(None, futures)))[:MAX_HEDGES]
         return self._hedged
 
     def _cut(self, planner: Planner, chain: Chain, hedges: list[Chain]) -> None:

@@ -125,6 +125,8 @@ class Hiding:
     def __init__(self, rates: Rates, run_seconds: float) -> None:
         self._seen = sorted(rates.failure_seconds)
         self._run = run_seconds
+        # A head start too small to matter.
+        self.grain = run_seconds / 20
         self._lag = rates.lag.value
 
     def after(self, elapsed: float) -> float:

@@ -121,12 +121,14 @@ class Scouts:
         for change in map(planner.state.changes.__getitem__, chain.doubtful):
             probes = self._probes.setdefault(change.id, [])
             busy = any(build.live for build in probes)
+            charge = blame.strongest(change.id - self._evidence.offset)
+            if not (charge and charge.ripe):
+                continue
             if busy or len(probes) >= MAX_PROBES or planner.room <= 0 or planner.spent:
                 continue
-            charge = blame.strongest(change.id - self._evidence.offset)
-            partners = charge.cause.partners & self._evidence.queued if charge else 0
+            partners = charge.cause.partners & self._evidence.queued
             subjects = [planner.state.changes[id] for id in self._evidence.ids(partners)[-MAX_MATES:]]
-            company = bool(charge and (charge.cause.partners or charge.cause.context))
+            company = bool(charge.cause.partners or charge.cause.context)
             pool = Pool([*subjects, change], company, "settles a doubt", apart=-1)
             if build := self._start(planner, chain, pool, suspect=change):
                 probes.append(build)
