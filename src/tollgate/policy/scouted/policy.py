@@ -28,7 +28,7 @@ MIN_PAUSE_SECONDS = 0.05
 FLUSH, CATCH_UP = 0.05, 0.1
 # Both futures of a doubtful change are built if the doubt would outlast this share of a run from its
 # approval: so many more futures at once, and leaving this share of the pool free.
-LATE, MAX_HEDGES, HEDGE_RESERVE = 0.9, 2, 0.1
+LATE, MAX_HEDGES, HEDGE_RESERVE = 0.9, 3, 0.1
 # From this chance of failing, the likeliest future leaves a change out.
 LIKELIER = 0.7
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
