@@ -21,7 +21,7 @@ from tollgate.core import records as r
 from tollgate.core.planner import Planner
 from tollgate.lab.report import Report
 from tollgate.policy import front
-from tollgate.policy.scouted import builds, causes, chain, policy, scouts
+from tollgate.policy.scouted import builds, causes, chain, hedges, policy, scouts
 from tollgate.policy.scouted.pools import design
 from tollgate.policy.scouted.scouts import Pool, Scouts
 
@@ -115,7 +115,7 @@ def author_priors() -> list:
 
 VARIANTS: dict[str, Callable[[], list]] = {
     "as-is": list,
-    "one-future": settings(policy, MAX_HEDGES=0),
+    "one-future": settings(hedges, MAX_HEDGES=0),
     "thin-hedges": thin_hedges,
     "wide-scouts": wide_scouts,
     "larger-pools": settings(scouts, GATHER=0.25, BLOCK=66),

@@ -245,6 +245,7 @@ RECIPES = {
     "spikes": Recipe("three spikes of 200 approvals", ((0.05, 4000), (1.5, 120)) * 3, header=_UNEVEN),
     "late-fix": Recipe("a bad push, and its fix two hours later", ((5, 300),), script=_red_main(1, 3)),
     "tight": replace(_PEAK, about="peak on 1,500 workers", header={"workers": 1500}),
+    "unsharded": replace(_PEAK, about="peak with builds of one shard", header={"workers": 750, "shards": 1}),
     "small": Recipe(
         "a team with 8 workers and ten-minute runs of one shard",
         ((8, 20),),

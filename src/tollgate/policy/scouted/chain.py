@@ -70,6 +70,7 @@ class Outlook:
         chain = Chain(state.root, evidence.merged)
         tip: Candidate | None = state.root
         members, opening = evidence.merged, True
+        # Sums of chances that something ahead fails: of hidden defects, of all doubts, and of large ones.
         risks = doubts = forks = 0.0
         rivals = {rival for id in guesses for rival in self.blame.rivals(id - evidence.offset)}
         break_rate, hidden = self.rates.break_rate, self.exposure.hidden

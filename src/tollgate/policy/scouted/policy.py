@@ -13,8 +13,9 @@ from tollgate.policy.base import Memory
 from tollgate.policy.front import cancel_other_futures, land_front
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.builds import Staffing, deciding_build
-from tollgate.policy.scouted.chain import POSSIBLE, Chain, Outlook
+from tollgate.policy.scouted.chain import Chain, Outlook
 from tollgate.policy.scouted.exposure import measure_exposure
+from tollgate.policy.scouted.hedges import Guesses, choose_hedges
 from tollgate.policy.scouted.observer import Observer
 from tollgate.policy.scouted.rates import FLAKE_HORIZON, Hiding, recall_rates
 from tollgate.policy.scouted.scouts import Scouts
@@ -26,11 +27,8 @@ PASSES_PER_RUN, SHORT_QUEUE = 128, 64
 MIN_PAUSE_SECONDS = 0.05
 # Shares of a run: for which a thinned batch may wait to fill, and in which late results reach a new leader.
 FLUSH, CATCH_UP = 0.05, 0.1
-# Both futures of a doubtful change are built if the doubt would outlast this share of a run from its
-# approval: so many more futures at once, and leaving this share of the pool free.
-LATE, MAX_HEDGES, HEDGE_RESERVE = 0.9, 3, 0.1
-# From this chance of failing, the likeliest future leaves a change out.
-LIKELIER = 0.7
+# The share of the pool that other futures leave free.
+HEDGE_RESERVE = 0.1
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
 
 
@@ -44,7 +42,7 @@ class Scouted:
         self.scouts = Scouts(self.evidence, self.rates)
         self.blame = Blame()
         self._suspects: dict[int, float] = {}
-        self._hedged: list[frozenset[int]] = []
+        self._hedged: list[Guesses] = []
         # By candidate: the build that fails its change, should it come to the head.
         self._verdicts: dict[int, Build] = {}
         self._cause = "the gate planned afresh"
@@ -117,7 +115,8 @@ class Scouted:
         exposure = measure_exposure(evidence, spoilers, Hiding(rates, run), now)
         outlook = Outlook(planner, evidence, blame, exposure, rates, self.window, self._suspects)
         chain = outlook.lay()
-        hedges = [outlook.lay(guess) for guess in self._guesses(chain, now, run)]
+        self._hedged = choose_hedges(outlook, chain, self._hedged, run)
+        hedges = [outlook.lay(guesses) for guesses in self._hedged]
         self._cut(planner, chain, hedges)
         self._suspects = chain.suspects
         self._verdicts = {
@@ -136,32 +135,6 @@ class Scouted:
             self._built_at = now
         self.scouts.send(planner, chain, blame, run)
 
-    def _guesses(self, chain: Chain, now: float, run: float) -> list[frozenset[int]]:
-        """The other futures to build, each as the doubtful changes that it leaves out.
-
-        First the likeliest. Then the same but for one doubt, if its next result would come too late.
-        """
-        doubts = {id: chance for id, chance in chain.doubtful.items() if id not in chain.suspects}
-        hedged = {id for guesses in self._hedged for id in guesses}
-        likeliest = frozenset(
-            id for id, chance in doubts.items() if chance > (0.5 if id in hedged else LIKELIER)
-        )
-        others = []
-        for id, chance in doubts.items():
-            charge = self.blame.strongest(id - self.evidence.offset)
-            if charge and charge.ripe and POSSIBLE <= chance <= 1 - POSSIBLE:
-                late = now + charge.failures[0].seconds - self._state.changes[id].approved_at > LATE * run
-                future = likeliest ^ {id}
-                if id not in likeliest:
-                    future -= {
-                        rival + self.evidence.offset for rival in self.blame.rivals(charge.cause.owner)
-                    }
-                if future and (late or future in self._hedged):
-                    others.append((future in self._hedged, -abs(chance - 0.5), -id, future))
-        futures = [likeliest, *(future for *_, future in sorted(others, reverse=True))]
-        self._hedged = list(dict.fromkeys(filter(None, futures)))[:MAX_HEDGES]
-        return self._hedged
-
     def _cut(self, planner: Planner, chain: Chain, hedges: list[Chain]) -> None:
         """Cancels what was built on futures that are no longer likely."""
         moved = (link for link in chain.links if link.suspect != (link.change.id in self._suspects))
@@ -172,9 +145,8 @@ class Scouted:
             builds = (self._state.builds.get(failure.trial.build) for failure in against)
             foreseen = any(build and build.kind == "scout" for build in builds)
             surprise = first.suspect and not first.candidate.broken and not foreseen
-            why = self._cause = (
-                f"change {id} is {'expected to fail' if first.suspect else 'back in the chain'}"
-            )
+            news = "expected to fail" if first.suspect else "back in the chain"
+            why = self._cause = f"change {id} is {news}"
         wanted = {link.candidate.id for future in (chain, *hedges) for link in future.links}
         if cancel_other_futures(planner, wanted, why) and surprise:
             self._window.shrink(planner.now, self._run_seconds(planner.now))

@@ -80,8 +80,8 @@ class Scouts:
         in_bare, in_company = NAMED if self._rates.named.value > 0.5 else UNNAMED
         bare = design(size, in_bare)
         pools = [Pool([block[index] for index in pool], False, WHY_BARE) for pool in bare]
-        # Changes of one block don't bring each
-        # other along, or they would always fail together. Instead they share one more pool.
+        # Changes of one block don't bring each other along, or they would always fail together.
+        # Instead they share one more pool.
         company = design(size, in_company, bare)
         pools += (Pool([block[index] for index in pool], True, WHY_COMPANY, members) for pool in company)
         related = 0
@@ -102,13 +102,8 @@ class Scouts:
             trial = evidence.trials.get(build.id)
             if trial and (not trial.live or planner.now - trial.started > YOUNG * run_seconds):
                 continue
-            if (
-                trial
-                and pool.company
-                and trial.members & chain.out
-                and not trial.failed_in
-                and not planner.spent
-            ):
+            spoilt = trial and pool.company and trial.members & chain.out and not trial.failed_in
+            if spoilt and not planner.spent:
                 planner.cancel(build, "it holds a change that is expected to fail")
             if build.live:
                 self._young.append((build, pool))
