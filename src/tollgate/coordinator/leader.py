@@ -160,7 +160,8 @@ class Leader:
         await asyncio.sleep(HOST_CHECK_DELAY_SECONDS)
         while True:
             try:
-                await self._origin.check()
+                # Moving the fence has shown that it takes custom refs.
+                await self._origin.check_landing()
             except Unavailable as error:
                 log.warning("the host failed its check", error=str(error))
                 self._host_problem = str(error) if isinstance(error, PushRefused) else None

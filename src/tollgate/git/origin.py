@@ -194,19 +194,26 @@ class Origin:
         return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
 
     async def check(self) -> None:
-        """Raises PushRefused unless the host takes custom refs, atomic pushes, and our push to main.
-
-        Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
-        then fails as a whole.
-        """
-        name = f"refs/tollgate/check/{secrets.token_hex(8)}"
-        probe = self._objects.write_commit(None, [], _PROBE)
-        clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
+        """Raises PushRefused unless the host takes custom refs, atomic pushes, and our push to main."""
+        name, probe = self._probe()
         try:
             await self._push([f"{probe}:{name}"])
             await self._push([f":{name}"])
         except PushRefused as error:
             raise PushRefused(f"the gate needs atomic pushes to refs/tollgate/*, but {error}") from None
+        await self.check_landing()
+
+    def _probe(self) -> tuple[str, str]:
+        return f"refs/tollgate/check/{secrets.token_hex(8)}", self._objects.write_commit(None, [], _PROBE)
+
+    async def check_landing(self) -> None:
+        """The part of `check` that makes no ref, so that a crash can leave none behind.
+
+        Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
+        then fails as a whole.
+        """
+        name, probe = self._probe()
+        clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
         refusal = await self._doomed_push([f"{probe}:{name}", *clash], {})
         if refusal is None or "ok" in refusal.states:
             with contextlib.suppress(PushRefused):
