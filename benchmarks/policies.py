@@ -105,7 +105,7 @@ def play_load(case: tuple[str, int, int]) -> Report:
 
 @main.command()
 @click.argument("file", type=click.Path(path_type=Path))
-@click.option("--seeds", default="101-103", callback=seed_range)
+@click.option("--seeds", default="101", callback=seed_range)
 @click.option("--jobs", default=8)
 def plot(file, seeds, jobs) -> None:
     """Waits against load: three hours of peak's mix of changes, at each rate."""

@@ -22,6 +22,11 @@ def test_every_kind_of_fault_costs_only_time(policy):
     assert report.merged + report.failed == report.changes
 
 
+def test_main_is_tested_when_the_build_that_would_have_cleared_it_is_cancelled():
+    workload = generate("flood", 101)
+    assert Simulation(workload, sim_config(workload, Queue(policy="classic"))).run().unfinished == 0
+
+
 def test_builds_on_a_lost_machine_are_built_again():
     report = Play(
         [*changes(9, 100), Fault(at=RUN / 2, kind="kill", target="machine", share=0.9)]

@@ -291,7 +291,9 @@ class Gate:
         if state.health == "red":
             main_health.search_fix(planner)
             return [retest_at]
-        return [self.policy.plan(planner)]
+        wake_at = self.policy.plan(planner)
+        # The policy may have cancelled the build that was going to clear main.
+        return [wake_at, main_health.watch_main(planner, self.brakes)]
 
     def _remember(self) -> None:
         index, window = self._remembered
