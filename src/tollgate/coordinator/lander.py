@@ -19,6 +19,7 @@ from tollgate.git.origin import Fenced, LandingStep, MainMoved, Origin, PushRefu
 log = structlog.get_logger()
 
 RETRY_SECONDS = 0.5
+STUCK_SECONDS = 4.0
 UNPIN_RETRY_SECONDS = 60.0
 # Late pins are looked for this long into a term, and then ever more rarely.
 FIRST_SWEEP_SECONDS = 15.0
@@ -44,7 +45,13 @@ class Lander:
         self._due = asyncio.Event()
         self._to_push: Landing | None = None
         self._unpin_at = 0.0
+        self._turn_began = time.monotonic()
         self._began, self._sweep_after = time.monotonic(), FIRST_SWEEP_SECONDS
+
+    @property
+    def is_stuck(self) -> bool:
+        """A cut that drops packets gives no error until git's long timeout."""
+        return time.monotonic() - self._turn_began > self._repo.poll_seconds + STUCK_SECONDS
 
     def push(self, landing: Landing) -> None:
         self._to_push = landing
@@ -56,6 +63,7 @@ class Lander:
     async def run(self) -> None:
         while True:
             self._due.clear()
+            self._turn_began = time.monotonic()
             try:
                 await self._turn()
                 pause = self._repo.poll_seconds

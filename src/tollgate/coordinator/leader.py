@@ -171,7 +171,7 @@ class Leader:
                 await asyncio.Event().wait()
 
     def is_cut_off(self) -> bool:
-        return bool(self.engine.gate.brakes.origin_down) or not self.pool.connected
+        return bool(self.engine.gate.brakes.origin_down) or self._lander.is_stuck or not self.pool.connected
 
     def readings(self) -> dict[str, float]:
         """For `metrics.GAUGES`."""

@@ -42,9 +42,16 @@ class Health:
         # Builds spoiled in a row, by machine.
         self._streaks: Counter[str] = Counter()
 
-    def doubtful(self) -> list[str]:
-        """Not yet shown to be bad, but no place for a retry, on which a change's verdict may rest."""
-        return [machine for machine, streak in self._streaks.items() if streak >= DOUBTFUL_STREAK]
+    def doubtful(self, machines: int) -> list[str]:
+        """Not yet shown to be bad, but no place for a retry, on which a change's verdict may rest.
+
+        Streaks on more than a quarter of the `machines` are a bad day, such as a red main, and are forgotten.
+        """
+        found = [machine for machine, streak in self._streaks.items() if streak >= DOUBTFUL_STREAK]
+        if len(found) <= max(1, machines // 4):
+            return found
+        self._streaks.clear()
+        return []
 
     def passed(self, machines: Iterable[str]) -> None:
         """Every shard of a build passed on these."""

@@ -169,7 +169,8 @@ class Scheduler:
             self._deferred.clear()
 
     def _shunned(self, dispatch: Dispatch) -> set[str]:
-        return {*dispatch.avoid, *(self._health.doubtful() if dispatch.attempt > 1 else ())}
+        doubtful = self._health.doubtful(self.roster.live_machines) if dispatch.attempt > 1 else ()
+        return {*dispatch.avoid, *doubtful}
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request
