@@ -29,3 +29,10 @@ build's retry lands there too. A retry therefore shuns any machine that spoiled 
 
 Scores and quarantines are in the leader's memory. After a failover a bad machine costs a few builds again. A
 machine that spoils under about 40% of its builds is rarely caught.
+
+## A red main made every machine doubtful
+
+Retries stay off machines with three failures in a row. On 250 real machines, a red main gave nearly all of them such a streak.
+Under `squash` every other build is a second try, and the queue is served in order, so 350 builds waited while 25 ran. It took
+150 s, over four runs, for passes to clear the machines one by one. The quarantine had been designed against exactly this, and the
+simpler rule beside it had not. Now streaks on more than a quarter of the machines are forgotten.
