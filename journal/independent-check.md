@@ -39,13 +39,32 @@ killed; the cell killed; workers frozen or wiped.
 | 4 | squash | yes | 272 | 251 | 19 | 2 | 6 | 0 |
 | 5 | merge | yes | 304 | 286 | 15 | 3 | 5 | 0 |
 
+On 256 machines: TLS, etcd, `scouted`, 3,000 workers with real checkouts, 4 shards of 30 s, 6 changes a second for 240 or
+300 s. The faults included one-way partitions, a killed or frozen leader, about 20 s without a quorum, a gate machine
+replaced by an empty one, and power loss on all three gate machines and on 25 worker machines.
+
+| run | commit | seed | method | changes | merged | failed | withdrawn | leaders' terms | breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `13d280f` | 31 | merge | 1,788 | 1,629 | 115 | 44 | 5 | 0 |
+| 2 | `13d280f` | 32 | squash | 1,496 | 1,364 | 98 | 34 | 4 | 0 |
+| 3 | `b1d1159` | 32 | squash | 1,495 | 1,363 | 99 | 33 | 6 | 0 |
+
+The outside pushes, the pause and the faults hold main still for much of a run. In run 1, 1,130 of 1,597 landings came
+after the last fault. So run 3 also killed and froze the leader while the backlog landed. No run took away so many
+workers that merging had to pause, so that half of promise 5 was not put to the test.
+
 ## Findings
 
 - **`covers` lags behind an outside push.** A change made on top of a push that the gate had not yet seen listed that
   push's commit, and dropped it later. The first check wanted `covers` never to change, which nothing promises. Its
   replacement tests every reply, not just the last, but does allow this lag: a commit of main may be listed until
   `status` has shown that commit. The API page now says so.
-- **`promote --urgent` during a pause** answered "waiting for the pause to end", and then landed at once.
+- **`promote --urgent` during a pause** answered "waiting for the pause to end", and then landed at once. Fixed.
+- **A leader that was silently cut off from the origin** kept its place and showed no pause. In run 1, a cut of 13 s
+  stopped acknowledgements for 20 s. `b1d1159` has such a leader make way.
+- **Builds hardly started after a red main** in run 2, as retries shunned nearly every machine. No check saw it, since
+  none bounds speed: it showed in the gate's own figures. With the fix, the same seed drained in 503 s, not 599 s.
+- **One good change was failed**, in run 3. Three builds of its exact tree each flaked. The promises allow that.
 
 ## Tests that their authors had changed
 
