@@ -150,7 +150,9 @@ class FaultPlayer:
             if name == "git" and not copies:
                 await asyncio.to_thread(_refill_origin, Git(disk))
                 continue
-            await asyncio.to_thread(shutil.rmtree, disk)
+            # Moved aside first: a child that was born during the kill may still be writing there.
+            lost = disk.rename(disk.with_name(f"{disk.name}.lost-{time.monotonic_ns()}"))
+            await asyncio.to_thread(shutil.rmtree, lost, ignore_errors=True)
             if copies:
                 (copies / name).rename(disk)
             disk.mkdir(exist_ok=True)
