@@ -74,3 +74,4 @@ workers that merging had to pause, so that half of promise 5 was not put to the 
 | The "no build restarts" tests ignore builds of bare main | For changes' builds, yes. But bare main could have restarted any number of times. | `change_runs` now allows one run of it. |
 | `ref: "main:refs/heads/other"` is no longer expected to be refused | No: it was dropped with nothing in its place. Accepting it is right, as `ref` is only shown. | A test approves with it, and checks that it stays text and makes no ref. |
 | The Gitea tests wait until Gitea has noticed the first push | Yes. It is set-up, before any gate runs. The same commit added an assertion. | Nothing |
+| The wipe and rewind faults move a disk aside before deleting it | Yes. The node still restarts on an empty or old directory. Only errors in deleting the discarded copy are ignored. | Nothing |
