@@ -45,3 +45,7 @@ this change alone is not known.
 A leader that keeps the store but loses the origin or all cells would have paused the gate for as long as the cut lasted.
 Resigning on a timer would change leaders again and again whenever the origin is down for everyone. So it asks the standbys
 whether they reach both, and resigns only for one that does.
+
+The first version waited for git to report an error. The independent check then cut a leader off silently, and for the 13 s of the
+cut nothing happened, since git's timeout is 60 s. A talk with the origin that lasts 5 s now counts as trouble too. With a 30 s cut,
+the leader made way 11 to 14 s after it began.
