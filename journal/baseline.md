@@ -1,0 +1,95 @@
+# The baseline
+
+The baseline is **`918730aad388c88f3446c2e45d284f1d068dfc6d`**: the first commit that has the whole plain queue, end to
+end on a real cluster, and none of the test failures below. `scouted` was built in parallel and was already the
+default there, so `--policy classic` gives the plain design.
+
+## Why it is the first
+
+Every feature was in by `c4d7985`, which added the test with a real project's suite as the job. A clean `.ci/run` took
+longer. Commits before `0ec03c5` fail lint or tests. These were tried, on a busy 32-core machine:
+
+| commit | `.ci/run` | cause | fixed in |
+| --- | --- | --- | --- |
+| `0ec03c5` | 2 of 977 fail | Pins outlived a frozen leader. | probably `034dcdc` |
+| `24e7502` | 3 of 978 fail, 1 error | That again; the next two rows; a race in the lab's `rewind` fault. | `7f38b77` is meant for the last |
+| `c4d7985` | 1 of 979 fails | `up` reported a mistyped origin without its name. | `128cf39` |
+| `128cf39` | 988 pass, 1 error, in both of two runs | A test saw the ref that the leader's check of the host made and deleted. | `918730a` |
+| `918730a` | not yet seen to end | | |
+
+The first guess, that `24e7502` fixed the pins, was wrong. The last error is a race, and two of the runs missed it. So
+a commit between `128cf39` and `918730a` may pass by luck. None was tried.
+
+## Its figures
+
+Seeds 4101, 4102 and 4103, in that order. Waits are in the workload's minutes.
+
+`tollgate bench smoke --store etcd --policy classic --seed N`, with three coordinators: 34, 31 and 41 changes all
+ended, with **0 violations and 0 leaked workers** in each run. The p50 waits were 44, 106 and 43.
+
+`tollgate sim peak --policy P --seed N`, all with 0 violations and 0 leaked workers:
+
+| policy | verdicts an hour | wait p50 | wait p99 | runs per change | wrongly failed |
+| --- | --- | --- | --- | --- | --- |
+| `classic` | 39.5, 34.1, 33.7 | 1,343, 1,379, 1,821 | 2,734, 3,337, 3,203 | 1.41, 1.61, 1.64 | 1.6-1.7% |
+| `classic`, failures show at a run's end | 26.7, 25.2, 23.7 | 2,239, 1,987, 2,692 | 4,231, 4,579, 4,720 | 2.34, 2.37, 2.38 | 1.2-1.7% |
+| `wide` | 89, 81, 78 | 456, 593, 661 | 1,019, 1,194, 1,195 | 10.3, 11.9, 11.9 | 0-0.05% |
+| `scouted` | 291, 302, 287 (keeps up) | 57, 59, 61 | 76, 69, 88 | 2.02, 1.96, 2.10 | 0 |
+
+The brief's paper model gives `classic` 24-27 verdicts an hour (not my figure), and we get 34-40. Here the first
+failed shard cuts the chain at once, on average half a run before the build would end. The second row tests that: the
+same files from `tollgate workload`, with `flake_at` and each defect's `at` set to 1. Verdicts and waits then come close to the
+model's. Runs per change do not (its figure is 1.3-1.4), so this may not be the only difference.
+
+## Early against late, on a real cluster
+
+This compares `c4d7985`, the first commit with every feature, with `6719472`, two commits before the baseline. It was
+run before the search above had ended. **The baseline itself has not been timed against a later commit.** The two ran
+alternately, on an idle 32-core machine (AMD EPYC, etcd 3.4.23), three times each. Every run is shown.
+
+The storm (`python benchmarks/storm.py storm`: 500,000 files, etcd, 3,000 workers, `classic`). Real seconds.
+
+| | `c4d7985`, runs 1, 2, 3 | `6719472`, runs 1, 2, 3 |
+| --- | --- | --- |
+| 297 builds stopped, 1,188 workers free | 0.068, 0.085, 0.067 | 0.076, 0.079, 0.074 |
+| 297 replacements running | 1.09, 1.33, 1.48 | 1.95, 1.66, 1.76 |
+| merges for them | 297 each | 297 each |
+| 300 approvals at once, all acknowledged | 2.46, 2.24, 2.22 | 2.19, 2.23, 2.17 |
+| acknowledgement p99, 90 approvals around the storm | 0.58, 1.87, 2.27 | 0.58, 0.53, 0.51 |
+| last pass to main, p50 | 1.07, 1.17, 1.07 | 1.00, 1.05, 1.01 |
+| last pass to main, p99 | 1.44, 1.57, 1.42 | 1.38, 1.52, 1.42 |
+| first 1,200 shards running, from empty caches | 10.6, 8.2, 7.8 | 8.0, 8.1, 7.7 |
+| leader and its children, mean cores | 0.23, 0.23, 0.23 | 0.31, 0.30, 0.30 |
+| the same, busiest 5 s | 0.91, 0.94, 0.84 | 1.34, 1.29, 1.30 |
+| the same, MiB at most | 132, 140, 166 | 165, 139, 159 |
+| wait p50, minutes | 1.19, 1.20, 1.20 | 1.20, 1.20, 1.20 |
+| runs per change | 1.51 each | 1.51 each |
+
+The first 45 minutes of `peak`, seed 4107 (239 changes, 40,000 files, etcd, 3,000 workers, `scouted`, `--speed 60`).
+
+| | `c4d7985`, runs 1, 2, 3 | `6719472`, runs 1, 2, 3 |
+| --- | --- | --- |
+| wait p50, minutes | 59.1, 59.0, 61.5 | 61.1, 61.9, 61.4 |
+| wait p95, minutes | 64.5, 64.5, 64.8 | 74.9, 74.9, 75.1 |
+| longest wait, minutes | 65.5, 65.5, 67.6 | 77.6, 77.6, 77.8 |
+| runs per change | 1.99, 2.00, 1.93 | 2.32, 2.32, 2.34 |
+| acknowledgement p99, s | 0.47, 0.48, 0.70 | 0.40, 0.42, 0.43 |
+| last pass to main p99, s | 0.35, 0.48, 0.49 | 0.41, 0.51, 0.42 |
+| largest storm, builds stopped | 80, 80, 32 | 175, 155, 174 |
+| their workers free, s | 0.031, 0.028, 0.022 | 0.050, 0.041, 0.048 |
+| their replacements running, s | 0.78, 0.74, 2.27 | 0.84, 0.47, 0.96 |
+| leader and its children, mean cores | 0.36, 0.38, 0.40 | 0.44, 0.48, 0.47 |
+| the same, busiest 5 s | 1.11, 1.11, 1.25 | 1.29, 1.39, 1.43 |
+
+All twelve runs ended with 0 violations, 0 leaked workers, 0 lost builds and no change wrongly failed.
+
+To repeat the second: `tollgate workload peak full.jsonl --seed 4107`, keep the header and the lines with `at` under
+2700 as `cut.jsonl`, then `tollgate bench cut.jsonl --speed 60 --store etcd --json`.
+
+- Both commits free a storm's workers in under 0.1 s, and have them running again in under 2 s.
+- Both miss the 1 s target from last pass to main in the storm, where some 300 builds pass together. Both meet it on `peak`.
+- The later commit keeps acknowledgements around the storm under 1 s. The earlier one missed that in two runs of three.
+- The later commit is slower to restart a storm (median 1.76 s against 1.33 s), and its leader uses 20-35% more CPU.
+- It also waits longer on this cut of `peak`, and costs 17% more runs. The simulator gives the same longer tail, and has it from
+  `128cf39` on, so it comes from the policy. Over the whole of seeds 4101-4103 its simulated p99 is no worse:
+  76, 69 and 88 minutes against 96, 69 and 132.
