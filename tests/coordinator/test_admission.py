@@ -179,3 +179,17 @@ async def test_two_new_commits_in_one_batch_cannot_share_a_key(site):
     await site.elect()
     first, second = await at_once(site, *(request(site.host.change(name), "key") for name in "AB"))
     assert (first[0].id, type(second)) == (1, Conflict)
+
+
+async def test_an_approval_is_compared_with_main_as_it_is_now(site):
+    await site.elect()
+    await site.ask(lambda desk: desk.changes())
+    for name in "ABC":
+        pushed = site.host.change(name, site.host.main)
+        child = site.host.change(f"{name}-child", pushed)
+        site.host.set_main(pushed)
+
+        refusal, (change, _) = await at_once(site, request(pushed), request(child))
+
+        assert isinstance(refusal, Conflict)
+        assert change.covers == (child,)

@@ -9,6 +9,7 @@ import msgspec
 from tollgate.coordinator.archive import Archive
 from tollgate.coordinator.assembler import Assembler
 from tollgate.coordinator.engine import Engine
+from tollgate.coordinator.lander import Lander
 from tollgate.coordinator.takeover import STRAY
 from tollgate.core.model import Approval, Change
 from tollgate.core.requests import same_approval
@@ -30,6 +31,8 @@ class _Applicant:
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     parent: Change | None = None
+    # Why it can't be compared with the origin's main. A repeat is answered all the same.
+    obstacle: TollgateError | None = None
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -66,11 +69,11 @@ class Admission:
         origin: Origin,
         assembler: Assembler,
         pins: dict[int, list[str]],
-        main_turn: asyncio.Lock,
+        lander: Lander,
     ) -> None:
         self._engine, self._state, self._requests = engine, engine.state, engine.gate.requests
         self._archive, self._mirror, self._origin, self._assembler = archive, mirror, origin, assembler
-        self._pins, self._main_turn = pins, main_turn
+        self._pins, self._lander = pins, lander
         self._to_fetch, self._to_admit = _Line(), _Line()
         self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
@@ -95,20 +98,29 @@ class Admission:
                 applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
 
     async def _keep_fetching(self) -> None:
-        """Gets the next batch's commits while the last one is pinned. Admitting finds any error again."""
+        """Gets the next batch's commits while the last one is pinned, and makes sure of main."""
         while True:
             batch = await self._to_fetch.take()
-            if not self._engine.gate.brakes.origin_down:
-                with contextlib.suppress(TollgateError):
-                    await self._mirror.fetch(each.request.commit for each in batch)
+            try:
+                if why := self._engine.gate.brakes.origin_down:
+                    raise Unavailable(why)
+                await asyncio.gather(self._lander.confirm_main(), self._prefetch(batch))
+            except TollgateError as error:
+                for applicant in batch:
+                    applicant.obstacle = error
             self._to_admit.join(batch)
+
+    async def _prefetch(self, batch: list[_Applicant]) -> None:
+        # Admitting finds any error again.
+        with contextlib.suppress(TollgateError):
+            await self._mirror.fetch(each.request.commit for each in batch)
 
     async def _keep_admitting(self) -> None:
         while True:
             batch = await self._to_admit.take()
             while batch := [each for each in batch if not each.answer.done()]:
                 try:
-                    async with self._main_turn:
+                    async with self._lander.main_turn:
                         await self._admit(batch)
                 except TollgateError as error:
                     for applicant in batch:
@@ -153,6 +165,8 @@ class Admission:
                     raise TollgateError(f"`after` names change {request.after}, which does not exist")
                 elif change := self._requests.repeat(self._engine.now(), request.commit, request.key):
                     applicant.accept(change, created=False)
+                elif applicant.obstacle:
+                    raise applicant.obstacle
             except TollgateError as error:
                 applicant.refuse(error)
             applicant.parent = parents.get(request.after or 0)

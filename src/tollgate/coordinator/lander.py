@@ -20,6 +20,7 @@ log = structlog.get_logger()
 
 RETRY_SECONDS = 0.5
 STUCK_SECONDS = 4.0
+CONFIRM_SECONDS, CONFIRM_POLL_SECONDS = 30.0, 0.02
 UNPIN_RETRY_SECONDS = 60.0
 # Late pins are looked for this long into a term, and then ever more rarely.
 FIRST_SWEEP_SECONDS = 15.0
@@ -45,6 +46,7 @@ class Lander:
         self._due = asyncio.Event()
         self._to_push: Landing | None = None
         self._unpin_at = 0.0
+        self._reads = self._last_heeded_read = 0
         self._turn_began = time.monotonic()
         self._began, self._sweep_after = time.monotonic(), FIRST_SWEEP_SECONDS
 
@@ -91,7 +93,19 @@ class Lander:
                 await self._sweep()
                 await self._unpin_ended()
 
+    async def confirm_main(self) -> None:
+        """Returns once the gate knows of every push to main that was made before the call."""
+        before = self._state.main
+        tip = await self._mirror.peek_main()
+        reads, deadline = self._reads, time.monotonic() + CONFIRM_SECONDS
+        while tip not in (before, self._state.main) and self._last_heeded_read <= reads:
+            if time.monotonic() > deadline:
+                raise Unavailable("main has moved, and is being read: try again")
+            self._due.set()
+            await asyncio.sleep(CONFIRM_POLL_SECONDS)
+
     async def _read(self) -> None:
+        self._reads += 1
         main = await self._origin.read_main()
         if main.commit == self._state.main:
             self._report(main, [], {})
@@ -114,6 +128,7 @@ class Lander:
         self._gate.main_read(self._engine.now(), main.commit, main.tree, arrived, covers)
         if main.commit == self._state.main:
             self._assembler.set_main(main)
+            self._last_heeded_read = self._reads
         self._engine.step()
 
     async def _land(self, landing: Landing) -> None:

@@ -103,7 +103,7 @@ class Leader:
         self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover)
         archive = Archive(store, state)
         self._admission = Admission(
-            engine, archive, mirror, origin, self._assembler, self._takeover.pins, self._lander.main_turn
+            engine, archive, mirror, origin, self._assembler, self._takeover.pins, self._lander
         )
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._metrics = premises.metrics

@@ -131,6 +131,15 @@ class Mirror:
                 await self._fetch("--prune", "origin", *refspecs)
             return await self._current_main()
 
+    async def peek_main(self) -> str | None:
+        """The origin's main right now. It fetches nothing and waits for nothing."""
+        try:
+            listing = await self._talk(self._fetched, ("ls-remote", "--heads", "origin", self.branch), {})
+        except GitFailed as error:
+            raise OriginDown(f"can't read the origin: {error}") from None
+        refs = {name: commit for commit, name in map(bytes.split, listing.splitlines())}
+        return refs.get(self.branch.encode(), b"").decode() or None
+
     def note_landing(self, main: str, fence: str) -> None:
         """The origin has taken these from us, so the next `refresh` can copy them instead of fetching."""
         self._pushed = {self.branch: main, FENCE: fence}
@@ -217,10 +226,10 @@ class Mirror:
 
     async def _talk(
         self, git_dir: Path, command: Sequence[str], settings: Mapping[str, str], extra_seconds: float = 0
-    ) -> None:
+    ) -> bytes:
         env = environment({**_SETTINGS, "remote.origin.url": self.repo.url, **settings}, remote=True)
         try:
-            await git(git_dir, *command, env=env, timeout=self.repo.timeout_seconds + extra_seconds)
+            return await git(git_dir, *command, env=env, timeout=self.repo.timeout_seconds + extra_seconds)
         except GitFailed as error:
             if _LOCAL_TROUBLE.search(str(error)):
                 await self.repair()
