@@ -15,7 +15,7 @@ longer. Commits before `0ec03c5` fail lint or tests. These were tried, on a busy
 | `24e7502` | 3 of 978 fail, 1 error | That again; the next two rows; a race in the lab's `rewind` fault. | `7f38b77` is meant for the last |
 | `c4d7985` | 1 of 979 fails | `up` reported a mistyped origin without its name. | `128cf39` |
 | `128cf39` | 988 pass, 1 error, in both of two runs | A test saw the ref that the leader's check of the host made and deleted. | `918730a` |
-| `918730a` | not yet seen to end | | |
+| `918730a` | all 1,117 pass, at the first try | | |
 
 The first guess, that `24e7502` fixed the pins, was wrong. The last error is a race, and two of the runs missed it. So
 a commit between `128cf39` and `918730a` may pass by luck. None was tried.
