@@ -93,3 +93,18 @@ To repeat the second: `tollgate workload peak full.jsonl --seed 4107`, keep the 
 - It also waits longer on this cut of `peak`, and costs 17% more runs. The simulator gives the same longer tail, and has it from
   `128cf39` on, so it comes from the policy. Over the whole of seeds 4101-4103 its simulated p99 is no worse:
   76, 69 and 88 minutes against 96, 69 and 132.
+
+## The baseline against `1249774`
+
+`tollgate bench smoke --seed 5201 --speed 600`, alternately, on an idle 32-core machine. Every run had 0 violations and 0 leaked workers.
+
+| | baseline, runs 1, 2, 3 | `1249774`, runs 1, 2, 3 |
+| --- | --- | --- |
+| Wait p50, minutes | 45.6, 46.2, 48.6 | 45.0, 49.4, 48.8 |
+| Wait p99, minutes | 70.4, 72.6, 72.3 | 71.9, 72.5, 71.6 |
+| Runs per change | 1.41, 1.43, 1.36 | 1.45, 1.39, 1.40 |
+| Acknowledgement p99, s | 0.28, 0.27, 0.26 | 0.29, 0.25, 0.29 |
+| Last pass to main p99, s | 0.22, 0.22, 0.26 | 0.23, 0.22, 0.23 |
+
+No difference shows. The speed work came before the baseline, and only fixes came after it. One of them adds a read of the origin to
+each batch of approvals, at no cost that this small workload can show.

@@ -49,6 +49,11 @@ replaced by an empty one, and power loss on all three gate machines and on 25 wo
 | 2 | `13d280f` | 32 | squash | 1,496 | 1,364 | 98 | 34 | 4 | 0 |
 | 3 | `b1d1159` | 32 | squash | 1,495 | 1,363 | 99 | 33 | 6 | 0 |
 | 4 | `b1d1159` | 47 | merge | 1,416 | 1,308 | 82 | 26 | 5 | 1 change, in 3 checks: see below |
+| 5 | `1249774` | 47 | merge | 1,415 | 1,307 | 82 | 26 | 6 | 0 |
+| 6 | `1249774` | 58 | squash | 723 | 658 | 47 | 18 | 5 | 0 |
+
+Runs 5 and 6 followed the last fix, with the same checker, on 20 larger machines with 3,010 workers. Run 5 repeated run 4's seed and
+faults. Run 6 sent approvals for 120 s, and had no one-way partition and no replaced machine.
 
 The outside pushes, the pause and the faults hold main still for much of a run. In run 1, 1,130 of 1,597 landings came
 after the last fault. So run 3 also killed and froze the leader while the backlog landed. No run took away so many
@@ -56,15 +61,15 @@ workers that merging had to pause, so that half of promise 5 was not put to the 
 
 ## Findings
 
-- **A commit that was already in main got 201, not 409. Not fixed.** In run 4, a client approved main's tip 30 ms after an
-  outside push had put it there. Admission judges by the last poll of main. The change ended as merged 63 ms after its
+- **A commit that was already in main got 201, not 409.** In run 4, a client approved main's tip 30 ms after an
+  outside push had put it there. Admission judged by the last poll of main. The change ended as merged 63 ms after its
   approval, said that it came from outside, and nothing was pushed for it. So the five promises held, but the API's
-  contract did not. `answers`, `covers` and `merged_once` fail on that run, and were left as they are. Reading main with
-  each batch's fetch should cure this and the next finding.
+  contract did not. `answers`, `covers` and `merged_once` fail on that run, and were left as they are. Since `1249774`
+  admission reads the origin's main with each batch's fetch, which cures this and the next finding.
 - **`covers` lags behind an outside push.** A change made on top of a push that the gate had not yet seen listed that
   push's commit, and dropped it later. The first check wanted `covers` never to change, which nothing promises. Its
   replacement tests every reply, not just the last, but does allow this lag: a commit of main may be listed until
-  `status` has shown that commit. The API page now says so.
+  `status` has shown that commit. With the fix, that allowance could go.
 - **`promote --urgent` during a pause** answered "waiting for the pause to end", and then landed at once. Fixed.
 - **A leader that was silently cut off from the origin** kept its place and showed no pause. In run 1, a cut of 13 s
   stopped acknowledgements for 20 s. Since `b1d1159` such a leader makes way: in run 4, a cut of 32 s
