@@ -51,7 +51,7 @@ def coordinator(config_file: Path, name: str, folder: Path) -> None:
 @name_option
 @dir_option
 def cell(config_file: Path, name: str, folder: Path) -> None:
-    """Run a cell, which places builds on up to about 500 workers and caches packs for them."""
+    """Run a cell, which links up to about 500 workers to the leader and caches packs for them."""
     from tollgate.cell.main import run_cell
 
     config = load_config(config_file)
