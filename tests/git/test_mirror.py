@@ -6,7 +6,7 @@ import pytest
 
 from tests.git.rig import damage, full_disk
 from tollgate.errors import Conflict, TollgateError
-from tollgate.git import mirror as mirror_module
+from tollgate.git import upkeep
 from tollgate.git.command import GitFailed, summarize
 from tollgate.git.inspection import Inspected
 from tollgate.git.mirror import OriginDown
@@ -179,7 +179,7 @@ async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
 
 
 async def test_old_merges_are_dropped_without_fetching_anything_again(host, leader, monkeypatch):
-    monkeypatch.setattr(mirror_module, "MOST_WORK_BYTES", -1)
+    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
     commit = host.change("a")
     merged, generation = await leader.merged(host.first, commit), leader.mirror.generation
     await leader.mirror.tidy()
@@ -189,8 +189,8 @@ async def test_old_merges_are_dropped_without_fetching_anything_again(host, lead
 
 
 async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch):
-    monkeypatch.setattr(mirror_module, "MOST_PACKS", 2)
-    monkeypatch.setattr(mirror_module, "MOST_LOOSE", -1)
+    monkeypatch.setattr(upkeep, "MOST_PACKS", 2)
+    monkeypatch.setattr(upkeep, "MOST_LOOSE", -1)
     onto = host.first
     for name in "abcdef":
         onto = (await leader.merged(onto, host.change(name))).commit

@@ -7,39 +7,27 @@ approved. `work` borrows those objects, and adds the gate's own merges.
 import asyncio
 import contextlib
 import re
-import secrets
 import shlex
-import shutil
 import sys
-import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
-import structlog
 from msgspec import Struct
 
 from tollgate.config import Repo
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.git import history
-from tollgate.git.command import GitFailed, environment, git, init_bare, lock_files
+from tollgate.git.command import GitFailed, environment, git, lock_files
 from tollgate.git.inspection import Inspected, covered, inspect
-from tollgate.git.objects import Objects
-
-log = structlog.get_logger()
+from tollgate.git.upkeep import Upkeep
 
 FENCE = "refs/tollgate/fence"
 PINS = "refs/tollgate/pins/"
-TIDY_SECONDS = 20.0
 ARRIVAL_POLL_SECONDS = 0.01
 # A host may run hooks for each ref of a push, in silence. Gitea takes about 0.2 s.
 SECONDS_A_REF = 0.5
-MOST_PACKS = 30
-# Of the 256 directories of loose objects, in one.
-MOST_LOOSE = 20
 MOST_FETCHED_AT_ONCE = 500
-# Past this, all speculative merges are dropped, and the leader makes the live ones again.
-MOST_WORK_BYTES = 2**28
 
 _SETTINGS = {
     # One pack a fetch, which appears whole or not at all. So a commit that is here has all its files.
@@ -77,33 +65,19 @@ class Mirror:
     def __init__(self, folder: Path, repo: Repo) -> None:
         self.repo = repo
         self.branch = f"refs/heads/{repo.branch}"
-        self._fetched = folder.absolute() / "fetched.git"
-        self.git_dir = folder.absolute() / "work.git"
-        self.scratch = self.git_dir / "scratch"
-        self.objects = Objects(self.git_dir, repo)
-        self._from_origin = Objects(self._fetched, repo)
-        # Rises whenever the speculative commits are dropped.
-        self.generation = 0
+        self.upkeep = upkeep = Upkeep(folder, repo)
+        self.git_dir, self.scratch, self.objects = upkeep.git_dir, upkeep.scratch, upkeep.objects
+        self.open, self.close, self.repair, self.tidy = upkeep.open, upkeep.close, upkeep.repair, upkeep.tidy
+        self._fetched, self._from_origin = upkeep.fetched, upkeep.from_origin
         self._refs_turn = asyncio.Lock()
-        self._tidy_turn = asyncio.Lock()
-        self._tidier: asyncio.Task[None] | None = None
-        self._sound_at = 0.0
         self._fetches = 0
         self._pushed: dict[str, str] = {}
         self._main: tuple[tuple[object, ...], Main] | None = None
 
-    async def open(self) -> None:
-        """Needs no origin. Drops the speculative merges of the last run."""
-        await self._start_over(self.git_dir)
-        self._remove_partial_packs()
-        for lock in lock_files(self._fetched):
-            lock.unlink(missing_ok=True)
-        self._tidier = asyncio.create_task(self._keep_tidy())
-
-    async def close(self) -> None:
-        if self._tidier:
-            self._tidier.cancel()
-            await asyncio.wait([self._tidier])
+    @property
+    def generation(self) -> int:
+        """Rises whenever the speculative commits are dropped."""
+        return self.upkeep.generation
 
     async def refresh(self, *, pins: bool = True) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
@@ -243,15 +217,10 @@ class Mirror:
             await self._talk(self._fetched, ("fetch", *options, *arguments), quiet)
         except GitFailed as error:
             if self._fetches == 1:
-                self._remove_partial_packs()
+                self.upkeep.remove_partial_packs()
             raise OriginDown(f"can't fetch from the origin: {error}") from None
         finally:
             self._fetches -= 1
-
-    def _remove_partial_packs(self) -> None:
-        """Git leaves one at each failed fetch, which would keep a full disk full."""
-        for partial in self._fetched.glob("objects/pack/tmp_*"):
-            partial.unlink(missing_ok=True)
 
     async def _fetch_commits(self, commits: list[str]) -> dict[str, TollgateError]:
         try:
@@ -307,69 +276,3 @@ class Mirror:
                 against = await history.for_main(self.git, self.objects, commit, fence)
             self._main = key, Main(commit, self.objects.tree_of(commit), against)
         return self._main[1]
-
-    def _lay_out(self) -> None:
-        self._reopen()
-        init_bare(self._fetched)
-        init_bare(self.git_dir, borrow_from=self._fetched)
-        self.scratch.mkdir(exist_ok=True)
-
-    def _reopen(self) -> None:
-        self.objects.reopen()
-        self._from_origin.reopen()
-
-    async def repair(self) -> None:
-        """Starts again from nothing if git finds damage. The next `refresh` fills the mirror."""
-        asked_at = time.monotonic()
-        async with self._tidy_turn:
-            if self._sound_at > asked_at:
-                return
-            try:
-                await git(self._fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
-                await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
-            except GitFailed as error:
-                if error.exit_status is None:
-                    raise
-                log.warning("rebuilding a damaged mirror", found=str(error)[:300])
-                with contextlib.suppress(OSError):
-                    await self._start_over(self.git_dir, self._fetched)
-            self._sound_at = time.monotonic()
-            self.objects.suspect = self._from_origin.suspect = False
-
-    async def _start_over(self, *git_dirs: Path) -> None:
-        """Empties them in one step, so that nothing reads a repository that is half deleted."""
-        self.generation += 1
-        try:
-            for git_dir in filter(Path.exists, git_dirs):
-                git_dir.rename(git_dir.with_name(f"discarded-{secrets.token_hex(4)}"))
-            self._lay_out()
-        finally:
-            for discarded in list(self.git_dir.parent.glob("discarded-*")):
-                await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
-
-    async def _keep_tidy(self) -> None:
-        while True:
-            await asyncio.sleep(TIDY_SECONDS)
-            try:
-                await self.tidy()
-            except (GitFailed, OSError) as error:
-                log.warning("can't repack the mirror", error=str(error))
-
-    async def tidy(self) -> None:
-        """Gathers small packs and loose objects. Nothing fetched is dropped: queued commits have no ref."""
-        async with self._tidy_turn:
-            if (
-                sum(pack.stat().st_size for pack in self.git_dir.glob("objects/pack/*.pack"))
-                > MOST_WORK_BYTES
-            ):
-                await self._start_over(self.git_dir)
-            for git_dir in (self._fetched, self.git_dir):
-                packs, loose = (list(git_dir.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
-                if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
-                    # A fetch that was stopped early leaves its pack marked as in use.
-                    for mark in git_dir.glob("objects/pack/*.keep"):
-                        mark.unlink(missing_ok=True)
-                    await git(git_dir, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
-                    self._reopen()
-                    if git_dir == self._fetched:
-                        await git(git_dir, "commit-graph", "write", "--reachable", "--split")
