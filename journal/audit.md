@@ -41,3 +41,4 @@ silent would let an audit of nothing look like a clean one.
   log along. A line counts as missing only if the log runs from before the build to a later one with no restart between.
 - **Reading the origin once.** A landing during the audit would then be on record and not in git, or the reverse. The
   origin is read before and after the record: the first must be explained by it, and the second must hold all of it.
+  The first read is only main's id. A copy before and a fetch after walked every pin twice.

@@ -72,11 +72,28 @@ async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:
         after = page[-1]["index"]
 
 
+async def read_live(client: Client, origin: str, branch: str, scratch: Path) -> Evidence:
+    """The gate keeps working meanwhile, so main is read before the record, and the origin copied after it."""
+    ref = f"refs/heads/{branch}"
+    heads = Git.create(scratch / "empty").lines("ls-remote", "--heads", "--", _located(origin), ref)
+    events = [event async for page in read_events(client, 0) for event in page]
+    git = copy_origin(origin, scratch)
+    main = tip(git, branch)
+    earlier_main = next((head.split()[0] for head in heads if head.split()[1] == ref), main)
+    if earlier_main != main and git.attempt("cat-file", "-e", earlier_main).returncode:
+        raise TollgateError(f"someone rewound {branch} during the audit: run it again")
+    return Evidence(events, git, main, earlier_main)
+
+
 def copy_origin(origin: str, folder: Path) -> Git:
     """`origin` is a URL, or the path of a repository or a bundle."""
-    origin = str(Path(origin).resolve()) if Path(origin).exists() else origin
-    Git.create(folder / "empty").run("clone", "--quiet", "--mirror", "--", origin, str(folder / "origin.git"))
-    return Git(folder / "origin.git")
+    copy = folder / "origin.git"
+    Git.create(folder / "empty").run("clone", "--quiet", "--mirror", "--", _located(origin), str(copy))
+    return Git(copy)
+
+
+def _located(origin: str) -> str:
+    return str(Path(origin).resolve()) if Path(origin).exists() else origin
 
 
 def tip(git: Git, branch: str) -> str:

@@ -21,7 +21,9 @@ class GitChecks:
         self._require = findings.require
         self._skip = findings.skip
         self._line = origin.line(evidence.main, history.first_main or evidence.main)
-        self._approved = origin.present(filter(None, map(history.commit_of, history.changes)))
+        # Only an ending is checked against its commit, so a long queue costs nothing here.
+        ended = (id for id, change in history.changes.items() if change.state != "queued")
+        self._approved = origin.present(filter(None, map(history.commit_of, ended)))
         # The index of the last record that found main without what it had held before.
         self._rewound_at = max(
             (index for index, was, now in history.outside_moves if was and not origin.holds(now, was)),

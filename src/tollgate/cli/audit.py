@@ -49,7 +49,7 @@ def audit(
         if run:
             seen = evidence.load_saved(run, Path(scratch), branch or "main")
         else:
-            seen = _read_live(find_gate(folder), repo, branch, Path(scratch))
+            seen = asyncio.run(_read_live(find_gate(folder), repo, branch, Path(scratch)))
         logs = [*worker_logs, *([folder / "nodes"] if folder else [])]
         seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
         show(f"checking {len(seen.events)} records")
@@ -78,7 +78,7 @@ def print_findings(findings: Findings) -> None:
         say(f"and {len(findings.breaches) - MOST_SHOWN} more: --json lists them all")
 
 
-def _read_live(gate: Gate, repo: str | None, branch: str | None, scratch: Path) -> Evidence:
+async def _read_live(gate: Gate, repo: str | None, branch: str | None, scratch: Path) -> Evidence:
     if gate.folder:
         configured = load_config(gate.folder / CONFIG_FILE).repo
         repo, branch = repo or configured.url, branch or configured.branch
@@ -86,14 +86,5 @@ def _read_live(gate: Gate, repo: str | None, branch: str | None, scratch: Path) 
         raise TollgateError(
             "which origin? Give --repo, so that the audit need not take the gate's word for it"
         )
-
-    async def read_record() -> list[evidence.Event]:
-        async with gate.client() as client:
-            return [event async for page in evidence.read_events(client, 0) for event in page]
-
-    # The gate keeps working meanwhile, so the origin is read both before and after the record.
-    git = evidence.copy_origin(repo, scratch)
-    earlier_main = evidence.tip(git, branch or "main")
-    events = asyncio.run(read_record())
-    git.run("fetch", "--quiet", "origin")
-    return Evidence(events, git, evidence.tip(git, branch or "main"), earlier_main)
+    async with gate.client() as client:
+        return await evidence.read_live(client, repo, branch or "main", scratch)

@@ -1,0 +1,60 @@
+"""An audit of a gate that keeps working while it is read."""
+
+from collections.abc import Callable
+
+import pytest
+
+from tests.audit.story import Story
+from tollgate.audit.checks import audit
+from tollgate.audit.evidence import Evidence, read_live
+from tollgate.errors import TollgateError
+
+
+class Record:
+    """Serves the story's record in one page. `before` and `after` happen around that moment."""
+
+    def __init__(self, story: Story, before: Callable[[], object], after: Callable[[], object]) -> None:
+        self.story, self.before, self.after = story, before, after
+
+    async def get(self, path: str, after: int, limit: int) -> dict:
+        if after:
+            return {"events": []}
+        self.before()
+        events = list(self.story.events)
+        self.after()
+        return {"events": events}
+
+
+@pytest.fixture
+def story(tmp_path) -> Story:
+    story = Story(tmp_path / "origin.git")
+    story.merge(story.approve())
+    return story
+
+
+async def read(story: Story, before=lambda: None, after=lambda: None) -> Evidence:
+    origin = story.git.folder
+    return await read_live(
+        Record(story, before, after), f"file://{origin}", "main", origin.parent / "scratch"
+    )
+
+
+async def test_landings_on_either_side_of_the_record_are_no_breach(story):
+    def land():
+        story.merge(story.approve())
+
+    earlier = story.main
+    seen = await read(story, land, land)
+    assert (seen.earlier_main, seen.main) == (earlier, story.main)
+    history, findings = audit(seen)
+    assert (len(history.merges), findings.checked["content"], findings.breaches) == (2, 2, [])
+
+
+async def test_a_landing_that_the_record_lacks_is_still_found(story):
+    story.forget("landing_intended", "landed")
+    assert [breach.check for breach in audit(await read(story))[1].breaches] == ["unexplained"]
+
+
+async def test_a_rewind_during_the_audit_is_named(story):
+    with pytest.raises(TollgateError, match="rewound main during the audit"):
+        await read(story, after=lambda: story.set_main(story.first))
