@@ -1,21 +1,26 @@
 """What the clients do. Each story runs in a thread of its own, so the stories overlap."""
 
+import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from verification.origin import Files, Origin
+from verification import library
+from verification.library import Files
+from verification.origin import Origin
 from verification.tape import now
 from verification.wire import Gate
 
 PAUSE_REASON = "verification"
+DENIED = (401, 403)
 PROJECTS = 150
+_reworkings = itertools.count()
 
 
 class Client:
     def __init__(self, name: str, gate: Gate, origin: Origin, acknowledged: set[int], options) -> None:
         self.name, self.gate, self.origin, self.acknowledged = name, gate, origin, acknowledged
-        self.run = options.job_seconds
+        self.run, self.job_timeout = options.job_seconds, options.job_timeout
         self.random = random.Random(f"{options.seed}/{name}")
         self.project = f"p{self.random.randrange(PROJECTS)}"
         self.shard = self.random.randrange(options.shards)
@@ -30,18 +35,18 @@ class Client:
 
     def approve(self, commit: str, key: str = "", expect=(200, 201), **fields) -> int | None:
         body = {"commit": commit, "key": key or f"review/{commit[:12]} é", **fields}
-        status, change = self.gate.settle("POST", "/v1/changes", body, expect=expect)
+        status, change = self.gate.settle("POST", "/v1/changes", body, expect=expect, right="approver")
         if status == 201:
-            self.origin.note_pins(change["id"])
+            self.origin.expect_pin(change["id"], commit)
         if status not in (200, 201):
             return None
         self.acknowledged.add(change["id"])
-        self.gate.once("GET", f"/v1/changes/{change['id']}")
+        self.gate.once("GET", f"/v1/changes/{change['id']}", right="viewer")
         return change["id"]
 
     def withdraw(self, change: int | None) -> None:
         if change:
-            self.gate.settle("DELETE", f"/v1/changes/{change}", expect=(200, 409))
+            self.gate.settle("DELETE", f"/v1/changes/{change}", expect=(200, 409), right="approver")
 
     def promote(self, change: int | None, urgent: bool = False) -> None:
         if change:
@@ -85,6 +90,27 @@ def conflict(client: Client) -> None:
     for text in ("ours", "theirs"):
         client.approve(client.commit({path: text}, base))
         client.wait(1)
+
+
+def rework(client: Client) -> None:
+    """Takes each pair in turn, and the next time round in the other order."""
+    number, base = next(_reworkings), client.origin.main()
+    lap, place = divmod(number, len(library.PAIRS))
+    for side, name in enumerate(library.PAIRS[place][:: -1 if lap % 2 else 1]):
+        files = library.reworkings(library.module(number), f"{client.name}-{side}")[name]
+        client.approve(client.commit(files, base))
+        client.wait(client.random.choice((0, 2)))
+
+
+def fix_up(client: Client) -> None:
+    first = client.commit()
+    client.withdraw(client.approve(first))
+    client.approve(client.commit(parent=first))
+
+
+def hanging(client: Client) -> None:
+    if client.job_timeout:
+        client.approve(client.commit(client.marker("hang")))
 
 
 def stack(client: Client) -> None:
@@ -131,7 +157,24 @@ def bad_requests(client: Client) -> None:
     client.approve(other[:12], expect=(400,))
     client.approve(f"{client.random.getrandbits(160):040x}", expect=(400,))
     client.approve(client.origin.main(), f"{client.name}/main", expect=(409,))
-    client.gate.settle("POST", "/v1/changes", {"commit": other, "key": other}, token="wrong", expect=(401,))
+    for right in ("none", "worker", "viewer"):
+        body = {"commit": other, "key": other}
+        client.gate.settle("POST", "/v1/changes", body, right=right, expect=DENIED)
+    client.gate.settle("GET", "/v1/machines", right="worker", expect=DENIED)
+    client.gate.settle("POST", "/v1/pause", {}, right="approver", expect=DENIED)
+    client.gate.settle("PUT", "/v1/machines/any/drain", right="approver", expect=DENIED)
+
+
+def refusal(client: Client) -> None:
+    client.origin.refuse_pushes(patience=4 * client.run, seconds=max(client.run / 3, 5))
+
+
+def drain(client: Client) -> None:
+    _, reply = client.gate.settle("GET", "/v1/machines", expect=(200,))
+    path = f"/v1/machines/{client.random.choice(reply['machines'])['name']}/drain"
+    client.gate.settle("PUT", path, expect=(200,))
+    time.sleep(6 * client.run)
+    client.gate.settle("DELETE", path, expect=(200,))
 
 
 def promotion(client: Client) -> None:
@@ -151,6 +194,11 @@ def freeze(client: Client) -> None:
 def outside_push(client: Client) -> None:
     """It leaves the tree as it was, so only the base tells the old builds from good ones."""
     client.origin.push_past_the_gate({}, [])
+    # Both come before the gate's next poll of main.
+    with ThreadPoolExecutor() as pool:
+        refused = pool.submit(client.approve, client.origin.main(), f"{client.name}/main", (409,))
+        client.approve(client.commit())
+        refused.result()
 
 
 def outside_merge(client: Client) -> None:
@@ -174,7 +222,9 @@ def red_main(client: Client) -> None:
 
 # (story, weight, the changes that it makes)
 EVERYDAY = [
-    (good, 78, 1),
+    (good, 70, 1),
+    (rework, 7, 2),
+    (fix_up, 0.5, 2),
     (two_commits, 3, 1),
     (broken, 2.5, 1),
     (pair, 0.6, 2),
@@ -185,5 +235,14 @@ EVERYDAY = [
     (withdrawal, 2, 1.3),
     (bad_requests, 1, 1),
 ]
-# Each of these rebuilds the whole chain, so it happens once: (story, the share of the run before it).
-RARE = [(promotion, 0.2), (outside_push, 0.35), (freeze, 0.5), (outside_merge, 0.8), (red_main, 0.97)]
+# Each of these holds up or rebuilds the chain, so it happens once: (story, the share of the run before it).
+RARE = [
+    (refusal, 0.02),
+    (drain, 0.1),
+    (promotion, 0.25),
+    (outside_push, 0.4),
+    (hanging, 0.45),
+    (freeze, 0.55),
+    (outside_merge, 0.8),
+    (red_main, 0.97),
+]

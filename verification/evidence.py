@@ -8,18 +8,19 @@ import gzip
 import json
 import re
 from collections import defaultdict
+from collections.abc import Callable
 from math import inf
 from pathlib import Path
 
 from verification import history
-from verification.history import Commit, Tree
+from verification.history import Commit, Merge, Tree
 from verification.tape import FORMAT
 from verification.wire import UNSETTLED
 
 Entry = dict
 
 
-def load(folder: Path) -> "Run":
+def load(folder: Path, scratch: Path) -> "Run":
     with gzip.open(folder / "record.jsonl.gz") as lines:
         record = [json.loads(line) for line in lines]
     if record[0]["format"] != FORMAT:
@@ -27,7 +28,8 @@ def load(folder: Path) -> "Run":
     outages = folder / "outages.jsonl"
     if outages.exists():
         record += [{"kind": "outage"} | json.loads(line) for line in outages.read_text().splitlines()]
-    return Run(record, history.read(folder / "main.bundle"))
+    main = history.History(folder / "main.bundle", scratch)
+    return Run(record, main.line, main.merge)
 
 
 def grouped(entries, key) -> defaultdict:
@@ -43,7 +45,7 @@ def target(call: Entry) -> int:
 
 
 class Run:
-    def __init__(self, record: list[Entry], line: list[Commit]) -> None:
+    def __init__(self, record: list[Entry], line: list[Commit], merge: Callable[[int, list[str]], Merge]):
         self.entries = grouped(record, lambda entry: entry["kind"])
         self.start, self.end = self.entries["start"][0], self.entries["end"][0]
         self._calls = grouped(
@@ -54,6 +56,7 @@ class Run:
         self.reports = grouped(self.entries["job"], lambda report: report["build"])
 
         self.approvals = self.calls("POST", "/v1/changes")
+        self._asked = grouped(self.approvals, lambda call: (call["body"]["commit"], call["body"]["key"]))
         self.acks = grouped(self.calls("POST", "/v1/changes", 200, 201), lambda call: call["reply"]["id"])
         self.withdrawals = grouped(self.calls("DELETE", "/v1/changes/ID", 200, *UNSETTLED), target)
         self.promotes = self.calls("POST", "/v1/changes/ID/promote", 200, *UNSETTLED)
@@ -64,7 +67,7 @@ class Run:
         self.build_views = grouped(self.calls("GET", "/v1/builds/ID", 200), target)
         self.builds = {build: calls[-1]["reply"] for build, calls in self.build_views.items()}
 
-        self.line = line
+        self.line, self.merge = line, merge
         self.index = {commit.id: index for index, commit in enumerate(line)}
         self.landings = [(i, commit) for i, commit in enumerate(line) if i and commit.id not in self.outside]
         # The index at which the gate landed each change.
@@ -81,6 +84,9 @@ class Run:
         for seen in self.entries["main"]:
             came += [(seen["since"], seen["at"])] * (self.index.get(seen["commit"], -1) + 1 - len(came))
         return came + [(inf, inf)] * (len(self.line) + 1 - len(came))
+
+    def outages(self, of: str) -> list[Entry]:
+        return [outage for outage in self.entries["outage"] if outage["of"] == of]
 
     def ended(self, state: str, *reasons: str) -> list[Entry]:
         changes = [change for change in self.changes.values() if change["state"] == state]
@@ -124,6 +130,10 @@ class Run:
     def acknowledged_at(self, change: int) -> float:
         return min(call["at"] for call in self.views[change])
 
+    def asked_at(self, change: Entry) -> float:
+        """When the first request that could have made the change was sent."""
+        return min((call["sent"] for call in self._asked[change["commit"], change["key"]]), default=0)
+
     def ending(self, change: int) -> tuple[float, float]:
         """The change ended between these two times."""
         views, final = self.views[change], self.changes[change]
@@ -133,7 +143,7 @@ class Run:
         if final["state"] == "withdrawn":
             before += [call["sent"] for call in self.withdrawals[change][:1]]
         if final["state"] == "failed":
-            before += [report["at"] for report in self.results(final["build"], "fail", "flake")[:1]]
+            before += [report["at"] for report in self.results(final["build"], "fail", "flake", "hang")[:1]]
         if final["merged_as"] in self.index:
             before.append(self.came[self.index[final["merged_as"]]][0])
         return max(before, default=0), min(after, default=inf)

@@ -1,13 +1,14 @@
-"""Main's first-parent line as git shows it, and an own model of what its trees should be."""
+"""Main's first-parent line as git shows it, and what plain git makes of a merge onto it."""
 
 import hashlib
 import re
-import tempfile
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import unquote
 
-from verification.origin import Files, git
+from verification.library import Files
+from verification.origin import git
 
 # Blob ids by path. In a difference, None is a deleted file.
 Tree = dict[str, str | None]
@@ -25,13 +26,43 @@ class Commit:
     difference: Tree
 
 
-def read(bundle: Path) -> list[Commit]:
-    """Oldest first."""
-    with tempfile.TemporaryDirectory() as folder:
-        git(Path(), "clone", "--bare", "--branch=main", str(bundle), folder)
+@dataclass
+class Merge:
+    tree: str
+    # None if the merge is clean.
+    conflicts: list[str] | None
+
+
+class History:
+    def __init__(self, bundle: Path, scratch: Path) -> None:
+        git(Path(), "clone", "--bare", "--branch=main", str(bundle), str(scratch))
+        self._repo = scratch
         options = ["--first-parent", "--reverse", "--raw", "--no-abbrev", "--no-renames"]
-        log = git(Path(folder), "log", *options, "--format=%x00%H%n%T%n%P%n%an%n%B%x01", "main")
-    return [_commit(entry) for entry in log.split("\0")[1:]]
+        log = git(scratch, "log", *options, "--format=%x00%H%n%T%n%P%n%an%n%B%x01", "main")
+        self.line = [_commit(entry) for entry in log.split("\0")[1:]]
+        # Each commit of the line, or after a squash a stand-in that has all landed commits as ancestors.
+        self._tips = [self.line[0].id]
+        for commit in self.line[1:]:
+            ancestors = [self._tips[-1], *(approved for _, approved, _ in commit.changes)]
+            whole = set(ancestors) <= set(commit.parents)
+            self._tips.append(commit.id if whole else self._join(commit.tree, commit.id, *ancestors))
+
+    def _join(self, tree: str, *parents: str) -> str:
+        identity = ["-c", "user.name=checker", "-c", "user.email=checker@example.com"]
+        return git(self._repo, *identity, "commit-tree", tree, *(f"-p{parent}" for parent in parents))
+
+    def merge(self, index: int, commits: list[str]) -> Merge:
+        """Merges the commits one by one onto that commit of the line, up to the first conflict."""
+        tip, tree = self._tips[index], self.line[index].tree
+        for commit in commits:
+            options = ["--write-tree", "--name-only", "--no-messages"]
+            try:
+                tree = git(self._repo, "merge-tree", *options, tip, commit)
+            except subprocess.CalledProcessError as error:
+                tree, *paths = error.stdout.split()
+                return Merge(tree, paths)
+            tip = self._join(tree, tip, commit)
+        return Merge(tree, None)
 
 
 def _commit(entry: str) -> Commit:
@@ -51,31 +82,20 @@ def _commit(entry: str) -> Commit:
     )
 
 
-def _object_id(kind: str, content: bytes) -> str:
-    return hashlib.sha1(f"{kind} {len(content)}\0".encode() + content).hexdigest()
+def _blob_id(content: bytes) -> str:
+    return hashlib.sha1(f"blob {len(content)}\0".encode() + content).hexdigest()
 
 
 def blobs(files: Files) -> Tree:
-    return {path: None if text is None else _object_id("blob", text.encode()) for path, text in files.items()}
-
-
-def tree_id(tree: Tree) -> str:
-    entries: dict[str, bytes] = {}
-    folders: dict[str, Tree] = {}
-    for path, blob in tree.items():
-        name, _, rest = path.partition("/")
-        if blob and rest:
-            folders.setdefault(name, {})[rest] = blob
-        elif blob:
-            entries[name] = f"100644 {name}\0".encode() + bytes.fromhex(blob)
-    for name, folder in folders.items():
-        entries[f"{name}/"] = f"40000 {name}\0".encode() + bytes.fromhex(tree_id(folder))
-    return _object_id("tree", b"".join(entries[name] for name in sorted(entries)))
+    return {path: None if text is None else _blob_id(text.encode()) for path, text in files.items()}
 
 
 def is_broken(tree: Tree) -> bool:
     """The rule of job.sh, without its flakes."""
     return any(
-        blob and ("/broken-" in path or ("/left-" in path and tree.get(path.replace("/left-", "/right-"))))
+        "/broken-" in path
+        or "/hang-" in path
+        or ("/left-" in path and tree.get(path.replace("/left-", "/right-")))
         for path, blob in tree.items()
+        if blob
     )

@@ -41,19 +41,20 @@ class Recorder:
         self.tape = Tape(options.out)
         self.origin = Origin(options.origin, self.tape)
         self.deadline = now() + options.duration + options.drain
-        token = options.token_file.read_text().split()[0]
-        self.gate = Gate(options.api.split(","), token, options.ca, self.tape, self.deadline)
+        self.gate = Gate(options.api.split(","), options.tokens_dir, options.ca, self.tape, self.deadline)
         self.acknowledged: set[int] = set()
         self.ended: set[int] = set()
         self.builds = [1]
         self.stop = threading.Event()
 
     def run(self) -> None:
-        settings = ("seed", "duration", "rate", "job_seconds", "shards", "merge_method")
+        settings = ("seed", "duration", "rate", "job_seconds", "job_timeout", "shards", "merge_method")
         chosen = {name: getattr(self.options, name) for name in settings}
+        chosen["min_workers"] = self.options.min_workers or self.options.shards
         self.tape.write("start", format=FORMAT, root=self.origin.main(), **chosen)
         spawn(JobReports(self.options.listen, self.tape).serve_forever)
         spawn(self.origin.watch, self.stop)
+        spawn(self.origin.watch_pins, self.stop)
         for _ in range(READERS):
             spawn(self.read_along)
         try:
@@ -112,7 +113,7 @@ class Recorder:
                 self.gate.once("POST", "/v1/resume", {})
             time.sleep(1)
         deadline = now() + SWEEP_SECONDS
-        while self.origin.pins() and now() < deadline:
+        while self.origin.held(by_fence=False) and now() < deadline:
             time.sleep(1)
 
     def read_everything(self) -> None:

@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-FORMAT = 1
+FORMAT = 2
 _OFFSET = time.time() - time.monotonic()
 
 

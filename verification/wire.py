@@ -6,20 +6,25 @@ import random
 import ssl
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
 from verification.tape import Tape, now
 
 NO_ANSWER = 0
 UNSETTLED = (NO_ANSWER, 503)
+RIGHTS = ("viewer", "approver", "admin", "worker")
 
 
 class Gate:
-    def __init__(self, urls: list[str], token: str, ca: str | None, tape: Tape, deadline: float) -> None:
-        self._urls, self._token, self._tape, self._deadline = urls, token, tape, deadline
+    def __init__(self, urls: list[str], tokens: Path, ca: str | None, tape: Tape, deadline: float) -> None:
+        self._urls, self._tape, self._deadline = urls, tape, deadline
+        self._tokens = {right: (tokens / right).read_text().split()[0] for right in RIGHTS} | {
+            "none": "wrong"
+        }
         self._tls = ssl.create_default_context(cafile=ca)
 
-    def once(self, method: str, path: str, body=None, *, expect=None, token=None, timeout=8.0):
+    def once(self, method: str, path: str, body=None, *, expect=None, right="admin", timeout=8.0):
         """Asks any coordinator. `expect` lists the right statuses, for the checker."""
         url = random.choice(self._urls)
         address = urlsplit(url)
@@ -27,7 +32,7 @@ class Gate:
             connection = http.client.HTTPSConnection(address.netloc, timeout=timeout, context=self._tls)
         else:
             connection = http.client.HTTPConnection(address.netloc, timeout=timeout)
-        headers = {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"}
+        headers = {"Authorization": f"Bearer {self._tokens[right]}", "Content-Type": "application/json"}
         request = {"url": url, "method": method, "path": path, "body": body, "expect": expect, "sent": now()}
         try:
             connection.request(method, path, None if body is None else json.dumps(body), headers)

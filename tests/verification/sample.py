@@ -1,12 +1,15 @@
 """A short, honest run, written out in full so that a test can falsify one fact of it.
 
 1 lands. 2 is broken. 3 conflicts with 1. 4 is withdrawn, and 5 comes `after` it. Someone pushes to
-main. 7 is promoted over 6, and both land. Then come a pause and a loss of quorum, both quiet.
+main. 7 is promoted over 6, and both land. The host refuses 6 at first. Then come a pause, a loss of
+quorum, a lack of workers and a drain, all quiet.
 """
 
 from verification.evidence import Run
-from verification.history import Commit, blobs, tree_id
+from verification.history import Commit, Merge, blobs
 
+TIMES = {"job_seconds": 2, "job_timeout": 3}
+STATUS = {"leader": "one", "paused": None, "epoch": 1, "workers": {"live": 2}}
 FILES = {
     1: {"p/shared": "ours"},
     2: {"p/broken-2.0": "broken"},
@@ -15,10 +18,14 @@ FILES = {
 }
 
 
+def tree_id(tree: dict) -> str:
+    return str(sorted(tree.items()))
+
+
 class Sample:
     def __init__(self) -> None:
         self.record, self.line, self.tree = [], [], {}
-        self.note("start", 0, root="root", shards=2, merge_method="merge")
+        self.note("start", 0, root="root", shards=2, merge_method="merge", min_workers=2, **TIMES)
         self.move(0, "root", {"base/README": "text"})
         self.approved = {number: self.approve(number) for number in FILES}
         self.builds, self.verdicts = {}, {}
@@ -33,15 +40,38 @@ class Sample:
         self.promote = self.call(36, "POST", "/v1/changes/7/promote", {}, {"urgent": False})
         self.land(40, 7)
         self.land(50, 6)
+        refused = "Tollgate-Change: 6 work-6 key-6\nTollgate-Build: 6\n"
+        self.refusal = self.note("refusal", 49.8, first=49.2, message="closed", refused=refused)
+        self.refused = self.call(49.5, "GET", "/v1/status", STATUS | {"paused": "the origin says: closed"})
         self.pause = self.call(60, "POST", "/v1/pause", {})
         self.call(70, "POST", "/v1/resume", {})
-        self.outage = self.note("outage", 80, **{"from": 80, "to": 90})
-        status = {"leader": "one", "paused": None, "workers": {"live": 2}, "main": "main-6", "epoch": 1}
-        self.status = self.call(95, "GET", "/v1/status", status)
-        self.end = self.note("end", 100, moves=[commit.id for commit in self.line], pins=[])
+        self.outage = self.note("outage", 80, of="quorum", **{"from": 80, "to": 90})
+        self.shortage = self.note("outage", 70, of="workers", **{"from": 70, "to": 90})
+        self.drain = self.call(91, "PUT", "/v1/machines/host-0/drain", {})
+        self.status = self.call(95, "GET", "/v1/status", dict(STATUS))
+        moves = [commit.id for commit in self.line]
+        self.end = self.note("end", 100, moves=moves, pins=[], held=["work-1"])
+        self.note("unpinned", 10.5, change=1)
 
     def run(self) -> Run:
-        return Run(self.record, self.line)
+        return Run(self.record, self.line, self.merge)
+
+    def merge(self, index: int, commits: list[str]) -> Merge:
+        """Stands in for git."""
+        tree = {path: blob for commit in self.line[: index + 1] for path, blob in commit.difference.items()}
+        for commit in commits:
+            files = blobs(self.find("commit", commit=commit)[0]["files"])
+            if conflicts := [path for path, blob in files.items() if tree.get(path, blob) != blob]:
+                return Merge("", conflicts)
+            tree |= files
+        return Merge(tree_id(tree), None)
+
+    def time_out(self, second_machine: int = 1, at: float = 16) -> None:
+        """Change 2 hangs twice, in place of its failure."""
+        self.verdicts[2].update(reason="timeout")
+        first = self.find("job", build=2, outcome="fail")[0]
+        first.update(outcome="hang", cause="chance", at=17)
+        self.record.append(first | {"build": 20, "place": "other", "machine": second_machine, "at": at})
 
     def note(self, kind: str, at: float, **fields) -> dict:
         self.record.append({"kind": kind, "at": at, **fields})
@@ -60,7 +90,6 @@ class Sample:
         body = {"commit": commit, "key": f"key-{number}", "after": 4 if number == 5 else None}
         change = {"id": number, "seq": number, "covers": [commit], "state": "queued", **body}
         change |= dict.fromkeys(("build", "reason", "merged_as"))
-        self.note("pins", number / 2 + 0.2, change=number, commits=[commit])
         self.call(5, "GET", f"/v1/changes/{number}", dict(change))
         return self.call(number / 2, "POST", "/v1/changes", change, body, 201)
 
@@ -75,6 +104,7 @@ class Sample:
         tree = tree_id(self.tree | blobs(FILES[number]))
         for shard, result in enumerate(outcomes):
             job = {"build": number, "shard": shard, "shards": 2, "run": f"{number}/{shard}", "place": shard}
+            job |= {"host": f"host-{shard}", "machine": shard}
             for outcome, when in (("started", at - 3), (result, at - 1)):
                 self.note("job", when, **job, tree=tree, head=tree, told=tree, uptime=when, outcome=outcome)
         build = {"kind": "chain", "base": self.line[-1].id, "ahead": [], "change": number, "tree": tree}

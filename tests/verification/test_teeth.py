@@ -8,13 +8,22 @@ import pytest
 
 import verification
 from tests.verification.sample import Sample
-from verification import checks, history, origin
+from verification import checks, history, library, origin
+from verification.tape import Tape
 
 APPROVE = ("POST", "/v1/changes")
 
 
 def again(s: Sample, number: int, reply: dict, status: int, **body) -> None:
     s.call(6, *APPROVE, reply, s.approved[number]["body"] | body, status)
+
+
+def fix_up(s: Sample, number: int, covers: list[str]) -> None:
+    s.note("commit", 96, commit="work-8", parent=f"work-{number}", author="ann", files={})
+    body = {"commit": "work-8", "key": "key-8", "after": None}
+    s.call(
+        96, *APPROVE, s.approved[number]["reply"] | body | {"id": 8, "seq": 8, "covers": covers}, body, 201
+    )
 
 
 # By check and lie.
@@ -30,6 +39,8 @@ LIES = {
     "content: a stray file": lambda s: s.line[1].difference.update({"p/stray": "00"}),
     "content: earlier work undone": lambda s: s.line[4].difference.update({"p/7": None}),
     "content: on a red main": lambda s: s.line[2].difference.update({"p/broken-x.0": "00"}),
+    "plain_merge: another tree": lambda s: s.find("commit", commit="work-6")[0].update(files={"lib/a": "x"}),
+    "plain_merge: a conflict": lambda s: s.line[0].difference.update({"p/6": "00"}),
     "shape: a missing parent": lambda s: s.line[1].parents.pop(),
     "shape: a squash with two parents": lambda s: s.edit("start", {}, merge_method="squash"),
     "never_lost: it never ends": lambda s: s.read(99, 2),
@@ -43,14 +54,19 @@ LIES = {
     "asked_for: after a refusal": lambda s: s.approved[1].update(status=409, reply={"error": "no"}),
     "covers: a hidden commit": lambda s: s.read(6, 1, covers=[]),
     "covers: another's commit": lambda s: s.read(6, 1, covers=["work-1", "work-6"]),
-    "covers: a known commit of main": lambda s: s.read(99, 1, covers=["work-1", "root"]),
+    "covers: a commit of main, just after it came": lambda s: s.read(1, 1, covers=["work-1", "root"]),
+    "covers: a parent that had landed": lambda s: fix_up(s, 1, ["work-8", "work-1"]),
+    "covers: a parent that had failed is hidden": lambda s: fix_up(s, 2, ["work-8"]),
     "keys: two changes": lambda s: again(s, 1, s.approved[2]["reply"], 200),
     "keys: forgotten": lambda s: again(s, 1, {"error": "in main"}, 409),
     "keys: queued twice": lambda s: again(s, 2, s.approved[2]["reply"] | {"id": 8, "seq": 8}, 201, key="b"),
     "withdrawals: it landed": lambda s: s.call(6, "DELETE", "/v1/changes/1", {}),
     "withdrawals: unasked": lambda s: s.withdrawal.update(status=409),
-    "pins: none": lambda s: s.edit("pins", {"change": 1}, commits=[]),
-    "pins: left behind": lambda s: s.end["pins"].append("refs/tollgate/pins/1-1"),
+    "pins: none": lambda s: s.note("unpinned", 0.7, change=1),
+    "pins: gone while queued": lambda s: s.note("unpinned", 45, change=6),
+    "pins: left behind": lambda s: s.end["pins"].append("work-1"),
+    "pins: the fence holds a failed change": lambda s: s.end["held"].append("work-2"),
+    "answers: a token without the right": lambda s: s.pause.update(expect=[401, 403]),
     "answers: a crash": lambda s: again(s, 1, {"error": "oops"}, 500),
     "answers: no message": lambda s: again(s, 1, {}, 503),
     "answers: in main, but it is not": lambda s: again(s, 6, {"error": "in main"}, 409, key="b"),
@@ -69,6 +85,16 @@ LIES = {
     "justified: no conflict": lambda s: s.verdicts[5].update(reason="conflict"),
     "justified: no parent": lambda s: s.verdicts[5].update(after=1),
     "justified: a timeout": lambda s: s.verdicts[2].update(reason="timeout"),
+    "justified: other paths": lambda s: s.builds[3].update(conflicts=["p/other"]),
+    "timeouts: one machine": lambda s: s.time_out(second_machine=0),
+    "timeouts: the second had just begun": lambda s: s.time_out(at=20),
+    "drains: a new job": lambda s: s.drain.update(at=30),
+    "too_few_workers: a landing": lambda s: s.shortage.update({"from": 33}),
+    "too_few_workers: a failure": lambda s: s.shortage.update({"from": 3, "to": 22}),
+    "too_few_workers: no pause": lambda s: s.shortage.update(to=99),
+    "refused_push: no message": lambda s: s.refused["reply"].update(paused="for some reason"),
+    "refused_push: a verdict": lambda s: s.refusal.update(first=15),
+    "refused_push: built again": lambda s: s.refusal.update(refused="Tollgate-Change: 1 \nTollgate-Build: 9"),
     "one_flake: no retry": lambda s: s.edit("job", {"outcome": "fail"}, outcome="flake"),
     "void_stays_void: revived": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1] | {"state": "lost"}),
     "outside_push_voids: an old build": lambda s: s.edit("job", {"build": 7, "outcome": "started"}, at=33),
@@ -81,12 +107,18 @@ LIES = {
     "no_quorum: an acknowledgement": lambda s: s.outage.update({"from": 0, "to": 2}),
     "no_quorum: a landing": lambda s: s.outage.update({"from": 45}),
     "no_quorum: a failure": lambda s: s.outage.update({"from": 15, "to": 22}),
-    "visible_pause: too few workers": lambda s: s.status["reply"]["workers"].update(live=1),
+    "visible_pause: too few workers": lambda s: s.edit("start", {}, min_workers=3),
 }
 
 
 def test_an_honest_record_has_no_breach():
     assert not any(checks.breaches(Sample().run()).values())
+
+
+def test_a_timeout_on_two_machines_is_no_breach():
+    sample = Sample()
+    sample.time_out()
+    assert not any(checks.breaches(sample.run()).values())
 
 
 @pytest.mark.parametrize("lie", LIES)
@@ -100,15 +132,53 @@ def test_every_check_has_a_lie():
     assert {lie.partition(":")[0] for lie in LIES} == {check.__name__ for check in checks.CHECKS}
 
 
-def test_the_model_of_a_tree_agrees_with_git(tmp_path):
-    repo = tmp_path / "origin.git"
-    origin.create(repo)
-    files = {"p1/a": "one", "p1.x": "sorts before the folder", "base/README": None}
-    origin.write_commit(repo, origin.MAIN, "ann", files, [origin.git(repo, "rev-parse", "main")])
-    origin.git(repo, "bundle", "create", "main.bundle", origin.MAIN)
-    root, tip = history.read(repo / "main.bundle")
-    assert tip.difference == history.blobs(files)
-    assert history.tree_id(root.difference | tip.difference) == tip.tree
+@pytest.fixture
+def trial(tmp_path):
+    origin.create(tmp_path / "origin.git")
+    tape = Tape(tmp_path)
+    yield origin.Origin(tmp_path / "origin.git", tape)
+    tape.close()
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "conflicts"),
+    [
+        ("edit top", "edit bottom", None),
+        ("edit top", "rename", None),
+        ("edit top", "delete", ["lib/m0/a"]),
+        ("rename folder", "add", ["lib/m0-one/two"]),
+    ],
+)
+def test_the_reworkings_interact_as_meant(trial, tmp_path, first, second, conflicts):
+    one = trial.commit("one", "ann", library.reworkings("lib/m0", "one")[first])
+    two = trial.commit("two", "bob", library.reworkings("lib/m0", "two")[second])
+    trial.save(tmp_path)
+    main = history.History(tmp_path / "main.bundle", tmp_path / "scratch")
+    assert main.merge(0, [one, two]).conflicts == conflicts
+
+
+def test_the_child_of_a_squashed_change_can_undo_it(trial, tmp_path):
+    root, parent = trial.main(), trial.commit("parent", "ann", {"p/a": "one"})
+    child = trial.commit("child", "ann", {"p/a": None}, parent)
+    message = f"Squashed\n\nTollgate-Change: 1 {parent} key"
+    identity = ["-c", "user.name=gate", "-c", "user.email=gate@example.com"]
+    squashed = origin.git(
+        trial.repo, *identity, "commit-tree", f"{parent}^{{tree}}", "-p", root, stdin=message
+    )
+    origin.git(trial.repo, "update-ref", origin.MAIN, squashed)
+    trial.save(tmp_path)
+    main = history.History(tmp_path / "main.bundle", tmp_path / "scratch")
+    assert main.line[1].difference == history.blobs({"p/a": "one"})
+    assert main.merge(1, [child]).tree == main.line[0].tree
+
+
+def test_a_pin_is_any_ref_of_the_gate_that_reaches_the_commit(trial):
+    held, loose = trial.commit("held", "ann", {"p/a": "one"}), trial.commit("loose", "ann", {"p/b": "two"})
+    origin.write_commit(trial.repo, "refs/tollgate/any/name", "gate", {}, [trial.main(), held])
+    origin.git(trial.repo, "update-ref", "refs/tollgate/fence", trial.main())
+    assert trial.held() == trial.held(by_fence=False) == {held}
+    origin.git(trial.repo, "update-ref", "refs/tollgate/fence", loose)
+    assert (trial.held(), trial.held(by_fence=False)) == ({held, loose}, {held})
 
 
 def test_the_verifier_imports_only_the_standard_library():

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from verification import library
 from verification.checks import approvals, builds, failures, order, pauses, trees
 from verification.evidence import Run
 
@@ -15,6 +16,11 @@ def breaches(run: Run) -> dict[str, list[str]]:
 def coverage(run: Run) -> dict[str, object]:
     """What the run put to the test. A check that had nothing to look at proves nothing."""
     statuses = [call["reply"] for call in run.calls("GET", "/v1/status", 200)]
+    reworkings = [
+        change
+        for change in run.changes.values()
+        if any(path.startswith(library.FOLDER) for path in run.files(change["commit"]))
+    ]
     return {
         "settings": run.start,
         "seconds": round(run.end["at"] - run.start["at"]),
@@ -28,5 +34,7 @@ def coverage(run: Run) -> dict[str, object]:
         "leaders' terms": len({status["epoch"] for status in statuses if status["leader"]}),
         "longest queue": max((status["queued"] for status in statuses), default=0),
         "pauses seen": dict(Counter(" ".join(s["paused"].split()[:3]) for s in statuses if s["paused"])),
-        "known losses of quorum": len(run.entries["outage"]),
+        "known outages": dict(Counter(outage["of"] for outage in run.entries["outage"])),
+        "refusals by the host": len(run.entries["refusal"]),
+        "reworkings of the library": dict(Counter(c["reason"] or c["state"] for c in reworkings)),
     }

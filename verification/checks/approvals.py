@@ -61,26 +61,22 @@ def asked_for(run: Run):
 
 
 def covers(run: Run):
-    """A commit of main may be listed only until the gate has shown that it knows of that commit."""
-    arrived = dict(run.index)
+    """Only a parent's commits may be left out, unless that parent had failed or been withdrawn."""
+    arrived: dict[str, float] = {}
     for index, commit in enumerate(run.line):
         for tip in [*commit.parents[1:], *(approved for _, approved, _ in commit.changes)]:
-            arrived = dict.fromkeys(run.lineage(tip), index) | arrived
-    statuses = run.calls("GET", "/v1/status", 200)
-
-    def known_by(index: int) -> float:
-        return min((s["at"] for s in statuses if run.index.get(s["reply"]["main"], -1) >= index), default=inf)
-
+            for each in run.lineage(tip):
+                arrived.setdefault(each, run.came[index][1])
     for number, change in run.changes.items():
-        lineage = run.lineage(change["commit"])
-        base = run.index.get(run.commits[lineage[-1]]["parent"], -1) if lineage else -1
-        inherited = {each for parent in run.parents(change) for each in run.lineage(parent["commit"])}
+        asked = run.asked_at(change)
+        most = {each for each in run.lineage(change["commit"]) if arrived.get(each, inf) > asked}
+        least = set(most)
+        for parent in run.parents(change):
+            if parent["state"] == "merged" or run.ending(parent["id"])[1] > asked:
+                least -= set(run.lineage(parent["commit"]))
         for call in run.views[number]:
-            listed = set(call["reply"]["covers"])
-            extra = [arrived.get(each, inf) for each in listed - set(lineage)]
-            wrong = any(index > base or known_by(index) < call["sent"] for index in extra)
-            if wrong or set(lineage) - inherited - listed:
-                yield f"change {number} covers {sorted(listed)} at {call['at']}, not {sorted(lineage)}"
+            if not least <= set(call["reply"]["covers"]) <= most:
+                yield f"change {number} covers {call['reply']['covers']} at {call['at']}, not {sorted(most)}"
 
 
 def keys(run: Run):
@@ -115,15 +111,16 @@ def withdrawals(run: Run):
 
 
 def pins(run: Run):
-    for seen in run.entries["pins"]:
+    for seen in run.entries["unpinned"]:
         change = run.changes[seen["change"]]
-        if change["commit"] not in seen["commits"]:
-            # A landing deletes the pin before its verdict shows.
-            landed = run.came[run.index.get(change["merged_as"], -1)][0]
-            if seen["at"] < min(run.ending(change["id"])[0], landed):
-                yield f"change {change['id']} was acknowledged and queued without a pin"
-    if run.end["pins"]:
-        yield f"{len(run.end['pins'])} pins were left, such as {run.end['pins'][0]}"
+        # A landing deletes the pin before its verdict shows.
+        landed = run.came[run.index.get(change["merged_as"], -1)][0]
+        if seen["at"] < min(run.ending(change["id"])[0], landed):
+            yield f"change {change['id']} was acknowledged and queued without a pin at {seen['at']}"
+    # The fence stays for good, and may hold what has landed.
+    merged = {commit for change in run.ended("merged") for commit in run.lineage(change["commit"])}
+    for commit in sorted({*run.end["pins"], *(set(run.end["held"]) - merged)}):
+        yield f"{commit} was still pinned at the end"
 
 
 def answers(run: Run):

@@ -59,4 +59,16 @@ def one_job_at_a_time(run: Run):
                 yield f"build {old[0][1]} still ran in {place} after build {new[0][1]} had begun"
 
 
-CHECKS = [void_stays_void, outside_push_voids, true_passes, clean_checkouts, one_job_at_a_time]
+def drains(run: Run):
+    """A shard that was given out before the drain has one run's time to start."""
+    for drain in run.entries["call"]:
+        if (drain["method"], drain["status"]) == ("PUT", 200):
+            machine = drain["path"].split("/")[3]
+            end = min((call["sent"] for call in run.calls("DELETE", drain["path"])), default=run.end["at"])
+            for report in run.entries["job"]:
+                late = drain["at"] + run.start["job_seconds"] < report["at"] < end
+                if late and (report["host"], report["outcome"]) == (machine, "started"):
+                    yield f"build {report['build']} started on {machine}, which was drained"
+
+
+CHECKS = [void_stays_void, outside_push_voids, true_passes, clean_checkouts, one_job_at_a_time, drains]

@@ -1,7 +1,7 @@
 """Promise 3: a change fails only by a build on exactly what landed ahead of it."""
 
 from verification.evidence import Run
-from verification.history import is_broken, tree_id
+from verification.history import is_broken
 
 
 def exact_prefix(run: Run):
@@ -27,23 +27,28 @@ def _read_just_before(run: Run, change: int, index: int) -> bool:
     return run.line[index + 1].id in run.outside and in_time
 
 
+def _paths(conflicts: list[str]) -> set[str]:
+    """Git moves a file out of a folder's way to PATH~COMMIT, where the commit may be a speculative one."""
+    return {path.partition("~")[0] for path in conflicts}
+
+
 def justified(run: Run):
     for change in run.ended("failed"):
         number, reason, index = change["id"], change["reason"], run.prefix(change)
         if index is None:
             continue
-        main, files = run.tree(index), run.files(change["commit"])
-        clashes = sorted(path for path, blob in files.items() if blob and main.get(path) not in (None, blob))
-        if reason == "tests":
-            tree, ended_by = tree_id(main | files), run.ending(number)[1]
-            failures = run.results(change["build"], "fail", "flake")
-            if not any(report["tree"] == tree and report["at"] < ended_by for report in failures):
+        merge = run.merge(index, [change["commit"]])
+        if reason in ("tests", "timeout"):
+            ended_by = run.ending(number)[1]
+            failures = run.results(change["build"], *(("fail", "flake") if reason == "tests" else ("hang",)))
+            if not any(report["tree"] == merge.tree and report["at"] < ended_by for report in failures):
                 yield f"no job of build {change['build']} had failed on main plus change {number}"
-            if is_broken(main):
+            if is_broken(run.tree(index)):
                 yield f"change {number} was blamed on a red main"
         elif reason == "conflict":
-            if not clashes or clashes != sorted(run.builds[change["build"]]["conflicts"]):
-                yield f"change {number} conflicts in {clashes}, which is not what its build says"
+            named = run.builds[change["build"]]["conflicts"]
+            if merge.conflicts is None or _paths(merge.conflicts) != _paths(named):
+                yield f"change {number} conflicts in {merge.conflicts}, and its build says {named}"
         elif reason == "parent":
             if all(parent["state"] == "merged" for parent in run.parents(change)):
                 yield f"change {number} was failed for a parent, and has none that did not land"
@@ -61,4 +66,17 @@ def one_flake(run: Run):
                 yield f"the good change {change['id']} was failed for one flake of its tree"
 
 
-CHECKS = [exact_prefix, justified, one_flake]
+def timeouts(run: Run):
+    """A timeout fails a change only once jobs with that change have run out of time on two machines."""
+    hangs = [report for report in run.entries["job"] if report["outcome"] == "hang"]
+    for change in run.ended("failed", "timeout"):
+        # The report comes a little after the job's clock has started.
+        begun_by = run.ending(change["id"])[1] - 0.9 * run.start["job_timeout"]
+        causes = [path for path in run.files(change["commit"]) if "/hang-" in path]
+        tree = run.builds[change["build"]]["tree"]
+        own = [report for report in hangs if report["tree"] == tree or report["cause"] in causes]
+        if len({report["machine"] for report in own if report["at"] < begun_by}) < 2:
+            yield f"change {change['id']} was failed before it had timed out on two machines"
+
+
+CHECKS = [exact_prefix, justified, one_flake, timeouts]

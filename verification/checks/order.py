@@ -2,16 +2,15 @@
 
 from math import inf
 
-from verification.evidence import Run, grouped
+from verification.evidence import Run
 
 
 def acknowledgement_order(run: Run):
-    asked = grouped(run.approvals, lambda call: (call["body"]["commit"], call["body"]["key"]))
     latest, seq = None, None
     sent = {}
     for change in sorted(run.changes.values(), key=lambda change: change["seq"]):
         number = change["id"]
-        sent[number] = min((call["sent"] for call in asked[change["commit"], change["key"]]), default=0)
+        sent[number] = run.asked_at(change)
         if change["seq"] == seq:
             yield f"two changes have seq {seq}"
         if latest and run.acknowledged_at(number) < sent[latest]:

@@ -1,6 +1,11 @@
 """Promise 5: without a quorum or enough workers, merging pauses. So it does for an admin."""
 
+import re
+
 from verification.evidence import Run, target
+
+# A silent worker counts as live for its lease of 10 s, and the news then has to reach the leader.
+WORKERS_MISSED_SECONDS = 12
 
 
 def _verdicts_during(run: Run, start: float, end: float, exempt: set[int]):
@@ -40,7 +45,7 @@ def no_quorum(run: Run):
         for call in run.calls("DELETE", "/v1/changes/ID", 200)
         if call is run.withdrawals[target(call)][0]
     ]
-    for outage in run.entries["outage"]:
+    for outage in run.outages("quorum"):
         for breach in _verdicts_during(run, outage["from"], outage["to"], set()):
             yield f"without a quorum, {breach}"
         for call in writes:
@@ -48,11 +53,44 @@ def no_quorum(run: Run):
                 yield f"without a quorum, {call['method']} {call['path']} was acknowledged at {call['at']}"
 
 
+def too_few_workers(run: Run):
+    """Needs outages.jsonl: the times at which fewer than `min_workers` ran."""
+    for outage in run.outages("workers"):
+        start = outage["from"] + WORKERS_MISSED_SECONDS
+        for breach in _verdicts_during(run, start, outage["to"], set()):
+            yield f"with too few workers, {breach}"
+        for call in run.calls("GET", "/v1/status", 200):
+            if start < call["sent"] and call["at"] < outage["to"] and not call["reply"]["paused"]:
+                yield f"with too few workers, status showed no pause at {call['at']}"
+
+
+def refused_push(run: Run):
+    voiding = [entry["sent"] for entry in [*run.promotes, *run.outside.values()]]
+    for refusal in run.entries["refusal"]:
+        start, end = refusal["first"], refusal["at"]
+        statuses = [c for c in run.calls("GET", "/v1/status", 200) if start < c["sent"] and c["at"] < end]
+        if not any(refusal["message"] in (call["reply"]["paused"] or "") for call in statuses):
+            yield "status never showed the host's message"
+        for breach in _verdicts_during(run, start, end, set()):
+            yield f"while the host refused, {breach}"
+        trailers, build = re.search(r"(.*?)^Tollgate-Build: (\d+)", refusal["refused"], re.M | re.S).groups()
+        changes = [run.changes[int(each)] for each in re.findall(r"^Tollgate-Change: (\d+)", trailers, re.M)]
+        ended_by = run.ending(changes[-1]["id"])[1]
+        withdrawn = any(change["state"] == "withdrawn" for change in changes)
+        if (
+            changes[-1]["build"] != int(build)
+            and not withdrawn
+            and min(voiding, default=ended_by) >= ended_by
+        ):
+            yield f"the pass of build {build} was not kept"
+
+
 def visible_pause(run: Run):
     for call in run.calls("GET", "/v1/status", 200):
         status = call["reply"]
-        if not status["paused"] and (not status["leader"] or status["workers"]["live"] < run.start["shards"]):
+        able = status["leader"] and status["workers"]["live"] >= run.start["min_workers"]
+        if not able and not status["paused"]:
             yield f"no pause with the leader {status['leader']} and the workers {status['workers']}"
 
 
-CHECKS = [admin_pause, no_quorum, visible_pause]
+CHECKS = [admin_pause, no_quorum, too_few_workers, refused_push, visible_pause]

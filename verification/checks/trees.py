@@ -2,8 +2,9 @@
 
 from itertools import pairwise
 
+from verification import library
 from verification.evidence import Run
-from verification.history import is_broken
+from verification.history import Tree, is_broken
 
 MAX_CARRY = 16
 
@@ -33,23 +34,37 @@ def same_base(run: Run):
             yield f"{commit.id} is not the base of build {commit.build} plus exactly its changes"
 
 
+def _own_files(tree: Tree) -> Tree:
+    return {path: blob for path, blob in tree.items() if not path.startswith(library.FOLDER)}
+
+
 def content(run: Run):
+    """Outside the library, no merge is needed to tell what a tree should be."""
     tree = {}
     for index, commit in enumerate(run.line):
         if index and commit.id not in run.outside:
             wanted = {}
             for change, approved, _ in commit.changes:
-                for path, blob in run.files(approved).items():
+                for path, blob in _own_files(run.files(approved)).items():
                     held = wanted.get(path, tree.get(path))
                     if blob and held not in (None, blob):
                         yield f"change {change} landed over a conflict in {path}"
                     if held != blob:
                         wanted[path] = blob
-            if commit.difference != wanted:
+            if _own_files(commit.difference) != wanted:
                 yield f"{commit.id} changes {sorted(commit.difference)}, and its changes {sorted(wanted)}"
             if is_broken(tree | commit.difference):
                 yield f"{commit.id} has a broken tree"
         tree |= commit.difference
+
+
+def plain_merge(run: Run):
+    for index, commit in run.landings:
+        merge = run.merge(index - 1, [approved for _, approved, _ in commit.changes])
+        if merge.conflicts is not None:
+            yield f"{commit.id} landed, and git finds a conflict in {merge.conflicts}"
+        elif merge.tree != commit.tree:
+            yield f"{commit.id} has the tree {commit.tree}, and git makes {merge.tree}"
 
 
 def shape(run: Run):
@@ -64,4 +79,4 @@ def shape(run: Run):
             yield f"{commit.id} lost its author"
 
 
-CHECKS = [forward, passed, same_base, content, shape]
+CHECKS = [forward, passed, same_base, content, plain_merge, shape]

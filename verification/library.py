@@ -1,0 +1,68 @@
+"""The shared part of the tree: modules that exist from the start, and the ways to rework one."""
+
+FOLDER = "lib/"
+MODULES = 128
+# Text by path. None deletes the file.
+Files = dict[str, str | None]
+
+
+class Executable(str):
+    """The text of a file with mode 755."""
+
+
+def module(number: int) -> str:
+    return f"{FOLDER}m{number % MODULES}"
+
+
+def _text(path: str, edit: int | None = None, word: str = "") -> str:
+    return "".join(f"{word if line == edit else path} {line}\n" for line in range(12))
+
+
+def founded() -> Files:
+    paths = [f"{module(number)}/{name}" for number in range(MODULES) for name in "ab"]
+    return {path: _text(path) for path in paths}
+
+
+def reworkings(folder: str, word: str) -> dict[str, Files]:
+    """`word` tells one author's text and new names from another's."""
+    a, b = f"{folder}/a", f"{folder}/b"
+    return {
+        "edit top": {a: _text(a, 1, word)},
+        "edit bottom": {a: _text(a, 10, word)},
+        "chmod": {a: Executable(_text(a))},
+        "delete": {a: None},
+        "delete other": {b: None},
+        "delete folder": {a: None, b: None},
+        "rename": {a: None, f"{a}-{word}": _text(a)},
+        "rename and edit": {a: None, f"{a}-{word}": _text(a, 5, word)},
+        "rename folder": {a: None, b: None, f"{folder}-{word}/a": _text(a), f"{folder}-{word}/b": _text(b)},
+        "add": {f"{folder}/{word}": word},
+        "add alike": {f"{folder}/new": "the same from everyone"},
+        "add folder": {f"{folder}/new/deep/{word}": word},
+        "file to folder": {a: None, f"{a}/inner": word},
+    }
+
+
+# Two reworkings of one module from the same base. Several touch no path in common, and still interact.
+PAIRS = [
+    ("edit top", "edit bottom"),
+    ("edit top", "edit top"),
+    ("edit top", "chmod"),
+    ("edit top", "delete"),
+    ("edit top", "delete other"),
+    ("edit top", "rename"),
+    ("edit bottom", "rename and edit"),
+    ("edit top", "rename folder"),
+    ("edit top", "file to folder"),
+    ("delete", "delete"),
+    ("delete", "delete other"),
+    ("delete", "rename"),
+    ("rename", "rename"),
+    ("rename", "add"),
+    ("add", "delete folder"),
+    ("add", "rename folder"),
+    ("add folder", "rename folder"),
+    ("add folder", "add folder"),
+    ("add alike", "add alike"),
+    ("add alike", "add folder"),
+]
