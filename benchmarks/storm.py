@@ -4,12 +4,17 @@
 
 Three changes are approved, then `--depth` more at once, while every cache is empty. The chain is held at
 `--depth`. Three quarters into its run the third change fails, while approvals go on at six a second.
+
+`--traffic` also counts what crossed to cells and machines, and who connected to the origin. That slows every
+connection to the origin, so take timings without it.
 """
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import click
+from traffic import OriginTap, pack_traffic
 
 from tollgate.audit.evidence import CLIENTS, Exchange, read_lines, read_ran
 from tollgate.cli.bench import run_to_end, watching
@@ -83,6 +88,7 @@ def extra_figures(folder: Path, result: Result, depth: int) -> dict[str, object]
 @click.option("--depth", default=300, show_default=True)
 @click.option("--workers-per-machine", default=12, show_default=True)
 @click.option("--run-seconds", default=40.0, show_default=True)
+@click.option("--traffic", is_flag=True, help="Count bytes, objects and the origin's connections.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
 def main(
     scenario: str,
@@ -92,8 +98,11 @@ def main(
     depth: int,
     workers_per_machine: int,
     run_seconds: float,
+    traffic: bool,
     out: Path | None,
 ) -> None:
+    if traffic and scenario == "leader-kill":
+        raise click.UsageError("--traffic asks the leader what it published, so the leader has to live")
     sizes = {"workers": workers, "shards": shards, "components": files // 20}
     header = Header(workload=scenario, run_minutes=run_seconds / 60, flake_rate=0, **sizes)
     workload = make_workload(header, scenario, depth)
@@ -107,8 +116,10 @@ def main(
     queue = Queue(policy="classic", window_start=depth, window_ceiling=depth, window_divisor=1)
     job = shell_job(workload) if scenario == "shell" else None
 
-    async def play(folder: Path, watcher: Watcher) -> Result:
-        async with LocalBench(workload, shape, queue, folder, watcher, job=job) as local:
+    async def play(folder: Path, watcher: Watcher) -> tuple[Result, dict[str, object]]:
+        local = LocalBench(workload, shape, queue, folder, watcher, job=job)
+        tap = OriginTap(local.cluster)
+        async with tap.open() if traffic else contextlib.nullcontext(), local:
 
             async def kill_leader(driver: Driver) -> None:
                 leader = await local.cluster.leader()
@@ -116,11 +127,15 @@ def main(
                     await asyncio.sleep(0.02)
                 await local.cluster.kill([leader])
 
-            return await local.play(1, kill_leader if scenario == "leader-kill" else None)
+            result = await local.play(1, kill_leader if scenario == "leader-kill" else None)
+            return result, {
+                "packs": await pack_traffic(local.cluster),
+                "origin": tap.callers,
+            } if traffic else {}
 
     with work_folder(out) as folder, watching() as watcher:
-        result = run_to_end(play(folder, watcher))
-        print_json(result.figures() | extra_figures(folder, result, depth))
+        result, crossed = run_to_end(play(folder, watcher))
+        print_json(result.figures() | extra_figures(folder, result, depth) | crossed)
     raise SystemExit(0 if result.report.clean else 1)
 
 

@@ -34,6 +34,17 @@ async def test_each_object_crosses_to_a_cell_once_and_to_a_machine_once(network,
 
     assert len(network.to_cell) == 3
     assert Counter(network.to_machines) == dict.fromkeys(network.to_cell, 3)
+    for counter, crossed in (
+        (network.relay.received, network.to_cell),
+        (network.relay.sent, network.to_machines),
+    ):
+        counted = {
+            each.labels["kind"]: each.value for each in counter.collect()[0].samples if "total" in each.name
+        }
+        assert counted == {
+            "trees": total(crossed) - counted["streams"],
+            "streams": total(each for each in crossed if "streams" in each[0]),
+        }
     indexes = map(str, caches[0].git_dir.glob("objects/pack/*.idx"))
     rows = [line.split() for line in run_git(caches[0].git_dir, "verify-pack", "-v", *indexes).splitlines()]
     objects = [(row[0], row[1]) for row in rows if len(row[0]) == 40]

@@ -34,7 +34,6 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     tokens.own("worker")
     hub = Hub(tokens, config.cluster.worker_lease_seconds)
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
-    registry = _metrics(hub)
 
     async def health(_: web.Request) -> web.Response:
         return json_response(Health(name, hub.led, hub.epoch, sum(1 for _ in hub.reports())))
@@ -44,6 +43,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
 
     async with client_session(config.security.tls_ca) as session:
         relay = Relay(dir / "packs", session, tokens, lambda: hub.leader_url)
+        registry = _metrics(hub, relay)
         app = web.Application(middlewares=[json_errors])
         app.router.add_get(WORKER_PATH, hub.serve_worker)
         app.router.add_get(LEADER_PATH, hub.serve_leader)
@@ -76,9 +76,11 @@ async def _watch(hub: Hub, session: aiohttp.ClientSession, peers: list[str], bea
             hub.shed()
 
 
-def _metrics(hub: Hub) -> CollectorRegistry:
+def _metrics(hub: Hub, relay: Relay) -> CollectorRegistry:
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
+    registry.register(relay.received)
+    registry.register(relay.sent)
     for name, meaning, read in (
         ("workers", "Workers attached to this cell.", lambda: sum(1 for _ in hub.reports())),
         ("busy_workers", "Those that hold a shard.", lambda: sum(bool(each.held) for each in hub.reports())),

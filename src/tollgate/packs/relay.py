@@ -1,11 +1,12 @@
 """A cell's copy of the leader's packs, so that each crosses to the cell once."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import aiohttp
 from aiohttp import web
+from prometheus_client import Counter
 
 from tollgate.errors import Unavailable
 from tollgate.packs.transfer import (
@@ -21,6 +22,13 @@ from tollgate.packs.transfer import (
 from tollgate.tokens import Tokens
 
 WATCH_SECONDS = 0.5
+
+
+def _byte_counter(direction: str, meaning: str) -> Counter:
+    counter = Counter(f"tollgate_cell_pack_bytes_{direction}", meaning, ["kind"], registry=None)
+    for kind in ("trees", "streams"):
+        counter.labels(kind)
+    return counter
 
 
 class _Copy:
@@ -45,6 +53,10 @@ class Relay:
         self._leader_url = leader_url
         self._streams: dict[str, _Copy] = {}
         self._trees = Shelf(self._download_tree)
+        self.received = _byte_counter("received", "Bytes of packs from the leader.")
+        self.sent = _byte_counter(
+            "sent", "Bytes of packs to machines. An answer that breaks off counts in full."
+        )
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/packs/{tail:.*}` to workers."""
@@ -60,6 +72,9 @@ class Relay:
                 log, start = copy.log, wanted.start
         except OSError as error:
             raise Unavailable(f"the cell can't store a pack: {error}") from None
+        self.sent.labels("trees" if isinstance(wanted, TreeRequest) else "streams").inc(
+            max(log.length - start, 0)
+        )
         return await log.send(request, start)
 
     def _copy(self, name: str) -> _Copy:
@@ -86,10 +101,15 @@ class Relay:
         if not (leader := self._leader_url()):
             raise Unavailable("this cell has no leader to fetch from")
 
+        async def counted(frames: aiohttp.StreamReader) -> AsyncIterator[bytes]:
+            async for chunk in frames.iter_chunked(CHUNK_BYTES):
+                self.received.labels(path.partition("/")[0]).inc(len(chunk))
+                yield chunk
+
         async def copy() -> None:
             url, headers = f"{leader}/internal/packs/{path}", self._tokens.header("cluster")
             async with download(self._session, url, headers, fresh) as (frames, _):
-                await log.append(frames.iter_chunked(CHUNK_BYTES))
+                await log.append(counted(frames))
 
         copying = asyncio.create_task(copy())
         try:
