@@ -2,6 +2,7 @@ import pytest
 
 from tests.coordinator.rig import open_site
 from tollgate.coordinator import lander, snapshots
+from tollgate.git import pins
 
 
 @pytest.fixture
@@ -9,6 +10,14 @@ async def site(tmp_path, monkeypatch):
     monkeypatch.setattr(lander, "FIRST_SWEEP_SECONDS", 2)
     async with open_site(tmp_path) as site:
         yield site
+
+
+@pytest.fixture(params=["single", "grouped"])
+def pin_layout(request, monkeypatch):
+    """As in a short queue, and as in a long one, where pins share refs."""
+    if request.param == "grouped":
+        monkeypatch.setattr(pins, "FEW", 1)
+        monkeypatch.setattr(pins, "PATIENCE", 1)
 
 
 @pytest.fixture

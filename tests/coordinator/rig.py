@@ -5,7 +5,6 @@ Every write to the store and every push passes a checkpoint, where a test can st
 
 import asyncio
 import contextlib
-import glob
 import itertools
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -131,9 +130,9 @@ class WatchedMirror(Mirror):
 
     async def push(self, *arguments: str) -> None:
         refspecs = " " + " ".join(arguments[arguments.index("origin") :])
-        kinds = {f":{self.branch}": "main", f" :{PINS}": "unpin", f":{FENCE}": "fence", f":{PINS}": "pin"}
-        kind = next((kind for mark, kind in kinds.items() if mark in refspecs), "check")
-        kind = "check" if "/check/" in refspecs else kind
+        marks = {"check": ["/check/"], "main": [f":{self.branch}"], "unpin": [FENCE, PINS]}
+        marks |= {"fence": [FENCE], "pin": [PINS]}
+        kind = next(kind for kind, each in marks.items() if all(mark in refspecs for mark in each))
         await self.checkpoints.around([f"push {kind}"], lambda: Mirror.push(self, *arguments))
 
 
@@ -321,7 +320,7 @@ class Site:
 
     @property
     def pins(self) -> int:
-        return len(glob.glob(f"{PINS}*[0-9]", root_dir=self.host.path))  # noqa: PTH207
+        return len(self.host.pins())
 
     def titles(self) -> list[str]:
         """What each commit on main's first-parent line added, oldest first."""

@@ -6,6 +6,8 @@ import pytest
 
 from tests.coordinator.rig import POINTS, Site, Trap, lost_reply, until
 
+pytestmark = pytest.mark.usefixtures("pin_layout")
+
 
 async def day(site: Site) -> None:
     host = site.host

@@ -190,6 +190,7 @@ async def go_back_to_backup(site, *traps, marked=True):
     "crash",
     [None, "before push fence", "after push fence", "before delete", "after delete", "after store caught_up"],
 )
+@pytest.mark.usefixtures("pin_layout")
 async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash):
     await site.elect()
     site.farm.held = True
@@ -221,6 +222,7 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
 
 
 @pytest.mark.parametrize("together", [False, True])
+@pytest.mark.usefixtures("pin_layout")
 async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_restore(site, together):
     await site.elect()
     await site.ask(lambda desk: desk.pause("hold"))

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import resource
 import subprocess
@@ -78,6 +79,11 @@ class Host:
 
     def refs(self, prefix: str) -> list[str]:
         return self.git("for-each-ref", "--format=%(refname)", prefix).split()
+
+    def pins(self) -> list[int]:
+        """The id in each pin."""
+        messages = self.git("for-each-ref", "--format=%(contents)", "refs/tollgate/pins").split("\n")
+        return sorted(pin["approval"]["id"] for each in messages if each for pin in json.loads(each)["pins"])
 
     def forget_branches(self) -> None:
         topics = self.refs("refs/heads/topic-*")

@@ -4,7 +4,8 @@ import pytest
 
 from tests.git.rig import approval
 from tollgate.git.commits import LandedChange
-from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, Pin, PushRefused
+from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, PushRefused
+from tollgate.git.pins import Pin
 
 FORGED = f"Hi\n\nTollgate-Change: 9 {'a' * 40} forged\rTollgate-Build: 9\0\n"
 
@@ -143,15 +144,15 @@ async def test_the_fence_remembers_a_landing_through_leaders_and_a_rewind(host, 
 
 async def test_a_pin_keeps_its_commit_and_its_facts(host, leaders, leader):
     change = approval(host.change("a"), title="Line\n-----BEGIN PGP SIGNATURE-----\0é")
-    [ref] = await leader.origin.pin(1, 5, [change])
+    [name] = await leader.origin.pin(1, 5, [change])
     host.git("update-ref", "refs/tollgate/pins/junk", host.first)
     host.forget_branches()
     host.git("fsck", "--strict")
 
     new = await leaders.next()
-    assert await new.origin.read_pins() == [Pin(ref, 1, 5, change)]
+    assert await new.origin.read_pins() == [Pin(1, 5, change)]
     await new.land(change.commit)
-    await new.origin.unpin(new.mark, [ref, "refs/tollgate/pins/0-0", "refs/heads/main"])
+    await new.origin.unpin(new.mark, [name, "0-0", "refs/heads/main"])
     assert await new.origin.read_pins() == []
     assert host.git("rev-parse", "main^2") == change.commit
 
@@ -172,7 +173,7 @@ async def test_a_pin_that_cannot_be_deleted_does_not_block_landing(host, leader)
     pins = await leader.origin.pin(1, 5, steps[0].changes)
     host.hook("update", f'[ "$3" != {"0" * 40} ]')
     commits, _ = await leader.origin.land(leader.mark, "one", base, steps, pins)
-    assert (host.main, host.refs("refs/tollgate/pins")) == (commits[0], pins)
+    assert (host.main, host.pins()) == (commits[0], [steps[0].changes[0].id])
 
 
 async def test_the_check_of_a_good_host_leaves_no_trace(host, leader):

@@ -45,7 +45,7 @@ async def test_large_requests_and_unknown_commits_over_http(host, leaders, url):
     assert [each.commit for each in found] == commits and "not on the origin" in str(unknown)
     # Git sends a push of over 1 MiB in chunks.
     await leader.origin.pin(1, 1, [approval(commit, title=os.urandom(50_000).hex()) for commit in commits])
-    assert len(host.refs("refs/tollgate/pins")) == 30
+    assert len(host.pins()) == 30
 
 
 async def test_a_hosts_refusal_comes_with_its_message(host, leaders, url):

@@ -129,7 +129,7 @@ LISTED = {
         ),
         ("an old leader's late pins are swept", "await self._sweep()", "pass"),
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
-        ("a pin outlives its change's stored ending", "        await self._engine.stored()\n", ""),
+        ("a pin outlives its change's stored ending", "await self._engine.stored()", "pass"),
     ],
     "coordinator/takeover.py": [
         (

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from dataclasses import dataclass, field
 
 import msgspec
@@ -16,11 +17,15 @@ from tollgate.core.requests import same_approval
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.git.inspection import Inspected
 from tollgate.git.mirror import Mirror
-from tollgate.git.origin import Origin, pin_ref
+from tollgate.git.origin import Origin
+from tollgate.git.pins import pin_name
 from tollgate.tasks import race
 from tollgate.views import ApprovalRequest
 
 BATCH = 500
+# A batch costs about as much as one approval. So once they overlap, batches begin this far apart.
+BATCH_SECONDS = 0.35
+RUSH_SECONDS = 2.0
 MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
 
@@ -78,11 +83,14 @@ class Admission:
         self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
+        self._rush_ends = 0.0
 
     async def submit(self, request: ApprovalRequest) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it."""
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
+        if self._unanswered:
+            self._rush_ends = time.monotonic() + RUSH_SECONDS
         self._unanswered.add(applicant := _Applicant(request))
         self._to_fetch.join([applicant])
         try:
@@ -100,7 +108,7 @@ class Admission:
     async def _keep_fetching(self) -> None:
         """Gets the next batch's commits while the last one is pinned, and makes sure of main."""
         while True:
-            batch = await self._to_fetch.take()
+            batch, began = await self._to_fetch.take(), time.monotonic()
             try:
                 if why := self._engine.gate.brakes.origin_down:
                     raise Unavailable(why)
@@ -109,6 +117,8 @@ class Admission:
                 for applicant in batch:
                     applicant.obstacle = error
             self._to_admit.join(batch)
+            if began < self._rush_ends and len(batch) < BATCH // 10:
+                await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
 
     async def _prefetch(self, batch: list[_Applicant]) -> None:
         # Admitting finds any error again.
@@ -200,15 +210,15 @@ class Admission:
     async def _pin_and_record(self, accepted: list[tuple[_Applicant, Approval]]) -> None:
         mark, approvals = self._engine.mark, self._with_needs([approval for _, approval in accepted])
         try:
-            refs = await self._origin.pin(mark.epoch, mark.index, approvals)
+            names = await self._origin.pin(mark.epoch, mark.index, approvals)
         except TollgateError:
-            self._pins.setdefault(STRAY, []).extend(pin_ref(each.id, mark.epoch) for each in approvals)
+            self._pins.setdefault(STRAY, []).extend(pin_name(each.id, mark.epoch) for each in approvals)
             raise
-        for (applicant, approval), ref in zip(accepted, refs, strict=True):
+        for (applicant, approval), name in zip(accepted, names, strict=True):
             # The parent may have landed while the pins were pushed.
             current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))
             applicant.accept(self._requests.approve(self._engine.now(), current), created=True)
-            self._pins[approval.id] = [ref]
+            self._pins[approval.id] = [name]
 
 
 def _unmet(parent: Change | None) -> tuple[int, ...]:

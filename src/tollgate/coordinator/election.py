@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import structlog
 
@@ -17,7 +18,8 @@ log = structlog.get_logger()
 
 WATCH_SECONDS = 0.2
 RENEWALS_PER_LEASE = 4
-MIRROR_SECONDS = 2.0
+# A fetch ends with a walk of the whole tree, so a large repository is fetched less often.
+MIRROR_SECONDS, LONGEST_MIRROR_SECONDS, MIRROR_REST_FACTOR = 2.0, 10.0, 15
 RESIGN_SECONDS = 1.0
 
 
@@ -61,9 +63,11 @@ class Election:
 
     async def _keep_mirror_warm(self) -> Term:
         while True:
+            began = time.monotonic()
             with contextlib.suppress(Unavailable):
                 await self._premises.mirror.refresh()
-            await asyncio.sleep(MIRROR_SECONDS)
+            rest = MIRROR_REST_FACTOR * (time.monotonic() - began)
+            await asyncio.sleep(min(max(rest, MIRROR_SECONDS), LONGEST_MIRROR_SECONDS))
 
     async def _lead(self, term: Term) -> None:
         log.info("leading", epoch=term.epoch)

@@ -12,7 +12,7 @@ from tollgate.coordinator.engine import Engine
 from tollgate.coordinator.takeover import Takeover
 from tollgate.core.model import Landing
 from tollgate.errors import Conflict, TollgateError, Unavailable
-from tollgate.git.inspection import Inspected
+from tollgate.git.inspection import Span
 from tollgate.git.mirror import Main, Mirror
 from tollgate.git.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 
@@ -20,7 +20,7 @@ log = structlog.get_logger()
 
 RETRY_SECONDS = 0.5
 STUCK_SECONDS = 4.0
-CONFIRM_SECONDS, CONFIRM_POLL_SECONDS = 30.0, 0.02
+CONFIRM_SECONDS = 30.0
 UNPIN_RETRY_SECONDS = 60.0
 # Late pins are looked for this long into a term, and then ever more rarely.
 FIRST_SWEEP_SECONDS = 15.0
@@ -46,7 +46,9 @@ class Lander:
         self._due = asyncio.Event()
         self._to_push: Landing | None = None
         self._unpin_at = 0.0
+        # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
+        self._main_heard = asyncio.Event()
         self._turn_began = time.monotonic()
         self._began, self._sweep_after = time.monotonic(), FIRST_SWEEP_SECONDS
 
@@ -97,12 +99,15 @@ class Lander:
         """Returns once the gate knows of every push to main that was made before the call."""
         before = self._state.main
         tip = await self._mirror.peek_main()
-        reads, deadline = self._reads, time.monotonic() + CONFIRM_SECONDS
-        while tip not in (before, self._state.main) and self._last_heeded_read <= reads:
-            if time.monotonic() > deadline:
-                raise Unavailable("main has moved, and is being read: try again")
-            self._due.set()
-            await asyncio.sleep(CONFIRM_POLL_SECONDS)
+        reads = self._reads
+        try:
+            async with asyncio.timeout(CONFIRM_SECONDS):
+                while tip not in (before, self._state.main) and self._last_heeded_read <= reads:
+                    if not self._state.landing:
+                        self._due.set()
+                    await self._main_heard.wait()
+        except TimeoutError:
+            raise Unavailable("main has moved, and is being read: try again") from None
 
     async def _read(self) -> None:
         self._reads += 1
@@ -112,13 +117,12 @@ class Lander:
             return
         async with self.main_turn:
             queued = [self._state.changes[id] for id in self._state.queue]
-            results = await self._mirror.inspect([change.commit for change in queued], main)
-            found = list(zip(queued, results, strict=True))
-            arrived = [change.id for change, result in found if isinstance(result, Conflict)]
+            found = await self._mirror.spans([change.commit for change in queued], main)
+            arrived = [change.id for change in queued if isinstance(found[change.commit], Conflict)]
             covers = {
-                change.id: result.covers
-                for change, result in found
-                if isinstance(result, Inspected) and result.covers != change.covers
+                change.id: span.covers
+                for change in queued
+                if isinstance(span := found[change.commit], Span) and span.covers != change.covers
             }
             if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
@@ -126,10 +130,14 @@ class Lander:
 
     def _report(self, main: Main, arrived: list[int], covers: dict[int, tuple[str, ...]]) -> None:
         self._gate.main_read(self._engine.now(), main.commit, main.tree, arrived, covers)
+        self._heed(main)
+        self._engine.step()
+
+    def _heed(self, main: Main) -> None:
         if main.commit == self._state.main:
             self._assembler.set_main(main)
             self._last_heeded_read = self._reads
-        self._engine.step()
+        _pulse(self._main_heard)
 
     async def _land(self, landing: Landing) -> None:
         state, gate, now = self._state, self._gate, self._engine.now
@@ -140,7 +148,9 @@ class Lander:
             self._settled(reread=True)
             await self._check_trees(landing)
             return
-        pins = [ref for step in landing.steps for id in step.changes for ref in self._pins.get(id, ())]
+        pins = [name for step in landing.steps for id in step.changes for name in self._pins.get(id, ())]
+        pins += await self._ended_pins()
+        self._reads += 1
         try:
             commits, main = await self._origin.land(self._engine.mark, landing.id, landing.base, steps, pins)
         except Fenced:
@@ -154,10 +164,7 @@ class Lander:
             raise
         else:
             gate.landed(now(), commits)
-            for id in (id for step in landing.steps for id in step.changes):
-                self._pins.pop(id, None)
-            if main.commit == state.main:
-                self._assembler.set_main(main)
+            self._heed(main)
             self._settled(reread=main.commit != state.main)
 
     async def _steps(self, landing: Landing) -> list[LandingStep]:
@@ -178,8 +185,8 @@ class Lander:
         if reread:
             self._gate.doubt_main()
             self._due.set()
-        self.outcome_known.set()
-        self.outcome_known.clear()
+        _pulse(self.outcome_known)
+        _pulse(self._main_heard)
         self._engine.stir()
 
     async def _sweep(self) -> None:
@@ -187,19 +194,29 @@ class Lander:
             await self._takeover.find_late_pins()
             self._sweep_after = 2 * age
 
+    async def _ended_pins(self) -> list[str]:
+        """Those that the origin may still have. The others are forgotten."""
+        changes, names = self._state.changes, []
+        for id in [id for id in self._pins if id not in changes or changes[id].state != "queued"]:
+            if left := [name for name in self._pins.pop(id) if name in self._origin.pins]:
+                self._pins[id] = left
+                names += left
+        if names:
+            # After a restore, a missing pin means that its change has ended.
+            await self._engine.stored()
+        return names
+
     async def _unpin_ended(self) -> None:
-        changes = self._state.changes
-        ended = [id for id in self._pins if id not in changes or changes[id].state != "queued"]
-        if not ended or time.monotonic() < self._unpin_at:
+        if time.monotonic() < self._unpin_at:
             return
-        # After a restore, a missing pin means that its change has ended.
-        await self._engine.stored()
-        refs = [ref for id in ended for ref in self._pins[id]]
+        names = await self._ended_pins()
         try:
-            await self._origin.unpin(self._engine.mark, refs)
+            await self._origin.unpin(self._engine.mark, names)
         except PushRefused as refusal:
             log.warning("the origin keeps pins that are not needed", error=str(refusal))
             self._unpin_at = time.monotonic() + UNPIN_RETRY_SECONDS
-        else:
-            for id in ended:
-                del self._pins[id]
+
+
+def _pulse(event: asyncio.Event) -> None:
+    event.set()
+    event.clear()

@@ -30,7 +30,7 @@ async def reaches_everything(premises: Premises) -> bool:
 
 async def _reads_origin(premises: Premises) -> bool:
     try:
-        await asyncio.wait_for(premises.mirror.refresh(pins=False), PROBE_SECONDS)
+        await asyncio.wait_for(premises.mirror.peek_main(), PROBE_SECONDS)
     except (Unavailable, TimeoutError):
         return False
     return True

@@ -10,7 +10,8 @@ from tollgate.coordinator.archive import Archive
 from tollgate.coordinator.engine import Engine
 from tollgate.core import records as r
 from tollgate.core.model import Approval
-from tollgate.git.origin import Fence, Fenced, Origin, Pin
+from tollgate.git.origin import Fence, Fenced, Origin
+from tollgate.git.pins import Pin
 from tollgate.store.interface import RESTORED_KEY, Store, Term
 
 log = structlog.get_logger()
@@ -41,7 +42,7 @@ class Takeover:
         self.done = False
         # Set once the state is known not to be older than the origin, or nothing suggests that it is.
         self.may_answer = asyncio.Event()
-        # The refs on the origin, by change.
+        # The names of the pins on the origin, by change.
         self.pins: dict[int, list[str]] = {}
 
     async def load(self) -> None:
@@ -103,16 +104,18 @@ class Takeover:
         self._track(pins)
 
     async def find_late_pins(self) -> None:
-        """The fence does not stop an old leader's pins. After a restore, one would revive its change."""
+        """The fence does not stop a pin that is on its way. After a restore, one would revive its change."""
         pins = await self._origin.read_pins()
-        known = {ref for refs in self.pins.values() for ref in refs}
-        self._track([pin for pin in pins if pin.epoch < self._term.epoch and pin.ref not in known])
+        known = {name for names in self.pins.values() for name in names}
+        # Pins from here on are about to be recorded.
+        newest = self._term.epoch, self._state.next_change
+        self._track([pin for pin in pins if (pin.epoch, pin.approval.id) < newest and pin.name not in known])
 
     def _track(self, pins: Sequence[Pin]) -> None:
         for pin in pins:
             change = self._state.changes.get(pin.approval.id)
             owner = change.id if change and change.commit == pin.approval.commit else STRAY
-            self.pins.setdefault(owner, []).append(pin.ref)
+            self.pins.setdefault(owner, []).append(pin.name)
 
     async def _approve(self, pins: Sequence[Pin]) -> None:
         state, approvals = self._state, {pin.approval.id: pin.approval for pin in pins}.values()

@@ -1,6 +1,6 @@
-"""What approving a commit would bring into main. A batch costs two runs of git, whatever its size."""
+"""What approving a commit would bring into main. A batch costs two runs of git."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import chain, islice, zip_longest
 
 from msgspec import Struct
@@ -10,8 +10,18 @@ from tollgate.git.command import Run
 from tollgate.git.objects import Objects
 
 MOST_COVERED = 1000
+USUALLY_COVERED = 10
 MOST_PATHS = 100
 MOST_TEXT = 200
+# Each part is worked out without a pause for the event loop.
+MOST_AT_ONCE = 1000
+
+
+class Span(Struct, frozen=True):
+    """The commits between main and a commit, newest first, and those of main from which they fork."""
+
+    covers: tuple[str, ...]
+    forks: frozenset[str]
 
 
 class Inspected(Struct, frozen=True):
@@ -32,39 +42,49 @@ async def covered(git: Run, commits: Sequence[str], main: str, limit: int = -1) 
     return {commit: parents for commit, *parents in map(str.split, output.decode().splitlines())}
 
 
-async def inspect(
-    git: Run, objects: Objects, commits: Sequence[str], main: str, branch: str
-) -> dict[str, Inspected | TollgateError]:
-    if not commits:
-        return {}
-    limit = MOST_COVERED + len(commits)
-    graph = await covered(git, commits, main, limit)
-    if len(graph) == limit and len(commits) > 1:
-        # One long history may have crowded the others out.
-        half = len(commits) // 2
-        first = await inspect(git, objects, commits[:half], main, branch)
-        return first | await inspect(git, objects, commits[half:], main, branch)
-    order = {commit: place for place, commit in enumerate(graph)}
-    results: dict[str, Inspected | TollgateError] = {}
-    covers, bases = {}, {}
-    for commit in commits:
-        inside, forks = _reach(graph, commit)
-        if not inside:
-            results[commit] = Conflict(f"commit {commit} is already in {branch}")
-        elif len(inside) > MOST_COVERED:
-            results[commit] = TollgateError(
-                f"commit {commit} brings in over {MOST_COVERED} commits: squash them, or approve it in parts"
-            )
-        elif not forks:
-            results[commit] = TollgateError(f"commit {commit} has no history in common with {branch}")
+async def spans(git: Run, commits: Sequence[str], main: str, branch: str) -> dict[str, Span | TollgateError]:
+    """A `Conflict` for a commit that main contains."""
+    results: dict[str, Span | TollgateError] = {}
+    parts = [commits[first : first + MOST_AT_ONCE] for first in range(0, len(commits), MOST_AT_ONCE)]
+    while parts:
+        part = parts.pop()
+        limit = MOST_COVERED + USUALLY_COVERED * len(part)
+        graph = await covered(git, part, main, limit)
+        if len(graph) == limit and len(part) > 1:
+            # One long history may have crowded the others out.
+            parts += part[: len(part) // 2], part[len(part) // 2 :]
         else:
-            covers[commit] = tuple(sorted(inside, key=order.__getitem__))
-            bases[commit] = forks.pop() if len(forks) == 1 else await _merge_base(git, commit, main)
+            order = {commit: place for place, commit in enumerate(graph)}
+            results |= {commit: _span(graph, order, commit, branch) for commit in part}
+    return results
+
+
+def _span(
+    graph: dict[str, list[str]], order: dict[str, int], commit: str, branch: str
+) -> Span | TollgateError:
+    inside, forks = _reach(graph, commit)
+    if not inside:
+        return Conflict(f"commit {commit} is already in {branch}")
+    if len(inside) > MOST_COVERED:
+        return TollgateError(
+            f"commit {commit} brings in over {MOST_COVERED} commits: squash them, or approve it in parts"
+        )
+    if not forks:
+        return TollgateError(f"commit {commit} has no history in common with {branch}")
+    return Span(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
+
+
+async def describe(git: Run, objects: Objects, found: Mapping[str, Span], main: str) -> dict[str, Inspected]:
+    bases = {
+        commit: min(span.forks) if len(span.forks) == 1 else await _merge_base(git, commit, main)
+        for commit, span in found.items()
+    }
+    results = {}
     for commit, paths in (await _changed_paths(git, bases)).items():
         title = objects.message_of(commit).strip().partition("\n")[0].strip()
         author = objects.author_of(commit)[0]
         results[commit] = Inspected(
-            commit, covers[commit], _sample(paths), author[:MOST_TEXT], title[:MOST_TEXT]
+            commit, found[commit].covers, _sample(paths), author[:MOST_TEXT], title[:MOST_TEXT]
         )
     return results
 

@@ -19,7 +19,7 @@ from tollgate.config import Repo
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.git import history
 from tollgate.git.command import GitFailed, environment, git, lock_files
-from tollgate.git.inspection import Inspected, covered, inspect
+from tollgate.git.inspection import Inspected, Span, covered, describe, spans
 from tollgate.git.upkeep import Upkeep
 
 FENCE = "refs/tollgate/fence"
@@ -37,6 +37,8 @@ _SETTINGS = {
     "push.followTags": "false",
     "push.gpgSign": "false",
     "protocol.version": "2",
+    # Or a push ends by looking for a short id for each of the origin's refs.
+    "core.abbrev": "no",
 }
 # With an origin on this machine, the receiving git is a child of ours. Killed with us, it would leave its
 # locks on the origin, or half of an atomic push.
@@ -123,8 +125,9 @@ class Mirror:
         return self._from_origin.ref(name)
 
     async def pins(self) -> bytes:
-        """`REF<NUL>MESSAGE<NUL>` for each pin of the last `refresh`."""
-        return await self._run(self._fetched, "for-each-ref", "--format=%(refname)%00%(contents)%00", PINS)
+        """`REF<NUL>COMMIT<NUL>MESSAGE<NUL>` for each ref of pins, at the last `refresh`."""
+        fields = "--format=%(refname)%00%(object)%00%(contents)%00"
+        return await self._run(self._fetched, "for-each-ref", fields, PINS)
 
     def has(self, oid: str, kind: Literal["commit", "tree"] = "commit") -> bool:
         return self.objects.kind(oid) == kind
@@ -138,15 +141,9 @@ class Mirror:
                 wanted.append(commit)
             else:
                 problems[commit] = TollgateError("commit must be a full id: 40 lower-case hex digits")
-        missing = [commit for commit in wanted if not self._from_origin.kind(commit)]
-        for first in range(0, len(missing), MOST_FETCHED_AT_ONCE):
-            problems |= await self._fetch_commits(missing[first : first + MOST_FETCHED_AT_ONCE])
-        for commit in wanted:
-            if commit not in problems and (kind := self._from_origin.kind(commit)) != "commit":
-                if not kind:
-                    await self.repair()
-                    raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
-                problems[commit] = TollgateError(f"{commit} is a {kind}, not a commit")
+        for first in range(0, len(wanted), MOST_FETCHED_AT_ONCE):
+            problems |= await self._fetch_missing(wanted[first : first + MOST_FETCHED_AT_ONCE])
+            await asyncio.sleep(0)
         return problems
 
     async def require(self, commits: Iterable[str]) -> None:
@@ -154,12 +151,21 @@ class Mirror:
         for problem in (await self.fetch(commit for commit in commits if not self.has(commit))).values():
             raise OriginDown(str(problem))
 
-    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
-        """What approving each would bring in, or why it can't be approved."""
+    async def spans(self, commits: Sequence[str], main: Main) -> dict[str, Span | TollgateError]:
+        """What lies between main and each, or why it can't be approved."""
         problems = await self.fetch(commits)
         sound = [commit for commit in dict.fromkeys(commits) if commit not in problems]
-        found = await inspect(self.git, self.objects, sound, main.history, self.repo.branch)
-        return [problems.get(commit) or found[commit] for commit in commits]
+        return {**problems, **await spans(self.git, sound, main.history, self.repo.branch)}
+
+    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
+        """What approving each would bring in, or why it can't be approved."""
+        found = await self.spans(commits, main)
+        sound = {commit: span for commit, span in found.items() if isinstance(span, Span)}
+        described = await describe(self.git, self.objects, sound, main.history)
+        return [
+            each if isinstance(each := found[commit], TollgateError) else described[commit]
+            for commit in commits
+        ]
 
     async def is_ancestor(self, ancestor: str, commit: str) -> bool:
         """A commit is its own ancestor. One that is not here is nobody's, as all of main is here."""
@@ -221,6 +227,18 @@ class Mirror:
             raise OriginDown(f"can't fetch from the origin: {error}") from None
         finally:
             self._fetches -= 1
+
+    async def _fetch_missing(self, commits: list[str]) -> dict[str, TollgateError]:
+        kinds = {commit: self._from_origin.kind(commit) for commit in commits}
+        missing = [commit for commit, kind in kinds.items() if not kind]
+        problems = await self._fetch_commits(missing) if missing else {}
+        for commit, known in kinds.items():
+            if commit not in problems and (kind := known or self._from_origin.kind(commit)) != "commit":
+                if not kind:
+                    await self.repair()
+                    raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
+                problems[commit] = TollgateError(f"{commit} is a {kind}, not a commit")
+        return problems
 
     async def _fetch_commits(self, commits: list[str]) -> dict[str, TollgateError]:
         try:

@@ -8,11 +8,10 @@ change, so each fence is a new commit. Once a later leader has moved it, nothing
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import Literal
 
 import msgspec
-import structlog
 from msgspec import Struct
 
 from tollgate.core.model import Approval
@@ -20,7 +19,8 @@ from tollgate.errors import TollgateError, Unavailable
 from tollgate.git import history
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge, write_squash
-from tollgate.git.mirror import FENCE, PINS, Main, Mirror, OriginDown
+from tollgate.git.mirror import FENCE, Main, Mirror, OriginDown
+from tollgate.git.pins import Edits, Pin, Pins
 
 __all__ = [
     "Fence",
@@ -31,14 +31,9 @@ __all__ = [
     "Mark",
     "Origin",
     "OriginDown",
-    "Pin",
     "PushRefused",
-    "pin_ref",
 ]
 
-log = structlog.get_logger()
-
-MOST_REFS_A_PUSH = 500
 FENCE_TRIES = 5
 CHECK_TRIES = 3
 _PROBE = "Tollgate's check of the host\n"
@@ -78,24 +73,12 @@ class Fence(Struct, frozen=True):
     version: Literal[1] = 1
 
 
-class Pin(Struct, frozen=True):
-    ref: str
-    epoch: int
-    index: int
-    approval: Approval
-    version: Literal[1] = 1
-
-
 class _Seen(Struct, frozen=True):
     """The fence as last read or written, with its commit and the squash history that hangs from it."""
 
     fence: Fence
     commit: str | None = None
     history: str | None = None
-
-
-def pin_ref(change: int, epoch: int) -> str:
-    return f"{PINS}{change}-{epoch}"
 
 
 class Origin:
@@ -107,6 +90,9 @@ class Origin:
         # None whenever a push may have changed the fence unseen.
         self._seen: _Seen | None = None
         self._main: Main | None = None
+        # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
+        self.pins = Pins(mirror)
+        self._generation = mirror.generation
 
     async def read_main(self) -> Main:
         async with self._turn:
@@ -119,7 +105,7 @@ class Origin:
     async def move_fence(self, mark: Mark) -> Fence:
         """Returns the fence as it was. From then on, no push sent earlier can happen."""
         async with self._turn:
-            return await self._move_fence(mark, ())
+            return await self._move_fence(mark, unpin=None)
 
     async def land(
         self, mark: Mark, landing_id: str, base: str, steps: Sequence[LandingStep], unpin: Sequence[str] = ()
@@ -130,10 +116,10 @@ class Origin:
         """
         await self._mirror.require(change.commit for step in steps for change in step.changes)
         async with self._turn:
-            main, seen = self._main, self._seen
-            if not (main and seen and main.commit == base and self._mirror.has(main.history)):
+            main, seen = await self._recall()
+            if main.commit != base or not self._mirror.has(main.history):
                 main, seen = await self._read()
-            for deleted in (unpin[:MOST_REFS_A_PUSH], ()):
+            for with_pins in (True, False):
                 self._require_leading(mark, seen)
                 if seen.fence.landing == landing_id:
                     return seen.fence.commits, main
@@ -142,12 +128,13 @@ class Origin:
                 commits, landed = await self._write_landing(main, steps)
                 kept = landed.history if landed.history != landed.commit else seen.history
                 fence = Fence(mark, landing_id, commits)
+                edits = self._dropping(unpin, with_landing=True) if with_pins else {}
                 try:
-                    await self._push_fenced(seen, fence, kept, deleted, (base, landed.commit))
+                    await self._push_fenced(seen, fence, kept, edits, (base, landed.commit))
                 except PushRefused as error:
                     refusal, before = error, seen
                     main, seen = await self._read()
-                    if not deleted and seen == before and main.commit == base:
+                    if not edits and seen == before and main.commit == base:
                         break
                 else:
                     self._main = landed
@@ -155,36 +142,32 @@ class Origin:
             raise refusal
 
     async def pin(self, epoch: int, index: int, approvals: Sequence[Approval]) -> list[str]:
-        """Keeps each commit on the origin whatever becomes of its branch. Returns the refs."""
+        """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
         await self._mirror.require(approval.commit for approval in approvals)
-        tags = {}
-        for approval in approvals:
-            facts = Approval(**{name: getattr(approval, name) for name in Approval.__struct_fields__})
-            pin = Pin(pin_ref(approval.id, epoch), epoch, index, facts)
-            message = msgspec.json.encode(pin).decode()
-            tags[pin.ref] = self._objects.write_tag(pin.ref.removeprefix("refs/"), approval.commit, message)
-        # An id whose approval was never stored is given out again, so its pin may be overwritten.
-        for batch in _batches([f"+{tag}:{ref}" for ref, tag in tags.items()]):
-            await self._push(batch)
-        return list(tags)
+        facts = ({name: getattr(each, name) for name in Approval.__struct_fields__} for each in approvals)
+        pins = [Pin(epoch, index, Approval(**each)) for each in facts]
+        if edits := self.pins.adding(pins):
+            try:
+                await self._push(self.pins.refspecs(edits))
+            except OriginDown:
+                # It may have happened, and then `unpin` must find them.
+                self.pins.apply(edits)
+                raise
+            self.pins.apply(edits)
+        return [pin.name for pin in pins]
 
-    async def unpin(self, mark: Mark, refs: Sequence[str]) -> None:
-        for batch in _batches(refs):
-            async with self._turn:
-                await self._move_fence(mark, batch)
+    async def unpin(self, mark: Mark, names: Sequence[str]) -> None:
+        """Also gathers pins that have spread over many refs. Pushes only if there is something to do."""
+        async with self._turn:
+            await self._move_fence(mark, names)
 
     async def read_pins(self) -> list[Pin]:
         """In order of id, then of epoch."""
-        await self._mirror.refresh()
-        fields = (await self._mirror.pins()).split(b"\0")
-        pins = []
-        for ref, message in zip(fields[::2], fields[1::2], strict=False):
-            name = ref.decode(errors="replace").strip()
-            try:
-                pins.append(msgspec.structs.replace(msgspec.json.decode(message, type=Pin), ref=name))
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                log.warning("ignoring a ref that is not a pin", ref=name, error=str(error))
-        return sorted(pins, key=lambda pin: (pin.approval.id, pin.epoch))
+        async with self._turn:
+            self._seen = None
+            await self._read()
+        pins = {name: pin for group in self.pins.groups.values() for name, pin in group.pins.items()}
+        return sorted(pins.values(), key=lambda pin: (pin.approval.id, pin.epoch))
 
     async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
         """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
@@ -234,33 +217,59 @@ class Origin:
             if (await self.read_main()).commit == main.commit:
                 raise PushRefused(f"the gate may not push to {self._mirror.repo.branch}: {refusal}")
 
+    async def _recall(self) -> tuple[Main, _Seen]:
+        """What was last read or written, if that can still be relied on."""
+        if self._main and self._seen and self._generation == self._mirror.generation:
+            return self._main, self._seen
+        return await self._read()
+
     async def _read(self) -> tuple[Main, _Seen]:
-        main = await self._mirror.refresh(pins=False)
-        seen = _Seen(Fence())
-        if commit := self._mirror.ref(FENCE):
-            try:
-                fence = msgspec.json.decode(
-                    self._objects.message_of(commit).rpartition("\n\n")[2], type=Fence
-                )
-            except msgspec.DecodeError as error:
-                raise OriginDown(
-                    f"the origin's {FENCE} is not one that this version can read: {error}"
-                ) from None
-            seen = _Seen(fence, commit, history.recorded(self._objects, commit))
+        """Pins are dropped and gathered only with a move of the fence, so only that has them read again."""
+        if self._seen:
+            main = await self._mirror.refresh(pins=False)
+            if (self._mirror.ref(FENCE), self._mirror.generation) == (self._seen.commit, self._generation):
+                self._main = main
+                return main, self._seen
+            self._seen = None
+        # A pin that is pushed during the read stays known.
+        outdated = dict.fromkeys(self.pins.groups)
+        main = await self._mirror.refresh()
+        self._generation, seen = self._mirror.generation, self._parse_fence()
+        self.pins.apply({**outdated, **await self.pins.read()})
         self._main, self._seen = main, seen
         return main, seen
+
+    def _parse_fence(self) -> _Seen:
+        if not (commit := self._mirror.ref(FENCE)):
+            return _Seen(Fence())
+        try:
+            fence = msgspec.json.decode(self._objects.message_of(commit).rpartition("\n\n")[2], type=Fence)
+        except msgspec.DecodeError as error:
+            raise OriginDown(f"the origin's {FENCE} is not one that this version can read: {error}") from None
+        return _Seen(fence, commit, history.recorded(self._objects, commit))
+
+    def _dropping(self, names: Sequence[str], *, with_landing: bool) -> Edits:
+        try:
+            return self.pins.dropping(set(names), with_landing=with_landing)
+        except GitFailed:
+            # Reading the pins again brings back a commit that the mirror has lost.
+            self._seen = None
+            raise
 
     def _require_leading(self, mark: Mark, seen: _Seen) -> None:
         if seen.fence.mark.epoch > mark.epoch:
             raise Fenced(f"the origin's fence has epoch {seen.fence.mark.epoch}, above {mark.epoch}")
 
-    async def _move_fence(self, mark: Mark, unpin: Sequence[str]) -> Fence:
-        seen = self._seen or (await self._read())[1]
+    async def _move_fence(self, mark: Mark, unpin: Sequence[str] | None) -> Fence:
+        seen = (await self._recall())[1]
         for _ in range(FENCE_TRIES):
             self._require_leading(mark, seen)
+            edits = {} if unpin is None else self._dropping(unpin, with_landing=False)
+            if unpin is not None and not edits:
+                return seen.fence
             try:
                 await self._push_fenced(
-                    seen, msgspec.structs.replace(seen.fence, mark=mark), seen.history, unpin
+                    seen, msgspec.structs.replace(seen.fence, mark=mark), seen.history, edits
                 )
             except PushRefused:
                 before, seen = seen, (await self._read())[1]
@@ -292,7 +301,7 @@ class Origin:
         seen: _Seen,
         fence: Fence,
         kept: str | None,
-        unpin: Iterable[str],
+        edits: Edits,
         move: tuple[str, str] | None = None,
     ) -> None:
         message = f"Tollgate's fence {secrets.token_hex(8)}\n\n{msgspec.json.encode(fence).decode()}\n"
@@ -301,9 +310,9 @@ class Origin:
         if move:
             leases[self._mirror.branch] = move[0]
             refspecs.insert(0, f"{move[1]}:{self._mirror.branch}")
-        refspecs += [f":{ref}" for ref in dict.fromkeys(unpin) if ref.startswith(PINS)]
         self._seen = None
-        await self._push(refspecs, leases)
+        await self._push([*refspecs, *self.pins.refspecs(edits)], leases)
+        self.pins.apply(edits)
         self._seen = _Seen(fence, commit, kept)
         if move:
             self._mirror.note_landing(move[1], commit)
@@ -333,7 +342,3 @@ def _explain(error: GitFailed) -> Unavailable:
         refusal.states = states
         return refusal
     return OriginDown(f"can't push to the origin: {error}")
-
-
-def _batches(items: Sequence[str]) -> list[Sequence[str]]:
-    return [items[first : first + MOST_REFS_A_PUSH] for first in range(0, len(items), MOST_REFS_A_PUSH)]
