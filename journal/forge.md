@@ -26,8 +26,14 @@ All were seen on a real server, unless they cite its source.
 | --- | --- |
 | A pull request's head moves at once. Its `updated_at` and its timeline follow a moment later. A force push deletes the earlier pushes from the timeline. | "The head when the comment was written" can't be read off. `/merge` counts only if the last recorded push is the head's and comes before the comment. |
 | Anyone who may write can edit another's comment, and it keeps its author. | An edited `/merge` is void. |
+| A status of `warning` meets a required check. | "Likely to fail" once used it, and so unlocked the merge button for just the changes that would break main. It is `pending` now. |
+| Someone who may write through a team has the permission `none`, since a team's rights are given by section. Only a member or an owner may see into a team: others get 403 or 404. | At first no such approval counted. The gate now asks the teams that may write code, and names those that it can't see into. |
+| A protected file stops even an allowed push. | One such pull request would pass its build and then pause the queue. It is not queued. |
+| Patterns have `{a,b}` and escapes, and in a file's pattern `*` stops at dots and slashes. | `fnmatch` held such pull requests for ever. Twelve patterns and states were put to Gitea's own merge button. |
+| A token without the `issue` scope passes every call that `connect` made. | `connect` probes the scopes. |
 | Only a repository's administrators may ask for someone's permission or read the branch's rules. | The gate's account must be one. |
 | An empty timeline or list of statuses is `null`. In Gitea's source, the timeline is filtered after it is paged. | It is read whole. The tests run with a page limit of 5. |
+| Later source treats a request without a page as one for page 1, so a timeline would end at 30 entries. | On any version but 1.25, it is read in pages, until four in a row are empty. No later server was at hand to try. |
 | A private repository answers 404 to a token that has lost its access. | A 404 for a pull request counts as its deletion only if the repository still answers. Otherwise one slip in the settings would empty the queue. |
 | A push costs about 0.2 s for each ref: 1.0 s for one, 6 s for 20, 19 s for 100. | At that rate a landing that deletes 300 pins would time out. A push's deadline now grows with its refs. |
 
@@ -41,7 +47,7 @@ All were seen on a real server, unless they cite its source.
   repository's owner. It goes by the merge commit's address: with `committer_email` set to the account's, all 94 were
   the gate's. Detection stays on, since by Gitea's source it would otherwise recompute the diff against a main that
   already has the change. Even so, 2 of 94 merged pull requests showed no changed files afterwards, and none under
-  `squash`. That is not fixed.
+  `squash`: see below.
 - **One at a time.** It kept approvals in exact order, but a withdrawal would have waited behind every ending of a
   burst. Now four are looked at side by side, endings after webhooks, and a closed one costs fewer calls.
 
@@ -54,6 +60,31 @@ All were seen on a real server, unless they cite its source.
 
 One run of each, on 32 shared cores: at a load of about 45 on the left and 70 on the right, so the columns compare
 only roughly.
+
+## Merged, with no changed files
+
+After each push to main, Gitea checks every open pull request (`services/pull/check.go`). It first asks whether the head
+is in main, then fetches main again and stores the merge base. If the next landing falls between the two, and its hook has not
+yet asked for a new check, the stored base is the head itself. Gitea shows a merged pull request's files from that base.
+Holding the check between its two steps, with a wrapper around Gitea's `git`, and moving main gave just that: the base
+was the head, and there were no files.
+
+| Way out | Why not |
+| --- | --- |
+| Mark it merged before the push | Gitea takes only a commit that is on the branch. |
+| Repair the base afterwards | No call sets it, and any new check finds the same one. |
+| Land only when Gitea has finished checking | Each landing starts a check of every open pull request, so landings would go at the forge's pace. |
+
+So it stays, as a stated limit. Only the display is wrong.
+
+## What was read
+
+In Gitea's source, at the versions to hand, which were not all 1.25: `services/pull/check.go`, the branch rules in `merge.go`
+and `commit_status.go`, the API's status, dependency and timeline handlers, its paging helper and team guard, the combining of
+states, and the file patterns. From its documentation: paging. Where source and server could differ, the server was asked.
+
+No rate limit was found in the API. Any refusal, such as a proxy's 429, is shown and tried again at the next sync. A redirect is not
+followed, and its message names the new address. A repository without an issue tracker works.
 
 ## Statuses
 

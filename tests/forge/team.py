@@ -40,6 +40,18 @@ class PullRequest:
         until(lambda: any(commit in each["body"] for each in self._timeline() if each["type"] == "pull_push"))
         return commit
 
+    def press_merge(self) -> str:
+        """Why Gitea's own button refuses. Empty if it merged."""
+
+        def press() -> list[str] | None:
+            try:
+                self._team.call(self._team.reviewer, "POST", f"{self._pull}/merge", {"Do": "merge"})
+            except AssertionError as refusal:
+                return None if "try again later" in str(refusal) else [str(refusal)]
+            return [""]
+
+        return until(press)[0]
+
     def read(self) -> dict:
         return self._team.call(self._team.owner, "GET", self._pull)
 

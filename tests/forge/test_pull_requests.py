@@ -180,7 +180,8 @@ def test_a_suspect_is_warned_before_its_verdict(new_team):
     slow.review()
     slow.queued()
     broken.review()
-    assert broken.shows("Likely to fail: position 2")["status"] == "warning"
+    broken.shows("Likely to fail: position 2")
+    assert "Not all required status checks" in broken.press_merge()
     broken.is_told("**Likely to fail.**")
     team.gate.release()
     assert "The failing test:\n\n```text\ntest_tolls\n```" in broken.is_told("**Failed.**")

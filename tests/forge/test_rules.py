@@ -91,3 +91,22 @@ def review(state, *, official=True, stale=False):
 def test_the_branch_rules_block_what_the_merge_button_would(rule, reviews, checks, expected):
     found = blocker(PULL, rule, reviews, checks)
     assert expected in found if expected else found == ""
+
+
+@pytest.mark.parametrize(
+    ("pattern", "context", "met"),
+    [
+        ("ci/{lint,unit}", "ci/unit", True),
+        ("ci/{lint,unit}", "ci/docs", False),
+        ("ci*", "ci/a/b", True),
+        (r"CI \[x\]", "CI [x]", True),
+        ("CI [x]", "CI [x]", False),
+        ("a[!x]", "ab", True),
+        ("a[^x]", "ab", True),
+        ("a[", "a", False),
+        ("CI / test (push), 3.11", "CI / test (push), 3.11", True),
+    ],
+)
+def test_a_required_check_is_matched_as_gitea_does(pattern, context, met):
+    rule = Protection(enable_status_check=True, status_check_contexts=[pattern])
+    assert (blocker(PULL, rule, [], [Check(context, "success")]) == "") == met

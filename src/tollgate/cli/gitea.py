@@ -42,6 +42,7 @@ def connect(config_file: Path, gate_url: str | None) -> None:
         async with client_session() as session:
             api = GiteaApi(forge, config.security, tokens, session)
             await settings.require_admin(api)
+            await settings.require_scopes(api)
             if not tokens.lines(settings.SECRET_FILE):
                 path = Path(config.security.tokens_dir, settings.SECRET_FILE)
                 path.touch(mode=0o600)

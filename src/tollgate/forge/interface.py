@@ -24,7 +24,7 @@ class Signal(Struct, frozen=True):
 
 
 class CommitStatus(Struct, frozen=True):
-    # One of pending, warning, success and failure.
+    # One of pending, success and failure.
     state: str
     text: str
     link: str

@@ -49,7 +49,8 @@ class Messages:
             text += f". Merging is paused: {paused}"
         elif change.expected_at:
             text += time.strftime(", verdict expected at %H:%M UTC on %d %b", time.gmtime(change.expected_at))
-        return CommitStatus("warning" if change.suspect else "pending", _line(text), self._link(change))
+        # Even for a suspect: Gitea takes "warning" for a pass, and would unlock its merge button.
+        return CommitStatus("pending", _line(text), self._link(change))
 
     def ending(self, story: Story) -> CommitStatus:
         change, link = story.change, self._link(story.change)

@@ -2,7 +2,7 @@
 
 import contextlib
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from email.utils import parsedate_to_datetime
 from typing import TypeVar
 from urllib.parse import quote
@@ -23,6 +23,8 @@ TOKEN_FILE = "gitea"
 TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 PAGE = 50
 MOST_PAGES = 10_000
+# In a filtered list, this many empty pages in a row are taken for its end.
+EMPTY_PAGES = 4
 
 
 class Refused(ForgeError):
@@ -51,6 +53,8 @@ class GiteaApi:
             self._tls.load_verify_locations(security.tls_ca)
         # Gitea's own time at its latest reply.
         self.clock = 0.0
+        # Unknown until the settings have been read.
+        self.version = ""
 
     async def send(self, method: str, path: str, body: object = None) -> bytes:
         try:
@@ -69,6 +73,8 @@ class GiteaApi:
             said = response.reason
             with contextlib.suppress(msgspec.DecodeError):
                 said = msgspec.json.decode(reply, type=_Complaint).message[:300] or said
+            if moved := response.headers.get("Location"):
+                said = f"it is at {moved} now, so correct `url` or `repo` under [gitea]"
             raise Refused(
                 f"Gitea refused {method} {url.path} with {response.status}: {said}", response.status
             )
@@ -93,23 +99,39 @@ class GiteaApi:
         return None
 
     async def all(self, path: str, kind: type[list[Item]]) -> list[Item]:
-        """A list that comes whole unless a page is asked for."""
+        """The list in one reply."""
         reply = await self.send("GET", path)
         return [] if reply.strip() == b"null" else _decode(reply, kind, path)
+
+    async def filtered(self, path: str, kind: type[list[Item]]) -> list[Item]:
+        """A list that Gitea filters after cutting it into pages, so that an empty page is not its end.
+
+        Version 1.25 sends all of it if no page is named. Later ones would send only the first.
+        """
+        if self.version.startswith("1.25."):
+            return await self.all(path, kind)
+        found, empty = list[Item](), 0
+        for page in _pages(path, PAGE):
+            found += (items := await self.all(page, kind))
+            if (empty := 0 if items else empty + 1) == EMPTY_PAGES:
+                break
+        return found
 
     async def paged(
         self, path: str, kind: type[T], items: Callable[[T], list[Item] | None], size: int = PAGE
     ) -> AsyncIterator[Item]:
         """Reads up to the first empty page: a short one is not the last, if the server's limit is lower."""
-        for page in range(1, MOST_PAGES):
-            found = items(
-                await self.get(f"{path}{'&' if '?' in path else '?'}page={page}&limit={size}", kind)
-            )
-            if not found:
+        for page in _pages(path, size):
+            if not (found := items(await self.get(page, kind))):
                 return
             for item in found:
                 yield item
-        raise ForgeError(f"Gitea's list at {path} does not end")
+
+
+def _pages(path: str, size: int) -> Iterator[str]:
+    for page in range(1, MOST_PAGES):
+        yield f"{path}{'&' if '?' in path else '?'}page={page}&limit={size}"
+    raise ForgeError(f"Gitea's list at {path} does not end")
 
 
 def _decode(reply: bytes, kind: type[T], path: str) -> T:

@@ -8,10 +8,10 @@ import aiohttp
 import msgspec
 
 from tollgate.config import Config, Gitea
-from tollgate.forge.gitea import rules, wire
-from tollgate.forge.gitea.api import PAGE, GiteaApi, Refused, segment
+from tollgate.forge.gitea import rights, rules, wire
+from tollgate.forge.gitea.api import PAGE, GiteaApi, Refused
 from tollgate.forge.gitea.settings import SECRET_FILE, Standing, read_standing
-from tollgate.forge.interface import CommitStatus, ForgeError, Pull
+from tollgate.forge.interface import CommitStatus, Pull
 from tollgate.tokens import Tokens, Unauthorized
 
 # Gitea's times are whole seconds, and one is taken before its transaction commits.
@@ -62,11 +62,10 @@ class GiteaForge:
         pull = await self._read(number)
         if pull is None:
             return Pull(number=number, state="closed")
-        # Asked for in pages, the timeline is filtered after it is cut, so an empty page is not its end.
-        events = await self._api.all(f"{self._repo}/issues/{number}/timeline", list[wire.Event])
+        events = await self._api.filtered(f"{self._repo}/issues/{number}/timeline", list[wire.Event])
         reviews = []
         if any(event.type.startswith("review") for event in events):
-            reviews = await self._api.all(f"{self._repo}/pulls/{number}/reviews", list[wire.Review])
+            reviews = await self._api.filtered(f"{self._repo}/pulls/{number}/reviews", list[wire.Review])
         state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
         found = Pull(
             number=number,
@@ -85,9 +84,13 @@ class GiteaForge:
         own = next((check for check in checks if check.context == rules.CONTEXT), None)
         mergers, blocker = set[str](), ""
         if state == "open":
-            rule = await self._protection()
-            mergers = {login for login in timeline.speakers if await self._may_merge(login, rule)}
-            blocker = rules.blocker(pull, rule, reviews, checks) or await self._open_dependency(number)
+            rule = await rights.read_protection(self._api, self._branch)
+            mergers = {each for each in timeline.speakers if await rights.may_merge(self._api, each, rule)}
+            blocker = (
+                rules.blocker(pull, rule, reviews, checks)
+                or await self._open_dependency(number)
+                or await self._protected_file(number, rule)
+            )
         return msgspec.structs.replace(
             found,
             signals=timeline.signals(mergers, self._standing.connected_at),
@@ -132,34 +135,20 @@ class GiteaForge:
         else:
             self._heads.pop(number, None)
 
-    async def _protection(self) -> wire.Protection:
-        branch = await self._api.get(f"{self._repo}/branches/{segment(self._branch)}", wire.Branch)
-        rules_there = await self._api.all(f"{self._repo}/branch_protections", list[wire.Protection])
-        if not branch.protected:
-            return wire.Protection()
-        for rule in rules_there:
-            if rule.rule_name == branch.effective_branch_protection_name:
-                return rule
-        raise ForgeError(f"Gitea does not say which rule protects {self._branch}")
-
     async def _checks(self, commit: str) -> list[wire.Check]:
         pages = self._api.paged(
             f"{self._repo}/commits/{commit}/status", wire.Checks, lambda page: page.statuses
         )
         return [check async for check in pages] if commit else []
 
-    async def _may_merge(self, login: str, rule: wire.Protection) -> bool:
-        path = f"{self._repo}/collaborators/{segment(login)}/permission"
-        access = await self._api.find(path, wire.Access) if login else None
-        if access is None or access.permission not in ("write", "admin", "owner"):
-            return False
-        if not rule.enable_merge_whitelist or login in (rule.merge_whitelist_usernames or ()):
-            return True
-        for name in rule.merge_whitelist_teams or ():
-            team = await self._api.get(f"{self._repo}/teams/{segment(name)}", wire.Team)
-            if await self._api.find(f"/teams/{team.id}/members/{segment(login)}", wire.User):
-                return True
-        return False
+    async def _protected_file(self, number: int, rule: wire.Protection) -> str:
+        """Gitea would refuse the gate's push, and that would hold up the whole queue."""
+        if rule.protected_file_patterns:
+            async for file in self._api.paged(f"{self._repo}/pulls/{number}/files", list[wire.File], list):
+                for path in (file.filename, file.previous_filename):
+                    if path and rules.protects(rule, path):
+                        return f"it changes {path}, which is a protected file"
+        return ""
 
     async def _open_dependency(self, number: int) -> str:
         path = f"{self._repo}/issues/{number}/dependencies"

@@ -3,10 +3,10 @@
 import re
 from collections.abc import Mapping, Sequence, Set
 from datetime import datetime
-from fnmatch import fnmatchcase
 
 import msgspec
 
+from tollgate.forge.gitea.globs import matches
 from tollgate.forge.gitea.wire import Check, Event, Protection, PullRequest, Push, Review
 from tollgate.forge.interface import Signal
 
@@ -105,12 +105,17 @@ def blocker(pull: PullRequest, rule: Protection, reviews: Sequence[Review], chec
     return _unmet_check(rule.status_check_contexts or ["*"], checks) if rule.enable_status_check else ""
 
 
+def protects(rule: Protection, path: str) -> bool:
+    patterns = rule.protected_file_patterns.lower().split(";")
+    return any(matches(pattern.strip(), path.lower(), separators="./") for pattern in patterns)
+
+
 def _unmet_check(patterns: Sequence[str], checks: Sequence[Check]) -> str:
     """The gate's own check passes only after the landing, so it counts as passed."""
     states = {check.context: check.state for check in checks} | {CONTEXT: "success"}
     for pattern in patterns:
-        matching = [context for context in states if fnmatchcase(context, pattern)]
-        for context in matching or [pattern]:
-            if states.get(context) not in ("success", "skipped"):
-                return f"the required check {context} has not passed"
+        matching = [context for context in states if matches(pattern, context)]
+        unmet = [context for context in matching if states[context] not in ("success", "skipped")]
+        if unmet or not matching:
+            return f"the required check {unmet[0] if unmet else pattern} has not passed"
     return ""

@@ -4,7 +4,7 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from tollgate.forge.gitea import wire
+from tollgate.forge.gitea import rights, wire
 from tollgate.forge.gitea.api import GiteaApi, Refused, segment
 from tollgate.forge.interface import ForgeError
 
@@ -27,13 +27,21 @@ async def read_standing(api: GiteaApi, branch: str) -> Standing:
     if not hooks:
         raise ForgeError("the Gitea repository has no webhook for the gate: run `tollgate gitea connect`")
     main = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
+    rule = await rights.read_protection(api, branch)
+    api.version = (await api.get("/version", wire.Version)).version
     needs = {
         "switch the gate's webhook on": any(hook.active for hook in hooks),
         "allow the merge style 'Manually merged'": repository.allow_manual_merge,
         f"add {account} to those who may push to {branch}": main.user_can_push,
         f"add {account} to those who may merge into {branch}": main.user_can_merge,
+        "stop requiring signed commits: the gate's are not signed": not rule.require_signed_commits,
     }
     problems = [f"In the Gitea repository's settings, {need}." for need, met in needs.items() if not met]
+    if hidden := await rights.hidden_teams(api, rule):
+        teams = ", ".join(hidden)
+        problems.append(
+            f"Add {account} to these Gitea teams, or their members' approvals don't count: {teams}."
+        )
     return Standing(account, min(hook.created_at for hook in hooks), problems)
 
 
@@ -63,6 +71,20 @@ async def require_admin(api: GiteaApi) -> tuple[str, wire.Repository]:
     if not repository.permissions.admin:
         raise ForgeError(f"make {account} an administrator of {name}: only one can ask Gitea who may merge")
     return account, repository
+
+
+async def require_scopes(api: GiteaApi) -> None:
+    """A token can't list its own scopes. Gitea checks them before it finds that there is no such thing."""
+    probes = {
+        "`issue` set to Read and Write": ("POST", f"{api.repo}/issues/0/comments"),
+        "`organization` set to Read": ("GET", "/user/orgs?limit=1"),
+    }
+    for scope, (method, path) in probes.items():
+        try:
+            await api.send(method, path)
+        except Refused as error:
+            if error.code == 403:
+                raise ForgeError(f"make the Gitea token anew, with {scope}") from None
 
 
 async def _hooks(api: GiteaApi) -> list[wire.Hook]:

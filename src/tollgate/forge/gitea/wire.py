@@ -22,8 +22,16 @@ class Access(Struct):
     permission: str
 
 
+class Version(Struct):
+    version: str
+
+
 class Team(Struct):
     id: int
+    name: str
+    permission: str
+    # Its right in each section of a repository.
+    units_map: dict[str, str] | None = None
 
 
 class Hook(Struct):
@@ -51,6 +59,8 @@ class Protection(Struct):
     enable_merge_whitelist: bool = False
     merge_whitelist_usernames: list[str] | None = None
     merge_whitelist_teams: list[str] | None = None
+    protected_file_patterns: str = ""
+    require_signed_commits: bool = False
 
 
 class End(Struct):
@@ -66,6 +76,11 @@ class Issue(Struct):
 
 class Commit(Struct):
     sha: str
+
+
+class File(Struct):
+    filename: str
+    previous_filename: str = ""
 
 
 class PullRequest(Issue):

@@ -1,0 +1,27 @@
+"""Gitea's patterns. Unlike fnmatch's, they have `{a,b}`, `**` and `\\` escapes."""
+
+import re
+
+_TOKEN = re.compile(r"\\.|\[[^\]]+\]|\*\*|.", re.S)
+
+
+def matches(pattern: str, text: str, separators: str = "") -> bool:
+    """`*` and `?` stop at `separators`. A malformed pattern matches nothing."""
+    one = f"[^{re.escape(separators)}]" if separators else "."
+    plain = {"**": ".*", "*": f"{one}*", "?": one, "{": "(?:"}
+    parts, depth = [], 0
+    for token in _TOKEN.findall(pattern):
+        if token in plain:
+            parts.append(plain[token])
+            depth += token == "{"
+        elif depth and token in ",}":
+            parts.append("|" if token == "," else ")")
+            depth -= token == "}"
+        elif token.startswith("["):
+            parts.append(re.sub(r"^\[!", "[^", token))
+        else:
+            parts.append(re.escape(token[-1]))
+    try:
+        return bool(re.fullmatch("".join(parts), text, re.S))
+    except re.error:
+        return False

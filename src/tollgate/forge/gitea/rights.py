@@ -1,0 +1,75 @@
+"""Who may merge into the gate's branch, and the rule that protects it."""
+
+from tollgate.forge.gitea import wire
+from tollgate.forge.gitea.api import GiteaApi, Refused, segment
+from tollgate.forge.interface import ForgeError
+
+WRITE = ("write", "admin", "owner")
+
+
+async def read_protection(api: GiteaApi, branch: str) -> wire.Protection:
+    found = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
+    if not found.protected:
+        return wire.Protection()
+    for rule in await api.all(f"{api.repo}/branch_protections", list[wire.Protection]):
+        if rule.rule_name == found.effective_branch_protection_name:
+            return rule
+    raise ForgeError(f"Gitea does not say which rule protects {branch}")
+
+
+async def may_merge(api: GiteaApi, login: str, rule: wire.Protection) -> bool:
+    path = f"{api.repo}/collaborators/{segment(login)}/permission"
+    if not login or (access := await api.find(path, wire.Access)) is None:
+        return False
+    # That answer leaves out a team's rights, if they are given section by section, as they are by default.
+    if access.permission not in WRITE and not await _in_any(api, login, _writers(await _teams(api))):
+        return False
+    if not rule.enable_merge_whitelist or login in (rule.merge_whitelist_usernames or ()):
+        return True
+    return await _in_any(api, login, _allowlisted(await _teams(api), rule))
+
+
+async def hidden_teams(api: GiteaApi, rule: wire.Protection) -> list[str]:
+    """Those whose members may merge, and can't be seen: only a member or an owner may look."""
+    teams = await _teams(api)
+    wanted = {team.name: team for team in _writers(teams) + _allowlisted(teams, rule)}
+    return [
+        name for name, team in wanted.items() if not await _shows(api, f"/teams/{team.id}/members?limit=1")
+    ]
+
+
+async def _teams(api: GiteaApi) -> list[wire.Team]:
+    try:
+        return await api.all(f"{api.repo}/teams", list[wire.Team])
+    except Refused as error:
+        # The repository is a person's.
+        if error.code != 405:
+            raise
+        return []
+
+
+def _writers(teams: list[wire.Team]) -> list[wire.Team]:
+    by_section = (team for team in teams if team.permission not in WRITE)
+    return [team for team in by_section if (team.units_map or {}).get("repo.code") in WRITE]
+
+
+def _allowlisted(teams: list[wire.Team], rule: wire.Protection) -> list[wire.Team]:
+    names = rule.enable_merge_whitelist and rule.merge_whitelist_teams
+    return [team for team in teams if team.name in (names or ())]
+
+
+async def _in_any(api: GiteaApi, login: str, teams: list[wire.Team]) -> bool:
+    for team in teams:
+        if await _shows(api, f"/teams/{team.id}/members/{segment(login)}"):
+            return True
+    return False
+
+
+async def _shows(api: GiteaApi, path: str) -> bool:
+    try:
+        await api.send("GET", path)
+    except Refused as error:
+        if error.code not in (403, 404):
+            raise
+        return False
+    return True
