@@ -7,8 +7,9 @@ import heapq
 import itertools
 import math
 import random
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -19,7 +20,8 @@ from tollgate.core import records as r
 from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain, Release
 from tollgate.core.gate import Gate
 from tollgate.core.main_health import likely_fix
-from tollgate.core.model import Approval, Landing, Seat
+from tollgate.core.model import Approval, Candidate, Landing, Seat
+from tollgate.core.requests import LandingUnderWay
 from tollgate.core.state import State
 from tollgate.lab.report import Report, make_report
 from tollgate.lab.sim_git import ModelGit
@@ -42,10 +44,14 @@ class Delays(NamedTuple):
     """In the workload's seconds. A cluster that plays it 60 times as fast has delays 60 times as long."""
 
     failover: float = 3.0
-    # For each merge. They are made one at a time.
+    # For each merge. The chain's are made one at a time, and so are the scouts'.
     merge: float = 0.0
     # The mean time from a shard's placement to the start of its job.
     checkout: float = 0.0
+    # For a push to the origin. Approvals that come during one are acknowledged together, after the next.
+    push: float = 0.0
+    # The least time from one of the gate's steps to the next.
+    step: float = 0.0
 
 
 def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool = False) -> Config:
@@ -77,14 +83,14 @@ class Simulation:
         self.builds_lost = 0
         self.failovers = 0
         self.merges = 0
-        self._merging: set[int] = set()
-        self._merger_free_at = 0.0
+        # The candidates that wait to be merged, for the chain and for scouts. The first is under way.
+        self._lanes: tuple[deque[int], deque[int]] = (deque(), deque())
         # Called with each record as it is stored.
         self.on_record: Callable[[r.Record], None] = lambda record: None
         self._agenda: list[tuple[float, int, Action]] = []
         self._serial = itertools.count()
         self._random = random.Random(workload.header.seed)
-        self._wake_at = math.inf
+        self._wake_at, self._rest_until = math.inf, 0.0
         self._progress_at = max((event.at for event in workload.events), default=0.0)
         self._archived_at = 0
         # How many processes of each kind are down, and what waits for the gate or the origin to be back.
@@ -93,18 +99,18 @@ class Simulation:
         self._for_origin: list[Action] = []
         self._elect(State())
         for event in workload.events:
-            self._at(event.at, partial(self._play, event))
+            self._at(self._heard_at(event), partial(self._play, event))
 
     def run(self, until: float = math.inf) -> Report:
         patience = PATIENCE_RUNS * self.workload.header.run_seconds
-        while (due := min(self._agenda[0][0] if self._agenda else math.inf, self._wake_at)) < math.inf:
+        while (due := min(self._agenda[0][0] if self._agenda else math.inf, self._step_at)) < math.inf:
             if due > min(until, self._progress_at + patience):
                 break
             self.now = max(self.now, due)
             while self._agenda and self._agenda[0][0] <= self.now:
                 heapq.heappop(self._agenda)[2]()
-            if self._wake_at <= self.now:
-                self._wake_at = math.inf
+            if self._step_at <= self.now:
+                self._wake_at, self._rest_until = math.inf, self.now + self._delays.step
                 if self._gate_is_up:
                     self._step()
         return make_report(
@@ -117,6 +123,10 @@ class Simulation:
             builds_lost=self.builds_lost,
             failover_seconds=self._delays.failover if self.failovers else 0.0,
         )
+
+    @property
+    def _step_at(self) -> float:
+        return max(self._wake_at, self._rest_until)
 
     def _at(self, time: float, action: Action) -> None:
         heapq.heappush(self._agenda, (time, next(self._serial), action))
@@ -144,7 +154,7 @@ class Simulation:
 
     def _step(self) -> None:
         gate = self.gate
-        if (fix := likely_fix(gate.state)) and fix is not gate.state.head:
+        if (fix := likely_fix(gate.state)) and fix is not gate.state.head and not gate.state.landing:
             gate.requests.promote(self.now, fix)
         ready = gate.step(self.now)
         if ready.policy_error:
@@ -185,25 +195,45 @@ class Simulation:
                 self.pool.submit(effect)
             case Release():
                 self.pool.release(effect.build, self.now)
+            case Push() if self._delays.push:
+                self._at(
+                    self.now + self._delays.push, partial(self._tell, partial(self._push, effect.landing))
+                )
             case Push():
                 self._push(effect.landing)
             case ReadMain():
                 self._read_main()
 
     def _assemble(self, id: int) -> None:
-        candidates, path = self.gate.state.candidates, []
-        while (candidate := candidates[id]).tree is None and id not in self._merging and candidate.parent:
-            path.append(id)
-            id = candidate.parent
-        self._merging.update(path)
-        self._merger_free_at = max(self.now, self._merger_free_at) + len(path) * self._delays.merge
-        self._at(self._merger_free_at, partial(self._tell, partial(self._merge, path[::-1])))
+        state = self.gate.state
+        lane = self._lanes[all(build.kind == "scout" for build in state.builds_of(state.candidates[id]))]
+        lane.append(id)
+        if len(lane) == 1:
+            self._begin_merging(lane)
 
-    def _merge(self, path: list[int]) -> None:
-        candidates = self.gate.state.candidates
-        self._merging.difference_update(path)
-        for candidate in filter(None, map(candidates.get, path)):
-            parent = candidates.get(candidate.parent or 0)
+    def _begin_merging(self, lane: deque[int]) -> None:
+        seconds = len(self._unmerged(lane[0])) * self._delays.merge
+        self._at(self.now + seconds, partial(self._tell, partial(self._finish_merging, lane)))
+
+    def _finish_merging(self, lane: deque[int]) -> None:
+        self._merge(self._unmerged(lane.popleft()))
+        if lane:
+            self._begin_merging(lane)
+
+    def _unmerged(self, id: int) -> list[Candidate]:
+        """The merges that this candidate needs, in order. None once its builds have all ended."""
+        state, path = self.gate.state, []
+        candidate = state.candidates.get(id)
+        if candidate and candidate.builds and not any(build.live for build in state.builds_of(candidate)):
+            return []
+        while candidate and candidate.tree is None:
+            path.append(candidate)
+            candidate = state.candidates.get(candidate.parent or 0)
+        return path[::-1]
+
+    def _merge(self, path: list[Candidate]) -> None:
+        for candidate in path:
+            parent = self.gate.state.candidates.get(candidate.parent or 0)
             if candidate.broken or parent is None or parent.tree is None:
                 return
             self.merges += 1
@@ -227,6 +257,7 @@ class Simulation:
             self.gate.origin_failed("it is down")
         else:
             self.gate.main_read(self.now, self.git.main, self.git.main_tree.hash)
+            self._rest_until = self.now
 
     def _report_pool(self) -> None:
         self.gate.pool_changed(*self.pool.size)
@@ -236,6 +267,11 @@ class Simulation:
             self._tell(lambda: self.gate.shard_ended(self.now, run.order.build, run.results[shard]))
 
     # The workload's events.
+
+    def _heard_at(self, event: Event) -> float:
+        push = self._delays.push
+        batched = push and isinstance(event, Approve | Withdraw)
+        return (event.at // push + 2) * push if batched else event.at
 
     def _play(self, event: Event) -> None:
         match event:
@@ -269,8 +305,9 @@ class Simulation:
     def _withdraw(self, name: str) -> None:
         change = self.gate.state.changes.get(self.ids[name])
         if change and change.state == "queued":
-            self.gate.requests.withdraw(self.now, change)
-            self.referee.withdrawn(name, self.now)
+            with suppress(LandingUnderWay):
+                self.gate.requests.withdraw(self.now, change)
+                self.referee.withdrawn(name, self.now)
 
     # Faults. Every kind is an absence here. A cell's workers keep their jobs, so its loss costs nothing.
 
