@@ -297,7 +297,9 @@ class Gate:
 
     def _remember(self) -> None:
         index, window = self._remembered
-        if window != self.policy.window or self.state.index - index >= RECORDS_BETWEEN_MEMORIES:
+        overdue = self.state.index - index >= RECORDS_BETWEEN_MEMORIES
+        # Of a change that is archived, a new policy knows only what the memory says.
+        if window != self.policy.window or overdue or self._archived:
             self._ledger.write(r.Learned(self._ledger.now, self._config.queue.policy, self.policy.memory))
             self._remembered = (self.state.index, self.policy.window)
 

@@ -7,7 +7,7 @@ for what a likelier cause accounts for.
 
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from tollgate.policy.scouted.causes import MAIN, Cause, CauseFinder
 from tollgate.policy.scouted.evidence import Evidence, Failure, Symptom, bits
@@ -78,6 +78,17 @@ class Blame:
             for failure in self.against(owner)[:1]:
                 found[failure.symptom.shard] |= 1 << owner
         return found
+
+    def shift(self, by: int) -> None:
+        """The bits have moved. Only sure charges outlive a finding, and the next update renews them all."""
+        for finding in self._findings.values():
+            finding.rest = 0.0
+            finding.charges = [
+                replace(charge, cause=charge.cause._replace(owner=charge.cause.owner - by))
+                for charge in finding.charges
+                if charge.cause.owner >= by and not (charge.cause.partners or charge.cause.context)
+            ]
+        self.charges = {}
 
     def update(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> bool:
         """`now`: the time up to which every result is in. Returns False if it must be called again first."""
@@ -163,7 +174,8 @@ class _Inquiry:
         if not first.owners & ~first.cleared_alone & bit:
             return None
         own = [f for f in self._failures if f.trial.members & bit and self._finder.alike(first, f)]
-        self._failures = [failure for failure in self._failures if failure not in own]
+        explained = set(own)
+        self._failures = [failure for failure in self._failures if failure not in explained]
         for failure in own:
             self._learn(failure, {0: 1.0} if failure is first else {})
         return Charge(cause, charge.chance, own, ripe=True)

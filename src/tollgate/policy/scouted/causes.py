@@ -7,10 +7,9 @@ the time of the failure, in the same shard, rules out all that it holds.
 
 import math
 from collections.abc import Iterator, Sequence
-from itertools import islice
 from typing import NamedTuple
 
-from tollgate.policy.scouted.evidence import Evidence, Failure, bits, lowest
+from tollgate.policy.scouted.evidence import Evidence, Failure, bits, highest, lowest
 from tollgate.policy.scouted.rates import Rates
 
 # Priors, as shares of the rate of broken changes: with a change in the same project, with any other that
@@ -104,6 +103,8 @@ class CauseFinder:
         earliest = failure.seconds * math.exp(-self._spread)
         watch, kept, pending = failure.watch, [], []
         failure.owners &= ~self.evidence.merged
+        if failure.owners.bit_count() > MAX_OWNERS:
+            failure.owners = highest(failure.owners, MAX_OWNERS)
         watch.extend(self.evidence.trials_since(failure))
         due = []
         while watch and now - watch[0].started >= earliest:
@@ -118,7 +119,7 @@ class CauseFinder:
             if trial.members & failure.culprit and survived < math.inf:
                 kept += [trial] if trial.running(shard) else []
             elif survived > limit:
-                failure.rule_out(trial)
+                self.work += failure.rule_out(trial) // 10
                 failure.main_cleared |= bears_on_main
                 if trial.running(shard):
                     trial.vouched[shard] = max(limit, trial.vouched.get(shard, 0.0))
@@ -133,12 +134,12 @@ class CauseFinder:
 
     def _of_changes(self, failure: Failure, clues: list[Clue]) -> Iterator[Cause]:
         members, owners = failure.trial.members, failure.owners
-        if owners.bit_count() > MAX_OWNERS:
-            owners = sum(1 << owner for owner in islice(bits(owners), MAX_OWNERS))
         # A build that holds all of `members` below some bit holds every cause of the owners below it.
         whole: list[tuple[int, Clue]] = []
         partial: dict[int, list[Clue]] = {}
         for clue in clues:
+            if not clue.members & owners:
+                continue
             missing = members & ~clue.members
             cut = lowest(missing) if missing else members.bit_length()
             whole.append((cut, clue))
@@ -157,6 +158,7 @@ class CauseFinder:
     def _of_owner(
         self, failure: Failure, owner: int, odds: float, explains: int, clues: list[Clue]
     ) -> Iterator[Cause]:
+        self.work += len(clues) // 10
         if not failure.cleared_alone >> owner & 1:
             factor = math.prod(clue.factor for clue in clues)
             yield Cause(odds * factor, explains | sum(clue.failure for clue in clues), owner)
@@ -170,6 +172,7 @@ class CauseFinder:
         partners = ahead & ~failure.cleared_with.get(owner, 0)
         groups = [(partners, odds, explains)] if partners else []
         for members, factor, bit in clues:
+            self.work += 1 + len(groups) // 10
             inside = [(part & members, o * factor, e | bit) for part, o, e in groups if part & members]
             groups = inside + [(part & ~members, o, e) for part, o, e in groups if part & ~members]
         for part, odds, explains in groups:

@@ -5,7 +5,8 @@ the queue, so that sets stay as short as the queue.
 """
 
 import math
-from collections import deque
+from bisect import bisect_left
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -24,6 +25,12 @@ def bits(mask: int) -> Iterator[int]:
 
 def lowest(mask: int) -> int:
     return (mask & -mask).bit_length() - 1
+
+
+def highest(mask: int, count: int) -> int:
+    """Its top `count` bits."""
+    cut = bisect_left(range(mask.bit_length()), True, key=lambda cut: (mask >> cut).bit_count() <= count)
+    return mask >> cut << cut
 
 
 class Symptom(NamedTuple):
@@ -69,6 +76,8 @@ class Failure:
     # Those that have got past it in some build, and for each the changes that they did so with.
     cleared_alone: int = 0
     cleared_with: dict[int, int] = field(default_factory=dict)
+    # What the last few of those builds had in common with this one. Most others add nothing to it.
+    witnessed: tuple[int, ...] = ()
     main_cleared: bool = False
     # The change that surely caused it. Results come late now and then, so only a pass can clear that one.
     culprit: int = 0
@@ -81,17 +90,30 @@ class Failure:
 
     def reopen(self) -> None:
         self.owners, self.cleared_alone, self.cleared_with = self.trial.members, 0, {}
-        self.watch, self.seen, self.main_cleared = deque(), 0, False
+        self.watch, self.seen, self.main_cleared, self.witnessed = deque(), 0, False, ()
 
-    def rule_out(self, witness: Trial) -> None:
-        """`witness` got past this failure, so it holds no cause of it."""
-        missing = self.trial.members & ~witness.members
+    def shift(self, by: int) -> None:
+        self.owners >>= by
+        self.cleared_alone >>= by
+        self.culprit >>= by
+        self.cleared_with = {bit - by: others >> by for bit, others in self.cleared_with.items() if bit >= by}
+        self.witnessed = ()
+
+    def rule_out(self, witness: Trial) -> int:
+        """`witness` got past this failure, so it holds no cause of it. Returns how many owners it held."""
+        common = self.trial.members & witness.members
+        if any(common & earlier == common for earlier in self.witnessed):
+            return 0
+        self.witnessed = (common, *self.witnessed[:3])
+        missing = self.trial.members ^ common
         cut = lowest(missing) if missing else self.trial.members.bit_length()
         self.owners = self.owners >> cut << cut
-        held = self.owners & witness.members
+        held = self.owners & common
         self.cleared_alone |= held
         for owner in bits(held):
-            self.cleared_with[owner] = self.cleared_with.get(owner, 0) | witness.members
+            earlier = self.cleared_with.get(owner)
+            self.cleared_with[owner] = common if earlier is None else earlier | common
+        return held.bit_count()
 
 
 class Evidence:
@@ -163,7 +185,7 @@ class Evidence:
 
     def shard_ended(self, build: int, result: ShardResult) -> Trial | None:
         trial = self.trials.get(build)
-        if trial is None:
+        if trial is None or result.shard in trial.ends:
             return None
         trial.ends[result.shard] = math.inf if result.outcome == "passed" else result.seconds
         trial.complete = len(trial.ends) == self.shards
@@ -195,22 +217,25 @@ class Evidence:
         return [failure for failures in self.failures.values() for failure in failures]
 
     def forget(self, failures: Iterable[Failure]) -> None:
+        gone: dict[Symptom, set[Failure]] = defaultdict(set)
         for failure in failures:
-            if failure in (alike := self.failures.get(failure.symptom, [])):
-                alike.remove(failure)
-                if not alike:
-                    del self.failures[failure.symptom]
+            gone[failure.symptom].add(failure)
+        for symptom, these in gone.items():
+            if rest := [each for each in self.failures.get(symptom, ()) if each not in these]:
+                self.failures[symptom] = rest
+            else:
+                self.failures.pop(symptom, None)
 
-    def tidy(self) -> bool:
-        """Drops what bears on no queued change. Returns whether the bits have moved."""
+    def tidy(self) -> int:
+        """Drops what bears on no queued change. Returns how far the bits have moved."""
         for trial in [t for t in self.trials.values() if not (t.live or t.members & self.queued)]:
             del self.trials[trial.build]
         self.forget([f for f in self.all_failures() if f.counted and not f.trial.members & self.queued])
         if not self.queued:
-            return False
+            return 0
         shift = self._arrivals[lowest(self.queued) + self.offset][0] - self.offset
         if shift < self.SLACK_BITS:
-            return False
+            return 0
         self.offset += shift
         self.queued >>= shift
         self.merged >>= shift
@@ -218,9 +243,11 @@ class Evidence:
         self.conflicts = {change: rivals >> shift for change, rivals in self.conflicts.items()}
         self._in_project = {name: rest for name, all_ in self._in_project.items() if (rest := all_ >> shift)}
         self._arrivals = {change: facts for change, facts in self._arrivals.items() if change >= self.offset}
-        for trial in {*self.trials.values(), *(failure.trial for failure in self.all_failures())}:
+        failures = self.all_failures()
+        # A failure may still watch a trial that was dropped above.
+        for failure in failures:
+            failure.watch = deque(trial for trial in failure.watch if trial.build in self.trials)
+            failure.shift(shift)
+        for trial in {*self.trials.values(), *(failure.trial for failure in failures)}:
             trial.members >>= shift
-        for failure in self.all_failures():
-            failure.culprit = 0
-            failure.reopen()
-        return True
+        return shift

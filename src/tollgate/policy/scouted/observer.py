@@ -1,75 +1,89 @@
 """Turns the record into evidence and rates. A new policy gets the same evidence from the state."""
 
+from collections.abc import Iterator
+from itertools import chain
+
 from tollgate.config import Config
 from tollgate.core import records as r
 from tollgate.core.main_health import SEARCH
-from tollgate.core.model import Build, Candidate, ShardResult
+from tollgate.core.model import Build, Candidate, Change, ShardResult
 from tollgate.core.state import State
+from tollgate.policy.scouted.beliefs import Beliefs
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence, Symptom
 from tollgate.policy.scouted.projects import projects_of
 from tollgate.policy.scouted.rates import RUN_HORIZON, VERDICT_HORIZON, Rates
 
 # How far behind the head a new policy looks, and how many changes that did not merge it knows of there.
-RECALLED_IDS, REMEMBERED_DROPS = 4096, 256
+RECALLED_IDS, REMEMBERED_DROPS = 8192, 1024
 
 
 class Observer:
-    def __init__(self, config: Config, state: State, rates: Rates) -> None:
+    def __init__(self, config: Config, state: State, rates: Rates, beliefs: Beliefs) -> None:
         self._settings, self._state, self._rates = config.queue, state, rates
         head = min(state.queue, default=state.next_change)
-        oldest = min((each.change or head for each in state.candidates.values()), default=head)
-        self.evidence = Evidence(config.shards, max(min(oldest, head), head - RECALLED_IDS))
+        oldest = min([each.change or head for each in state.candidates.values()], default=head)
+        self.evidence = evidence = Evidence(config.shards, max(min(oldest, head), head - RECALLED_IDS))
         self._landing = state.landing
-        # By candidate. It is only a cache.
+        # By candidate, for those that builds stand on. It is only a cache.
         self._members: dict[int, int] = {}
         # When the last result on record came.
         self.heard_at = 0.0
-        self._recall_changes()
-        self._recall_builds()
+        ended = (each.id for each in state.changes.values() if each.state in ("failed", "withdrawn"))
+        self.dropped = list(dict.fromkeys((*beliefs.dropped, *ended)))
+        queued = {id: state.changes[id] for id in state.queue}
+        evidence.conflicts = {
+            id: sum(map(evidence.bit, rivals)) for id, rivals in beliefs.conflicts.items() if id in queued
+        }
+        builds = [b for b in state.builds.values() if b.change in queued and b.job == state.job]
+        # Run this to its end before the first `observe`. It yields often, and the state may move meanwhile.
+        self.recall = chain(
+            self._recall_changes(queued, state.next_change), self._recall_builds(builds, state.index)
+        )
 
-    def _recall_changes(self) -> None:
-        state, evidence = self._state, self.evidence
-        dropped = {*self._rates.dropped, *(c.id for c in state.changes.values() if c.state != "merged")}
-        for id in range(evidence.offset, state.next_change):
-            change = state.changes.get(id)
-            if change and change.state == "queued":
+    def _recall_changes(self, queued: dict[int, Change], next_change: int) -> Iterator[None]:
+        evidence, dropped = self.evidence, set(self.dropped)
+        for id in range(evidence.offset, next_change):
+            if change := queued.get(id):
                 evidence.approved(id, projects_of(change.paths, self._settings), evidence.offset)
             elif id not in dropped:
                 evidence.merged |= evidence.bit(id)
+            yield
 
-    def _recall_builds(self) -> None:
+    def _recall_builds(self, builds: list[Build], index: int) -> Iterator[None]:
+        """As they were after the record `index`, but for results: hearing one twice does no harm."""
         state, evidence = self._state, self.evidence
-        builds = [b for id in state.queue for b in state.builds_of(state.changes[id]) if b.job == state.job]
         # The first change of a chain build was then the head, so all that merged before it is in its base.
-        firsts: dict[str, int] = {}
+        bases: set[str] = set()
         front = 1
-        for build in sorted(builds, key=lambda build: build.id):
-            if build.kind == "chain" and build.why != SEARCH and build.base not in firsts:
-                firsts[build.base] = min(state.members(build), default=0)
-                front = max(front, evidence.bit(firsts[build.base]))
-            if build.live or build.started_at is not None:
+        for build in (build for build in builds if build.id in state.builds):
+            if build.kind == "chain" and build.why != SEARCH and build.base not in bases:
+                bases.add(build.base)
+                front = max(front, evidence.bit(min(state.members(build), default=0)))
+            if build.started_index or not 0 < build.ended_index <= index:
                 evidence.planned[build.id] = self._members_of(build, evidence.merged & (front - 1))
+            yield
         for build in sorted(builds, key=lambda build: build.started_index):
-            if build.started_at is None:
+            if build.started_at is None or build.started_index > index:
                 continue
             evidence.started(build.id, build.started_at)
             for result in build.results:
                 evidence.shard_ended(build.id, result)
-            if build.ended_at is not None:
+            if build.ended_at is not None and build.ended_index <= index:
                 evidence.stopped(build.id, build.ended_at, lost=build.state == "lost")
             if build.base != state.main:
                 evidence.earlier_main_until = max(evidence.earlier_main_until, build.started_at)
             self.heard_at = max(self.heard_at, build.ended_at or build.started_at)
+            yield
         of_main = {
             (build.base, failure.shard, failure.test)
             for build in state.builds.values()
             if build.kind == "main" and (failure := build.failure)
         }
-        for each in evidence.all_failures():
+        failures, base_of = evidence.all_failures(), {build.id: build.base for build in builds}
+        for each in failures:
             each.counted = True  # It is in the rates already.
-            if (state.builds[each.trial.build].base, *each.symptom) in of_main:
-                evidence.forget([each])
+        evidence.forget(each for each in failures if (base_of[each.trial.build], *each.symptom) in of_main)
 
     def _members_of(self, build: Build, base: int) -> int:
         path, members = [], base
@@ -79,14 +93,16 @@ class Observer:
                 break
             path.append(candidate)
         for candidate in reversed(path):
-            members = self._members[candidate.id] = members | self.evidence.bit(candidate.change or 0)
+            members |= self.evidence.bit(candidate.change or 0)
+            if candidate.builds or len(candidate.children) > 1:
+                self._members[candidate.id] = members
         return members
 
-    def tidy(self) -> bool:
-        """Returns whether the bits have moved."""
-        if moved := self.evidence.tidy():
+    def tidy(self) -> int:
+        """Returns how far the bits have moved."""
+        if shift := self.evidence.tidy():
             self._members.clear()
-        return moved
+        return shift
 
     def observe(self, record: r.Record, blame: Blame) -> None:
         state, evidence = self._state, self.evidence
@@ -137,7 +153,7 @@ class Observer:
     def _left(self, record: r.Rejected | r.Withdrawn, blame: Blame) -> None:
         evidence, bit = self.evidence, self.evidence.bit(record.change)
         evidence.ended(record.change, merged=False)
-        self._rates.dropped = [*self._rates.dropped[1 - REMEMBERED_DROPS :], record.change]
+        self.dropped = [*filter(evidence.bit, self.dropped[1 - REMEMBERED_DROPS :]), record.change]
         build = self._state.builds.get(record.build) if isinstance(record, r.Rejected) else None
         if build and (result := build.failure):
             self._rates.breaks.add(1, VERDICT_HORIZON)

@@ -1,6 +1,8 @@
 """The scouted chain. Each pass weighs the evidence, lays the chain out, and starts what is missing."""
 
 import math
+from collections import deque
+from itertools import islice
 
 import msgspec
 
@@ -11,6 +13,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.state import State
 from tollgate.policy.base import Memory
 from tollgate.policy.front import cancel_other_futures, land_front
+from tollgate.policy.scouted.beliefs import Beliefs, recall_beliefs
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.builds import Staffing, deciding_build
 from tollgate.policy.scouted.chain import Chain, Outlook
@@ -29,6 +32,8 @@ MIN_PAUSE_SECONDS = 0.05
 FLUSH, CATCH_UP = 0.05, 0.1
 # The share of the pool that other futures leave free.
 HEDGE_RESERVE = 0.1
+# A new policy takes in so many changes, builds or records in one pass.
+RECALLED_PER_PASS = 1000
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
 
 
@@ -37,18 +42,22 @@ class Scouted:
         self._state = state
         self.rates = recall_rates(memory)
         self._window = Window(config.queue, self.rates)
-        self._observer = Observer(config, state, self.rates)
+        beliefs = recall_beliefs(memory)
+        self._observer = Observer(config, state, self.rates, beliefs)
+        # The records that came while it was recalling. None once it has caught up.
+        self._backlog: deque[r.Record] | None = deque()
         self.evidence = self._observer.evidence
         self.scouts = Scouts(self.evidence, self.rates)
         self.blame = Blame()
-        self._suspects: dict[int, float] = {}
-        self._hedged: list[Guesses] = []
+        self._suspects = beliefs.suspects
+        self._hedged: list[Guesses] = [frozenset(ids) for ids in beliefs.hedged]
         # By candidate: the build that fails its change, should it come to the head.
         self._verdicts: dict[int, Build] = {}
         self._cause = "the gate planned afresh"
         self._planned_at: float | None = None
         self._began_at, self._built_at = math.inf, 0.0
         self._news = self._unfinished = True
+        self._catch_up()
 
     @property
     def window(self) -> int:
@@ -56,10 +65,32 @@ class Scouted:
 
     @property
     def memory(self) -> Memory:
+        beliefs = Beliefs(
+            suspects={id: round(chance, 3) for id, chance in self._suspects.items()},
+            hedged=[sorted(guesses) for guesses in self._hedged],
+            conflicts={id: self.evidence.ids(rivals) for id, rivals in self.evidence.conflicts.items()},
+            dropped=self._observer.dropped,
+        )
         memory: Memory = msgspec.to_builtins(self.rates, str_keys=True)
-        return memory
+        return memory | {"beliefs": msgspec.to_builtins(beliefs, str_keys=True)}
 
     def observe(self, record: r.Record) -> None:
+        if self._backlog is None:
+            self._take_in(record)
+        else:
+            self._backlog.append(record)
+
+    def _catch_up(self) -> bool:
+        """Whether the evidence was up to date. If not, it takes a pass's worth of it in."""
+        if self._backlog is None:
+            return True
+        if sum(1 for _ in islice(self._observer.recall, RECALLED_PER_PASS)) < RECALLED_PER_PASS:
+            for _ in range(min(len(self._backlog), 10 * RECALLED_PER_PASS)):
+                self._take_in(self._backlog.popleft())
+            self._backlog = self._backlog or None
+        return False
+
+    def _take_in(self, record: r.Record) -> None:
         self._news |= not isinstance(record, _ROUTINE)
         queued = self.evidence.queued
         self._observer.observe(record, self.blame)
@@ -78,7 +109,7 @@ class Scouted:
         due = not 0 <= since < 0.99 * pause or (self._news and len(state.queue) <= SHORT_QUEUE)
         land_front(planner)
         if due or self._unfinished:
-            if not self._weigh(now, run):
+            if not (self._catch_up() and self._weigh(now, run)):
                 self._unfinished = True
                 return now
             self._count_exposure(min(max(since, 0), pause * 2), run)
@@ -102,8 +133,8 @@ class Scouted:
 
     def _weigh(self, now: float, run: float) -> bool:
         """Brings blame up to date. False: that takes another pass."""
-        if not self._unfinished and self._observer.tidy():
-            self.blame = Blame()
+        if not self._unfinished and (shift := self._observer.tidy()):
+            self.blame.shift(shift)
         # Results that came during a failover may still be on their way. Until then silence proves nothing.
         self._began_at = min(now, self._began_at)
         heard = now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)

@@ -48,8 +48,6 @@ class Rates(Struct, kw_only=True):
     failure_variance: Average = field(default_factory=lambda: Average(0, 1))
     # How far into their jobs the latest distinct failures came.
     failure_seconds: list[float] = field(default_factory=list)
-    # The latest changes that failed or were withdrawn. The state forgets them while scouts still hold them.
-    dropped: list[int] = field(default_factory=list)
     flaky_tests: dict[str, float] = field(default_factory=dict)
 
     @property

@@ -1,0 +1,67 @@
+"""A policy that is made anew, under a long queue, goes on with the old one's chain."""
+
+import msgspec
+import pytest
+
+from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.lab.sim import Delays
+from tollgate.lab.workload import Fault, Withdraw
+from tollgate.policy.scouted import policy
+
+BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 900, 37)}
+CONFLICTING = range(410, 590, 30)
+DELAYS = Delays(failover=RUN / 50, merge=RUN / 20_000, checkout=RUN / 200, push=RUN / 200, step=RUN / 2000)
+
+
+def long_queue(*events) -> Play:
+    traffic = changes(900, 300, BROKEN)
+    for number in CONFLICTING:
+        traffic[number - 1] = msgspec.structs.replace(traffic[number - 1], edits=traffic[number - 4].edits)
+    return Play([*traffic, *events], delays=DELAYS, workers=4000, flake_rate=0.02)
+
+
+def cancelled_chain_builds(play: Play, since: float, why: str = "") -> int:
+    ended = (build for build in play.chain_builds() if build.state == "cancelled" and why in build.note)
+    return sum(build.ended_at >= since * RUN for build in ended)
+
+
+@pytest.fixture(autouse=True)
+def _recall_in_many_passes(monkeypatch):
+    monkeypatch.setattr(policy, "RECALLED_PER_PASS", 50)
+
+
+def test_a_new_leader_cancels_no_more_than_the_old_one_would_have():
+    calm, play = long_queue(), long_queue(Fault(at=2 * RUN, kind="kill", target="leader", seconds=1))
+    for each in (calm, play):
+        each.to_the_end()
+        assert each.failed == sorted([*BROKEN, *CONFLICTING])
+    assert not cancelled_chain_builds(play, 2, "does not merge there")
+    assert not cancelled_chain_builds(play, 2, "back in the chain")
+    assert cancelled_chain_builds(play, 2) <= cancelled_chain_builds(calm, 2) + 20
+
+
+def test_a_promotion_loses_neither_suspects_nor_conflicts():
+    play = long_queue().until(2)
+    while play.state.landing:
+        play.sim.run(until=play.sim.now + RUN / 1000 + DELAYS.push)
+    old = play.policy
+    suspects = [id for id in play.state.queue if old.suspicion(play.state.changes[id])]
+    assert set(CONFLICTING) < set(suspects)
+    play.sim.gate.requests.promote(play.sim.now, play.state.changes[590])
+    play.until(2.2)
+    assert play.policy is not old
+    assert all(play.policy.suspicion(play.state.changes[id]) for id in suspects if id in play.state.queue)
+    assert not cancelled_chain_builds(play, 2, "does not merge there")
+
+
+def test_what_happens_during_the_recall_is_heard_once(monkeypatch):
+    monkeypatch.setattr(policy, "RECALLED_PER_PASS", 10)
+    kill = Fault(at=2 * RUN, kind="kill", target="leader", seconds=1)
+    play = long_queue(kill, Withdraw(at=2.04 * RUN, id="c500")).until(2.3)
+    play.sim.gate.step(play.sim.now)
+    evidence = play.policy.evidence
+    assert evidence.ids(evidence.queued) == play.state.queue
+    running = {build.id for build in play.state.live() if build.state == "running"}
+    assert {trial.build for trial in evidence.trials.values() if trial.live} == running
+    failures = [(failure.trial.build, failure.symptom) for failure in evidence.all_failures()]
+    assert len(failures) == len(set(failures)) > 20
