@@ -5,7 +5,6 @@ import contextlib
 import json
 import os
 import re
-import struct
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -16,11 +15,10 @@ from yarl import URL
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.layout import machine_dir
 from tollgate.local.ports import reserve_ports
+from tollgate.packs.folder import object_ids
 from tollgate.worker.main import CACHE
 
 KINDS = ("trees", "streams")
-# In a pack's index: the count of its objects, which their ids follow.
-COUNT_AT = 1028
 
 
 class OriginTap:
@@ -135,9 +133,5 @@ async def pack_traffic(cluster: LocalCluster) -> dict[str, object]:
 
 
 def objects_held_twice(cache: Path) -> int:
-    ids = []
-    for path in cache.glob("objects/pack/*.idx"):
-        index = path.read_bytes()
-        [count] = struct.unpack_from("!I", index, COUNT_AT)
-        ids += struct.unpack_from("20s" * count, index, COUNT_AT + 4)
+    ids = [id for path in cache.glob("objects/pack/*.idx") for id in object_ids(path.read_bytes())]
     return len(ids) - len(set(ids))

@@ -91,6 +91,19 @@ async def test_a_ticket_outlives_its_leader(network, host):
     assert "src/a.txt" in files_of(cache, ticket.tree)
 
 
+async def test_a_dead_leaders_trees_cross_to_a_machine_once_and_may_share_objects(network, host, monkeypatch):
+    monkeypatch.setattr(folder, "MOST_SMALL_PACKS", 2)
+    commits = [host.change(name) for name in "abc"]
+    tickets = await network.chain(*commits)
+    await network.elect()
+    await network.chain(*commits)
+    cache = network.machine()
+    for ticket in tickets * 2:
+        await cache.ensure(network.cell_url, ticket)
+    assert len(network.to_machines) == 1 + len(tickets)
+    assert [len(files_of(cache, ticket.tree)) for ticket in tickets] == [3, 4, 5]
+
+
 async def test_trees_stay_complete_across_streams_and_old_packs_go(network, host, monkeypatch):
     monkeypatch.setattr(publisher, "STREAM_BYTES", 1)
     monkeypatch.setattr(cache_module, "KEPT_STREAMS", 2)

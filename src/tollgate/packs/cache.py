@@ -41,9 +41,12 @@ class _Holdings(Struct):
     # Both oldest first.
     roots: list[str] = field(default_factory=list)
     streams: dict[str, int] = field(default_factory=dict)
+    # Trees that came by themselves, and the stream whose packs they are kept with.
+    singles: dict[str, str] = field(default_factory=dict)
 
     def covers(self, ticket: Ticket) -> bool:
-        return ticket.root in self.roots and self.streams.get(ticket.stream, 0) >= ticket.length
+        streamed = self.streams.get(ticket.stream, 0) >= ticket.length
+        return ticket.root in self.roots and (streamed or self.singles.get(ticket.tree) == ticket.stream)
 
 
 class ObjectCache:
@@ -149,6 +152,7 @@ class ObjectCache:
             # The stream went with its leader, or is damaged. Any leader can serve the tree by itself.
             await self._receive(f"{url}/trees/{ticket.tree}?have={ticket.root}", ticket.stream, fresh)
             holdings.streams[ticket.stream] = start
+            holdings.singles[ticket.tree] = ticket.stream
         self._write(holdings)
         if not start:
             self._drop_old_streams(holdings)
@@ -172,6 +176,7 @@ class ObjectCache:
         streams = holdings.streams
         while len(streams) > KEPT_STREAMS or (len(streams) > 2 and sum(streams.values()) > KEPT_STREAM_BYTES):
             del streams[next(iter(streams))]
+        holdings.singles = {tree: stream for tree, stream in holdings.singles.items() if stream in streams}
         self._write(holdings)
         self._packs.keep_only((ROOTS, *streams))
 

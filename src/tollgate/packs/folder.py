@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import os
+import struct
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -16,6 +17,8 @@ SMALL_BYTES = 2**20
 JOINED_BYTES = 4 * SMALL_BYTES
 # Every reader opens every index, so small packs must not pile up.
 MOST_SMALL_PACKS = 24
+# In an index, the last entry of the fan-out table counts the objects, and their ids follow.
+_COUNT_AT = 8 + 255 * 4
 
 
 class FolderDamaged(FetchFailed):
@@ -106,15 +109,29 @@ class PackFolder:
             small = [path for path in paths if path.stat().st_size < SMALL_BYTES]
             if len(small) <= MOST_SMALL_PACKS:
                 return
-            packs = [
-                Pack(check(path.with_suffix(".idx").read_bytes()), check(path.read_bytes())) for path in small
-            ]
+            packs = {
+                path: Pack(check(path.with_suffix(".idx").read_bytes()), check(path.read_bytes()))
+                for path in small
+            }
         except (Damaged, FileNotFoundError) as error:
             raise FolderDamaged(f"the cache was damaged: {error}") from None
-        self._write(group, join(packs))
-        for path in small:
-            path.with_suffix(".idx").unlink()
-            path.unlink()
+        # Packs of trees may share objects, and git rejects a pack that holds one twice.
+        seen: set[bytes] = set()
+        joined = []
+        for path, pack in packs.items():
+            if seen.isdisjoint(ids := object_ids(pack.idx)):
+                seen.update(ids)
+                joined.append(path)
+        if len(joined) > 1:
+            self._write(group, join([packs[path] for path in joined]))
+            for path in joined:
+                path.with_suffix(".idx").unlink()
+                path.unlink()
+
+
+def object_ids(idx: bytes) -> tuple[bytes, ...]:
+    [count] = struct.unpack_from("!I", idx, _COUNT_AT)
+    return struct.unpack_from("20s" * count, idx, _COUNT_AT + 4)
 
 
 def _sealed(path: Path) -> bool:
