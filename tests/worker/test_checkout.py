@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import psutil
@@ -13,6 +14,7 @@ import pytest
 from tests.git.rig import damage, full_disk, run_git
 from tests.packs.rig import files_of, open_network
 from tollgate.packs.ticket import FetchFailed
+from tollgate.worker import checkout
 from tollgate.worker.checkout import check_out
 
 
@@ -33,6 +35,13 @@ class Machine:
         files = [str(path.relative_to(self.workdir)) for path in self.workdir.rglob("*") if not path.is_dir()]
         assert sorted(name for name in files if not name.startswith(".git/")) == files_of(self.cache, tree)
         assert (self.workdir / "README").read_text() == "hello\n"
+        paths = [path for path in (self.workdir, *self.workdir.rglob("*")) if ".git" not in path.parts]
+        assert {path.lstat().st_mode & 0o700 for path in paths} == {0o700, 0o600}
+
+
+async def next_second():
+    """From then on, the times of what is on the disk are trusted."""
+    await asyncio.sleep(1.02 - time.time() % 1)
 
 
 @pytest.fixture
@@ -63,15 +72,61 @@ async def test_the_next_checkout_rewrites_only_what_differs(machine):
         "mv src ../moved; ln -s ../moved src",
         "cd ..; rm -rf checkout",
         "git config core.fsmonitor 'touch ran'; git config core.sparseCheckout true",
+        "cp .git/index ../i; GIT_INDEX_FILE=$PWD/../i git update-index --skip-worktree README;"
+        "cat ../i > .git/index; echo HELLO > README",
+        "cp -p README ../old; echo HELLO > README; touch -r ../old README",
+        "cp -p README ../old; echo HELLO > README; touch -r ../old README; touch -d tomorrow .git/index",
+        "chmod a-w README src/lines.txt",
+        "touch -r deep/er ../old; touch deep/er/stray; touch -r ../old deep/er",
+        "chmod a-w deep/er .",
+        "mv deep/er ../moved; cp -a ../moved deep/er; touch deep/er/stray",
+        "cd ..; mv checkout moved; ln -s moved checkout",
     ],
 )
-async def test_nothing_that_a_job_did_reaches_the_next(machine, mess):
-    await machine.build(machine.host.change("a"))
+@pytest.mark.parametrize("settled", [False, True])
+async def test_nothing_that_a_job_did_reaches_the_next(machine, mess, settled):
+    machine.host.first = machine.host.commit(machine.host.first, {"deep/er/file": "in both trees"})
+    commit = machine.host.change("a")
+    await machine.build(commit)
+    if settled:
+        await next_second()
+        await machine.build(commit)
     subprocess.run(mess, shell=True, cwd=machine.workdir, check=True)  # noqa: ASYNC221
     machine.require_exactly(await machine.build(machine.host.change("b")))
 
 
+async def test_only_directories_that_changed_are_listed(machine, monkeypatch):
+    commit = machine.host.commit(machine.host.first, {f"part/{number}/file": "x" for number in range(50)})
+    await machine.build(commit)
+    await next_second()
+    await machine.build(commit)
+    (machine.workdir / "part/7/stray").touch()
+    listed, scandir = [], os.scandir
+
+    def noting(folder):
+        listed.append(Path(f"/proc/self/fd/{folder}").readlink() if isinstance(folder, int) else Path(folder))
+        return scandir(folder)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "scandir", noting)
+        tree = await machine.build(commit)
+    assert [path.name for path in listed if "part" in path.parts] == ["7"]
+    machine.require_exactly(tree)
+
+
+async def test_a_new_worker_process_trusts_no_file(machine):
+    """A power loss can leave a file with its size and times, and without its content."""
+    commit = machine.host.change("a")
+    await machine.build(commit)
+    checkout._memories.clear()
+    with (machine.workdir / "README").open() as old:
+        machine.require_exactly(await machine.build(commit))
+        assert os.fstat(old.fileno()).st_nlink == 0
+
+
 async def test_files_follow_a_change_of_attributes(machine):
+    await machine.build(machine.host.commit(machine.host.first, {".gitattributes": "* text eol=crlf\n"}))
+    await next_second()
     await machine.build(machine.host.commit(machine.host.first, {".gitattributes": "* text eol=crlf\n"}))
     assert (machine.workdir / "README").read_bytes() == b"hello\r\n"
     await machine.build(machine.host.change("a"))

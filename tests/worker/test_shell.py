@@ -90,6 +90,24 @@ async def test_a_job_whose_keeper_is_stopped_is_killed_and_has_no_verdict(tmp_pa
     assert not survivors(tmp_path)
 
 
+async def test_a_keeper_serves_the_next_job_with_nothing_of_the_last(tmp_path, monkeypatch):
+    seen = []
+    for name in ("first", "second", "third"):
+        (tmp_path / name).mkdir()
+        with monkeypatch.context() as patch:
+            patch.setenv(name, "set " * 30_000)
+            job, output = start(tmp_path / name, "echo $PPID ${PWD%/*} ${#first} $(ls /proc/$$/fd)")
+            assert await job == Verdict(True)
+        seen.append(output.decode().split())
+        if name == "second":
+            psutil.Process(int(seen[-1][0])).kill()
+            await until(lambda: not alive(int(seen[-1][0])))
+    first, second, third = seen
+    assert first[0] == second[0] != third[0]
+    assert (first[2], second[1:3]) == ("120000", [str(tmp_path / "second"), "0"])
+    assert set(second[3:]) <= {"0", "1", "2", "3"}
+
+
 async def test_a_line_that_matches_the_pattern_fails_the_shard_at_once_and_names_the_test(tmp_path):
     job, _ = start(tmp_path, BROOD + "echo FAILED a/b; sleep 600", failure_pattern=r"^FAILED (?P<test>\S+)")
     assert await job == Verdict(False, "a/b")

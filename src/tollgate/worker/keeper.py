@@ -1,54 +1,72 @@
 """Stands between a worker and its job, so that no process of the job outlives either.
 
-It is run as a script, and imports nothing but the standard library: `keeper.py LEASE USER COMMAND`. The
-worker writes to its standard input now and then. The job is killed when that pipe closes, as it does
-however the worker dies, or when it stays silent for LEASE seconds. As a subreaper, the keeper also
-inherits the daemons that a job leaves behind.
+It is run as a script, imports nothing but the standard library, and keeps one job after another. Its standard
+input is a socket to the worker, who sends a sign of life now and then. The job is killed on request, when
+that socket closes, as it does however the worker dies, or when it stays silent for a lease. As a subreaper,
+the keeper also inherits the daemons that a job leaves behind.
 """
 
 import contextlib
 import ctypes
+import json
 import os
 import pwd
 import select
 import signal
+import socket
 import subprocess
-import sys
 import time
 from pathlib import Path
 
-# Exit statuses. Any other means that the job was not run to its end.
-PASSED = 0
-FAILED = 3
-INTERRUPTED = 4
+# From the worker. RUN comes with two descriptors: a file with the job as JSON, and the job's output.
+RUN, ALIVE, KILL = b"r", b"a", b"k"
+# To the worker, once no process of the job is left.
+PASSED, FAILED, INTERRUPTED = b"p", b"f", b"i"
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
 
 
-def start(user: str, command: str) -> subprocess.Popen[bytes]:
+def start(
+    command: str, cwd: str, env: dict[str, str], user: str | None, output: int
+) -> subprocess.Popen[bytes]:
     account = pwd.getpwnam(user) if user else None
     if account:
-        os.environ.update(HOME=account.pw_dir, USER=user, LOGNAME=user)
+        env |= {"HOME": account.pw_dir, "USER": account.pw_name, "LOGNAME": account.pw_name}
     return subprocess.Popen(
         ["/bin/sh", "-c", command],
         stdin=subprocess.DEVNULL,
+        stdout=output,
+        stderr=output,
+        cwd=cwd,
+        env=env,
         start_new_session=True,
         user=account.pw_uid if account else None,
         group=account.pw_gid if account else None,
-        extra_groups=os.getgrouplist(user, account.pw_gid) if account else None,
+        extra_groups=os.getgrouplist(account.pw_name, account.pw_gid) if account else None,
     )
 
 
-def watch(job: int, signals: int, lease_seconds: float) -> int:
+def listen(worker: socket.socket, signals: int, seconds: float | None) -> tuple[bytes | None, list[int]]:
+    """The worker's next message, or None if a child's end or the time came first. Exits if told to."""
+    ready, _, _ = select.select([worker.fileno(), signals], [], [], seconds)
+    if signals in ready and set(os.read(signals, 4096)) != {signal.SIGCHLD}:
+        raise SystemExit
+    if worker.fileno() not in ready:
+        return None, []
+    message, descriptors, _, _ = socket.recv_fds(worker, 1, 2)
+    if not message:
+        raise SystemExit
+    return message, descriptors
+
+
+def watch(job: int, worker: socket.socket, signals: int, lease_seconds: float) -> bytes:
     deadline = time.monotonic() + lease_seconds
     while True:
-        ready, _, _ = select.select([0, signals], [], [], max(deadline - time.monotonic(), 0))
-        if not ready or (signals in ready and set(os.read(signals, 4096)) != {signal.SIGCHLD}):
-            return INTERRUPTED
-        if 0 in ready:
-            if not os.read(0, 4096):
-                return INTERRUPTED
+        message, _ = listen(worker, signals, max(deadline - time.monotonic(), 0))
+        if message == ALIVE:
             deadline = time.monotonic() + lease_seconds
+        if message == KILL or time.monotonic() >= deadline:
+            return INTERRUPTED
         while (child := os.waitpid(-1, os.WNOHANG))[0]:
             if child[0] == job:
                 return PASSED if child[1] == 0 else FAILED
@@ -72,17 +90,29 @@ def kill_all(job: int) -> None:
     with contextlib.suppress(ChildProcessError):
         while time.monotonic() < deadline:
             if not os.waitpid(-job, os.WNOHANG)[0]:
-                time.sleep(0.002)
+                time.sleep(0.001)
     with contextlib.suppress(ChildProcessError):
         while True:
-            time.sleep(0.002)
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass
             for child in children():
                 os.kill(child, signal.SIGKILL)
+            time.sleep(0.002)
 
 
-def main(lease_seconds: str, user: str, command: str) -> int:
+def keep(worker: socket.socket, signals: int, order: int, output: int) -> bytes:
+    with os.fdopen(order, "rb") as file, os.fdopen(output, "wb"):
+        given = json.load(file)
+        job = start(given["command"], given["cwd"], given["env"], given["user"], output)
+    try:
+        return watch(job.pid, worker, signals, given["lease_seconds"])
+    finally:
+        kill_all(job.pid)
+        # Or Popen would later wait for this id, which by then may be another job's.
+        job.wait()
+
+
+def main() -> None:
     if ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
         raise OSError("this kernel has no subreapers")
     signals, wakeup = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -90,12 +120,12 @@ def main(lease_seconds: str, user: str, command: str) -> int:
     for number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
-    job = start(user, command)
-    try:
-        return watch(job.pid, signals, float(lease_seconds))
-    finally:
-        kill_all(job.pid)
+    with socket.socket(fileno=0) as worker, contextlib.suppress(ConnectionError):
+        while True:
+            message, descriptors = listen(worker, signals, None)
+            if message == RUN:
+                worker.send(keep(worker, signals, *descriptors))
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    main()

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import os
-import sys
 import time
-from asyncio.subprocess import PIPE, STDOUT, Process
 from pathlib import Path
 
 import psutil
@@ -16,6 +14,7 @@ from tollgate.tasks import race
 from tollgate.worker import keeper
 from tollgate.worker.checkout import check_out
 from tollgate.worker.failures import FailureWatch, first_junit_failure
+from tollgate.worker.kept import KeptJob
 from tollgate.worker.runner import LogSink, Runner, Verdict
 
 READ_BYTES = 64 * 1024
@@ -59,35 +58,46 @@ class ShellRunner(Runner):
         return verdict
 
     async def _run_kept(self, log: LogSink, stop: asyncio.Event) -> Verdict:
-        given = self.assignment
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-I", "-S", keeper.__file__),
-            *(str(given.lease_seconds), self.job_user or "", given.job.command),
-            stdin=PIPE,
-            stdout=PIPE,
-            stderr=STDOUT,
-            cwd=self._checkout,
-            env=self._environment(),
-            start_new_session=True,
-        )
-        reading = asyncio.create_task(self._read(process, log, stop))
-        try:
-            await race(self._reassure(process), stop.wait(), _exited(process))
-        finally:
-            await self._end(process)
-            await asyncio.wait([reading], timeout=DRAIN_SECONDS)
-            reading.cancel()
-        if reading.done() and (early := reading.result()):
-            return early
-        if process.returncode in (keeper.PASSED, keeper.FAILED) or stop.is_set():
-            return Verdict(process.returncode == keeper.PASSED)
-        raise TollgateError(f"the job was cut short: its keeper ended with status {process.returncode}")
+        given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
+        read_end, write_end = os.pipe()
+        with contextlib.ExitStack() as pipe:
+            with os.fdopen(write_end, "wb"):
+                transport, _ = await asyncio.get_running_loop().connect_read_pipe(
+                    lambda: asyncio.StreamReaderProtocol(output), os.fdopen(read_end, "rb", 0)
+                )
+                pipe.callback(transport.close)
+                inherited = {
+                    name: value for name, value in os.environ.items() if not name.startswith(WITHHELD)
+                }
+                job = KeptJob(
+                    given.job.command,
+                    self._checkout,
+                    inherited,
+                    self._variables(),
+                    self.job_user,
+                    given.lease_seconds,
+                    write_end,
+                )
+            reading = asyncio.create_task(self._read(output, log, stop))
+            pipe.callback(reading.cancel)
+            try:
+                await race(job.reassure(given.lease_seconds / BEATS_PER_LEASE), stop.wait())
+            finally:
+                if not (ending := await job.end(KILL_SECONDS)):
+                    await asyncio.to_thread(kill_strays, self._checkout)
+                self._running_flag.unlink(missing_ok=True)
+                await asyncio.wait([reading], timeout=DRAIN_SECONDS)
+            if reading.done() and (early := reading.result()):
+                return early
+        if ending in (keeper.PASSED, keeper.FAILED) or stop.is_set():
+            return Verdict(ending == keeper.PASSED)
+        raise TollgateError("the job was cut short: " + ("its worker froze" if ending else "its keeper died"))
 
-    async def _read(self, process: Process, log: LogSink, stop: asyncio.Event) -> Verdict | None:
+    async def _read(self, output: asyncio.StreamReader, log: LogSink, stop: asyncio.Event) -> Verdict | None:
         pattern = self.assignment.job.failure_pattern
         watch, early = FailureWatch(pattern) if pattern else None, None
-        while process.stdout:
-            data = await process.stdout.read(READ_BYTES)
+        while True:
+            data = await output.read(READ_BYTES)
             log(data)
             if watch and not early and (match := watch.feed(data)):
                 early = Verdict(False, match.groupdict().get("test"))
@@ -98,25 +108,9 @@ class ShellRunner(Runner):
             await asyncio.sleep(0)
         return early
 
-    async def _reassure(self, process: Process) -> None:
-        while process.stdin and not process.stdin.is_closing():
-            process.stdin.write(b".")
-            await asyncio.sleep(self.assignment.lease_seconds / BEATS_PER_LEASE)
-
-    async def _end(self, process: Process) -> None:
-        if process.stdin:
-            process.stdin.close()
-        try:
-            await asyncio.wait_for(_exited(process), KILL_SECONDS)
-        except TimeoutError:
-            process.kill()
-        if process.returncode not in (keeper.PASSED, keeper.FAILED, keeper.INTERRUPTED):
-            await asyncio.to_thread(kill_strays, self._checkout)
-        self._running_flag.unlink(missing_ok=True)
-
-    def _environment(self) -> dict[str, str]:
+    def _variables(self) -> dict[str, str]:
         given = self.assignment
-        return {name: value for name, value in os.environ.items() if not name.startswith(WITHHELD)} | {
+        return {
             "TOLLGATE_BUILD": str(given.build),
             "TOLLGATE_TREE": given.tree,
             "TOLLGATE_JOB": given.job.name,
@@ -124,14 +118,6 @@ class ShellRunner(Runner):
             "TOLLGATE_SHARDS": str(given.job.shards),
             MARK: str(self._checkout),
         }
-
-
-async def _exited(process: Process) -> None:
-    """`Process.wait` may also wait for the pipes, which a stray process can hold open."""
-    while process.returncode is None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(0.5):
-                await process.wait()
 
 
 def kill_strays(checkout: Path) -> None:
