@@ -1,0 +1,257 @@
+"""The safety checks of the pool, the cell, the worker and the cache, for `tests.simulation.teeth` to remove.
+
+`python -m tests.pool.teeth` takes the same options.
+"""
+
+from tests.simulation import teeth
+from tests.simulation.safety_checks import Check
+
+SCHEDULER = "tests/pool/test_scheduler.py"
+
+# For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
+LISTED = {
+    "pool/scheduler.py": (
+        SCHEDULER,
+        ("a placed build is not queued again", "if dispatch.build not in self._placements:", "if True:"),
+        ("a released build leaves the queue", "        self._queued.pop(build, None)\n", ""),
+        (
+            "a result is for the wanted build",
+            "(held.build, held.shard) == (wanted[0].build, wanted[1])",
+            "held.shard == wanted[1]",
+        ),
+        (
+            "a result is for the wanted shard",
+            "(held.build, held.shard) == (wanted[0].build, wanted[1])",
+            "held.build == wanted[0].build",
+        ),
+        (
+            "a shard ends once",
+            "ended or placement.lost:\n            return\n        seat",
+            "ended and False or placement.lost:\n            return\n        seat",
+        ),
+        (
+            "a lost build has no result",
+            "ended or placement.lost:\n            return\n        seat",
+            "ended:\n            return\n        seat",
+        ),
+        (
+            "a stored result is not awaited",
+            "placement.ended = {result.shard for result in build.results}",
+            "pass",
+        ),
+        (
+            "a result waits for the store",
+            "self.unacknowledged.append((placement, shard))",
+            "self._vacate(placement, shard)",
+        ),
+        (
+            "a late acknowledgement frees no later build",
+            "self._wanted.get(name) == (placement, shard)",
+            "name in self._wanted",
+        ),
+        ("a result names the worker's tree", "tree=ending.tree", "tree=held.tree"),
+        ("an error loses the build", "if held.error is not None:", "if False:"),
+        ("a start needs every shard", "elif not placement.unseen:", "else:"),
+        ("a refused placement is stopped", "self.release(placement.build)", "pass"),
+        (
+            "an unwanted shard is stopped",
+            "self._send(worker.cell, worker.name, Stop(build=held.build))",
+            "pass",
+        ),
+        (
+            "an inherited offer has this tree and job",
+            " and _fresh(held) == self._held(request, held.shard, held.epoch)",
+            "",
+        ),
+        ("an inherited offer is whole", "if sorted(holders) == list(range(len(self._jobs))):", "if holders:"),
+        ("an unclaimed offer is stopped", "while self._inherited and now >= self._lease:", "while False:"),
+        ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
+        ("a worker without its shard loses the build", "if shard not in placement.unseen:", "if False:"),
+        ("a holder is busy", "worker.report.held is not None or ", ""),
+        ("a worker with a Start on its way is busy", "busy = worker.awaited or ", "busy = "),
+        ("a wanted worker is busy", " or worker.name in self._wanted\n", "\n"),
+        ("only its own cell detaches a worker", "if worker.cell != cell:", "if False:"),
+        (
+            "an ended shard can't be lost",
+            "if placement is None or shard in placement.ended:",
+            "if placement is None:",
+        ),
+        ("a build is lost once", "elif not placement.lost:", "else:"),
+        ("a blind leader loses no unseen build", "if blind and placement.started:", "if False:"),
+        (
+            "a blind leader loses no absent worker's build",
+            "elif blind and placement.started and not placement.lost:",
+            "elif False:",
+        ),
+        ("a retry avoids its machines", "{*dispatch.avoid, *doubtful}", "{*doubtful}"),
+        ("a build blames once", "if placement.spoiled:", "if False:"),
+    ),
+    "pool/roster.py": (
+        SCHEDULER,
+        (
+            "an old report is ignored",
+            "report.serial < worker.report.serial if same_boot",
+            "False if same_boot",
+        ),
+        ("a namesake on another cell waits", "else worker.cell not in (None, cell):", "else False:"),
+        ("a detached worker is not free", "if busy or worker.cell is None:", "if busy:"),
+        ("a drained machine gets nothing", "machine.name not in self._drained and ", ""),
+        ("three quarters stay in service", "return room and ", "return "),
+        ("enough workers stay in service", " and self.live - own >= least_workers", ""),
+    ),
+    "pool/pool.py": (
+        "tests/pool",
+        ("a result is stored before it is acknowledged", "await self._listener.stored()", "pass"),
+        ("a new leader hears the cells first", "if not self._unheard_cells and counts", "if counts"),
+    ),
+    "cell/hub.py": (
+        "tests/pool",
+        (
+            "a worker needs its token",
+            'self._tokens.require(request.headers.get("Authorization"), "worker")',
+            "pass",
+        ),
+        (
+            "a leader needs its token",
+            'self._tokens.require(request.headers.get("Authorization"), "cluster")',
+            "pass",
+        ),
+        ("a name has one process", "if earlier and earlier.boot != query.boot:", "if False:"),
+        (
+            "a worker reports as itself",
+            "if (report.worker, report.boot) != (query.worker, query.boot):",
+            "if False:",
+        ),
+        ("an old leader is refused", "if query.epoch < self.epoch and", "if False and"),
+        (
+            "a replaced link's end is no news",
+            "if self._workers.get(query.worker) is worker:",
+            "if self._workers.get(query.worker):",
+        ),
+        ("a revoked worker is dropped", 'self._tokens.require(authorization, "worker")', "pass"),
+        (
+            "a revoked leader is dropped",
+            'self._tokens.require(self._leader.authorization, "cluster")',
+            "pass",
+        ),
+    ),
+    "worker/node.py": (
+        "tests/pool",
+        ("a worker holds one shard", "if self._held is None:", "if True:"),
+        ("a Stop is for the held build", " and self._held.build == order.build", ""),
+        (
+            "a worker is free once its job is gone",
+            "            else:\n                self._hold(None)",
+            "            self._hold(None)",
+        ),
+        ("a result is kept until the Stop", "self._held if settled and not self._stopped else None", "None"),
+    ),
+    "worker/shard.py": (
+        "tests/pool",
+        ("the checkout has the build's tree", "if tree != assignment.tree:", "if False:"),
+        ("a job has a timeout", "asyncio.timeout(seconds)", "asyncio.timeout(None)"),
+        ("a checkout has a timeout", "asyncio.timeout(order.prepare_seconds)", "asyncio.timeout(None)"),
+    ),
+    "worker/uplink.py": (
+        "tests/pool",
+        (
+            "a job ends with its lease",
+            "self.lease_seconds, self._owner.interrupt)",
+            "self.lease_seconds, int)",
+        ),
+    ),
+    "worker/shell.py": (
+        "tests/worker/test_shell.py",
+        ("a job gets no secret", " if not name.startswith(WITHHELD)", ""),
+        (
+            "an interrupted job has no verdict",
+            "if ending in (keeper.PASSED, keeper.FAILED) or stop.is_set():",
+            "if ending or stop.is_set():",
+        ),
+        (
+            "a dead keeper's job is killed",
+            "if not (ending := await job.end(KILL_SECONDS)):",
+            "if not (ending := await job.end(KILL_SECONDS)) and False:",
+        ),
+        ("an earlier worker's job is killed", "if self._running_flag.exists():", "if False:"),
+        ("a running job is flagged", "self._running_flag.touch()", "pass"),
+    ),
+    "worker/keeper.py": (
+        "tests/worker/test_shell.py",
+        ("only status 0 passes", "if child[1] == 0 else", "if child[1] < 256 else"),
+        ("only the shell's status counts", "if child[0] == job:", "if True:"),
+        ("orphans come to the keeper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
+        ("a silent worker's job is killed", " or time.monotonic() >= deadline", ""),
+        ("a live worker's job is not", "if message == ALIVE:", "if False:"),
+        (
+            "a dead worker's job is killed",
+            "    if not message:\n        raise SystemExit",
+            "    if not message:\n        os._exit(0)",
+        ),
+        ("a job runs as its user", "user=account.pw_uid if account else None", "user=None"),
+    ),
+    "worker/checkout.py": (
+        "tests/worker/test_checkout.py",
+        ("the index holds the tree", "if found != tree:", "if False:"),
+        ("an edited index is dropped", " or memory.index != self._index_stamp()", ""),
+        ("new attributes rewrite the files", "sweep.attributes_changed or ", ""),
+        ("git holds the lock", ", inherit=[self._lock]", ""),
+        ("a damaged cache is emptied", "await cache.discard()", "pass"),
+        ("a sound cache is kept", "if not await cache.intact(tree):", "if True:"),
+    ),
+    "worker/sweep.py": (
+        "tests/worker/test_checkout.py",
+        (
+            "a changed directory is listed",
+            "if folder.stamp != (found.st_ino, found.st_ctime_ns):",
+            "if not folder.stamp:",
+        ),
+        (
+            "the last second stays in doubt",
+            "if found.st_ctime_ns // _SECOND < handed_over_ns // _SECOND:",
+            "if True:",
+        ),
+        ("a touched file goes", " or self._touched(entry)", ""),
+        ("a stray goes", " or entry.name not in files", ""),
+        ("a link is no directory", "entry.is_dir(follow_symlinks=False)", "entry.is_dir()"),
+        ("a directory's mode is restored", "if found.st_mode != self._mode:", "if False:"),
+    ),
+    "packs/folder.py": (
+        "tests/packs",
+        (
+            "a small pack has its checksum",
+            "Pack(idx, check(await frames.readexactly(pack_size)))",
+            "Pack(idx, await frames.readexactly(pack_size))",
+        ),
+        (
+            "a large pack has its checksum",
+            "if await frames.readexactly(DIGEST_BYTES) != digest.digest():",
+            "if not await frames.readexactly(DIGEST_BYTES):",
+        ),
+        ("a frame has this version", "version != VERSION or ", ""),
+        (
+            "no object is joined twice",
+            "seen.isdisjoint(ids := object_ids(pack.idx))",
+            "ids := object_ids(pack.idx)",
+        ),
+    ),
+    "packs/cache.py": (
+        "tests/packs",
+        ("a ticket needs its root", "return ticket.root in self.roots and ", "return "),
+        (
+            "a ticket needs its length",
+            "self.streams.get(ticket.stream, 0) >= ticket.length",
+            "ticket.stream in self.streams",
+        ),
+        (
+            "damage empties the cache once",
+            "if self._generation in (None, self._read().generation):",
+            "if True:",
+        ),
+    ),
+}
+
+if __name__ == "__main__":
+    teeth.CHECKS = [Check(file, *check) for file, (_, *checks) in LISTED.items() for check in checks]
+    teeth.suites_for = lambda check: [LISTED[check.file][0]]
+    teeth.main()
