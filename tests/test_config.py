@@ -64,6 +64,12 @@ def test_a_file_saved_on_windows_reads_the_same(tmp_path):
     [
         ("shard = 2", "unknown field `shard`"),
         ("shards = 0", "shards"),
+        ('name = "tést"', r"jobs\[0\].name: Expected a name of up to 63 ASCII letters"),
+        ('[[jobs]]\nname = "blank"\ncommand = " "', r"jobs\[1\].command: Expected a shell command"),
+        ('[cluster.cells]\n"a b" = "http://localhost:1"', "a name in cluster.cells: Expected a name"),
+        ('[cluster.cells]\na = "http://localhost:1/"', "an address with no path"),
+        ('[gitea]\nurl = "https://a"\nrepo = "b/c.git"', "without .git"),
+        ('[gitea]\nurl = "https://a"\nrepo = "b/c"\ndashboard_url = "gate"', "starts with http"),
         ("timeout_seconds = inf", "timeout_seconds"),
         ('[[jobs]]\ncommand = "false"', "same name"),
         ("[queue]\nwindow_floor = 5\nwindow_ceiling = 4", "window_ceiling"),
@@ -95,3 +101,13 @@ def test_no_plain_listener_goes_beyond_loopback_unless_asked_for():
     assert listen_host("http://gate.example:1", Security(allow_plain=True)) == "0.0.0.0"
     with pytest.raises(TollgateError, match="allow_plain"):
         listen_host("http://gate.example:1", Security())
+
+
+def test_jobs_in_single_brackets_are_named():
+    with pytest.raises(TollgateError, match="two brackets"):
+        parse_config(LEAST.replace("[[jobs]]", "[jobs]"), "file")
+
+
+def test_a_path_may_start_from_home(tmp_path):
+    (tmp_path / "file").write_text(LEAST + '[security]\ntokens_dir = "~/tokens"')
+    assert load_config(tmp_path / "file").security.tokens_dir == str(Path.home() / "tokens")

@@ -36,6 +36,16 @@ class Reply(NamedTuple):
                 f"{self.url} answered {self.status} without JSON: is it a coordinator?"
             ) from None
 
+    def result(self) -> Any:
+        """The decoded answer. Raises `Refused` for an error."""
+        if self.status >= 300:
+            raise Refused(self)
+        return self.json()
+
+    @property
+    def definite(self) -> bool:
+        return self.status not in (0, 502, 503, 504)
+
     @property
     def error(self) -> str:
         with contextlib.suppress(TollgateError, KeyError, TypeError):
@@ -79,10 +89,7 @@ class Client:
 
     async def call(self, method: str, path: str, body: object = None, query: Query | None = None) -> Any:
         """The decoded answer. Raises `Refused` for an error, and `Unavailable` when out of patience."""
-        reply = await self.request(method, path, body, query)
-        if reply.status >= 300:
-            raise Refused(reply)
-        return reply.json()
+        return (await self.request(method, path, body, query)).result()
 
     async def get(self, path: str, **query: str | int | None) -> Any:
         return await self.call("GET", path, query=query)
@@ -102,7 +109,7 @@ class Client:
         while True:
             reply = await self._attempt(url, method, path, body, query or {})
             on_attempt(reply)
-            if reply.status not in (0, 502, 503, 504):
+            if reply.definite:
                 self._current = url
                 return reply
             failures.append(reply)

@@ -1,6 +1,7 @@
 """The one TOML file that configures every role."""
 
 import hashlib
+import os
 import re
 import tomllib
 from collections.abc import Mapping
@@ -12,13 +13,17 @@ import msgspec
 from msgspec import Meta, field
 
 from tollgate.errors import TollgateError
+from tollgate.forms import explain, form
 
 Count = Annotated[int, Meta(ge=1)]
 Seconds = Annotated[float, Meta(gt=0, le=10**9)]
-Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
-Url = Annotated[str, Meta(pattern=r"^https?://[^/\s]+\Z")]
-# What git takes as a name or an address.
-Identity = Annotated[str, Meta(pattern=r"^\w[^<>\n\x00]*\Z")]
+Name = Annotated[
+    str,
+    form(r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z", "a name of up to 63 ASCII letters, digits, dots and dashes"),
+]
+Url = Annotated[str, form(r"^https?://[^/\s]+\Z", "an address with no path, such as https://host:7410")]
+Link = Annotated[str, form(r"^https?://\S+\Z", "a URL that starts with http:// or https://")]
+Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with a letter and has no < or >")]
 Overrides = Mapping[str, Mapping[str, object]]
 
 SQLITE_FILE = "store.sqlite"
@@ -29,8 +34,8 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 
 class Repo(Section, frozen=True, kw_only=True):
-    url: Annotated[str, Meta(pattern=r"^[^-]")]
-    branch: Annotated[str, Meta(pattern=r"^\w[\w./-]*\Z")] = "main"
+    url: Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
+    branch: Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")] = "main"
     merge_method: Literal["merge", "squash"] = "merge"
     dry_run: bool = False
     poll_seconds: Seconds = 1.0
@@ -41,7 +46,8 @@ class Repo(Section, frozen=True, kw_only=True):
 
 class Job(Section, frozen=True, kw_only=True):
     name: Name = "test"
-    command: Annotated[str, Meta(min_length=1)]
+    # A blank one would pass every change.
+    command: Annotated[str, form(r"\S", "a shell command")]
     shards: Annotated[int, Meta(ge=1, le=256)] = 1
     timeout_seconds: Seconds = 7200.0
     # A log line that matches fails the shard at once. The group `test`, if any, names the test.
@@ -126,10 +132,10 @@ class Retention(Section, frozen=True, kw_only=True):
 
 
 class Gitea(Section, frozen=True, kw_only=True):
-    url: Annotated[str, Meta(pattern=r"^https?://")]
-    repo: Annotated[str, Meta(pattern=r"^[\w.-]+/[\w.-]+\Z")]
+    url: Link
+    repo: Annotated[str, form(r"^[\w.-]+/[\w.-]+(?<!\.git)\Z", "OWNER/NAME, without .git")]
     # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
-    dashboard_url: str | None = None
+    dashboard_url: Link | None = None
     sync_seconds: Seconds = 5.0
 
 
@@ -163,17 +169,24 @@ class Config(Section, frozen=True, kw_only=True):
         return hashlib.sha256(msgspec.json.encode(self.jobs, order="sorted")).hexdigest()[:16]
 
 
+def _located(name: str, folder: Path) -> str:
+    # Path.expanduser raises for an unknown user.
+    return str(folder / os.path.expanduser(name))  # noqa: PTH111
+
+
 def resolve_repo(repo: str, folder: Path = Path()) -> str:
     """A path is made absolute, since the gate's processes run elsewhere. A URL stays as it is."""
     if ":" in repo.partition("/")[0] or repo[:1] in ("", "-", "/"):
         return repo
-    return str((folder / Path(repo).expanduser()).resolve())
+    return str(Path(_located(repo, folder)).resolve())
 
 
 def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
     """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
     try:
         tables = tomllib.loads(text)
+        if isinstance(tables.get("jobs"), dict):
+            raise TollgateError(f"{source}: start each job with [[jobs]], in two brackets")
         for name, values in (overrides or {}).items():
             table = tables.setdefault(name, [{}] if name == "jobs" else {})
             if values and isinstance(table, list):
@@ -184,7 +197,7 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
                 table.update(values)
         return msgspec.convert(tables, Config)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise TollgateError(f"{source}: {error}") from None
+        raise TollgateError(f"{source}: {explain(error)}") from None
 
 
 def load_config(path: Path, overrides: Overrides | None = None) -> Config:
@@ -197,7 +210,7 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
         raise TollgateError(f"{path}: save it as UTF-8") from None
     folder = path.resolve().parent
     files = {
-        name: str(folder / value)
+        name: _located(value, folder)
         for name in ("tokens_dir", "tls_ca", "tls_cert", "tls_key")
         if (value := getattr(config.security, name))
     }
@@ -205,5 +218,7 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
         config,
         repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder)),
         security=msgspec.structs.replace(config.security, **files),
-        cluster=msgspec.structs.replace(config.cluster, sqlite_file=str(folder / config.cluster.sqlite_file)),
+        cluster=msgspec.structs.replace(
+            config.cluster, sqlite_file=_located(config.cluster.sqlite_file, folder)
+        ),
     )

@@ -3,6 +3,7 @@
 import tempfile
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import get_args
 
 from msgspec import Struct
 
@@ -12,7 +13,7 @@ from tollgate.git.command import redact
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin
 from tollgate.net import client_context, listen_host, server_context
-from tollgate.tokens import Tokens
+from tollgate.tokens import Right, Tokens
 from tollgate.worker.runner import runner_named
 
 
@@ -43,8 +44,7 @@ async def check_tokens(config: Config) -> str:
     tokens = Tokens(config.security.tokens_dir)
     for right in ("cluster", "worker", "admin"):
         tokens.own(right)
-    rights = ("cluster", "worker", "admin", "approver", "viewer")
-    every = [token for right in rights for token in set(tokens.lines(right))]
+    every = [token for right in get_args(Right) for token in set(tokens.lines(right))]
     if len(set(every)) < len(every):
         raise TollgateError(f"two files in {config.security.tokens_dir} hold the same token")
     return f"in {config.security.tokens_dir}"
@@ -67,10 +67,13 @@ async def check_origin(config: Config) -> str:
         mirror = Mirror(Path(scratch), repo)
         await mirror.open()
         try:
-            origin = Origin(mirror)
             # A wrong URL or branch is named best by a read, and nothing is pushed there.
-            await origin.read_main()
-            await origin.check()
+            if not await mirror.peek_main():
+                raise TollgateError(
+                    f"the origin has no branch {repo.branch}: push it, or name yours, as in"
+                    " `--branch master` (repo.branch in a configuration)"
+                )
+            await Origin(mirror).check()
         finally:
             await mirror.close()
     to_branch = "" if repo.dry_run else f", and a push to {repo.branch}"

@@ -19,9 +19,13 @@ def create_tokens(folder: Path) -> None:
     """Gives each right that has no token yet a new one, which only the owner can read."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     for right in get_args(Right):
-        if not (path := folder / right).exists():
-            path.touch(mode=0o600)
-            path.write_text(secrets.token_hex(24) + "\n")
+        if not (folder / right).exists():
+            write_token(folder / right)
+
+
+def write_token(path: Path) -> None:
+    path.touch(mode=0o600)
+    path.write_text(secrets.token_hex(24) + "\n")
 
 
 class Unauthorized(TollgateError):

@@ -1,6 +1,5 @@
 """`tollgate audit`."""
 
-import asyncio
 import tempfile
 from pathlib import Path
 
@@ -49,7 +48,8 @@ def audit(
         if run:
             seen = evidence.load_saved(run, Path(scratch), branch or "main")
         else:
-            seen = asyncio.run(_read_live(find_gate(folder), repo, branch, Path(scratch)))
+            gate = find_gate(folder)
+            seen = gate.run(_read_live(gate, repo, branch, Path(scratch)))
         logs = [*worker_logs, *([folder / "nodes"] if folder else [])]
         seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
         show(f"checking {len(seen.events)} records")

@@ -1,6 +1,8 @@
 """Approving a change, and taking it back."""
 
 import asyncio
+import contextlib
+import functools
 import math
 import re
 import subprocess
@@ -13,6 +15,7 @@ import click
 from tollgate.cli.connection import POLL_SECONDS, Gate, change_argument, gate_command
 from tollgate.cli.output import print_json, progress, say
 from tollgate.cli.wording import standing
+from tollgate.client import Client, Reply
 from tollgate.errors import TollgateError, Unavailable
 
 FULL_ID = re.compile(r"[0-9a-fA-F]{40}")
@@ -42,7 +45,7 @@ async def approve(
     body = {name: value for name, value in (fields | {"ref": ref}).items() if value is not None}
     async with gate.client(patience=30) as client:
         try:
-            change = await client.call("POST", "/v1/changes", body | {"commit": commit, "key": key})
+            change = await _send(client, body | {"commit": commit, "key": key})
         except Unavailable as error:
             raise type(error)(f"{error}. It may have been queued: try again with --key {key}") from None
     if not gate.as_json:
@@ -51,6 +54,8 @@ async def approve(
         say(f"Approved {commit[:12]} as change {change['id']}{size}: {change['title']}")
     if wait or timeout is not None:
         change = await _verdict(gate, change, time.monotonic() + (math.inf if timeout is None else timeout))
+        if change["state"] == "queued":
+            say(f"No verdict after {timeout:g} s. The change stays queued.", err=True)
     _print_change(gate, change)
     if (wait or timeout is not None) and change["state"] != "merged":
         raise SystemExit(1)
@@ -91,6 +96,18 @@ def resolve(rev: str) -> tuple[str, str | None]:
     return found.stdout.strip(), parse("--symbolic-full-name", "--end-of-options", rev).stdout.strip() or None
 
 
+async def _send(client: Client, approval: dict[str, Any]) -> Any:
+    with contextlib.ExitStack() as stack:
+        # Only a retry shows progress: the spinner's import would slow every approval.
+        reporter = functools.cache(lambda: stack.enter_context(progress()))
+
+        def note(reply: Reply) -> None:
+            if not reply.definite:
+                reporter()("No answer from the gate yet: trying again")
+
+        return (await client.request("POST", "/v1/changes", approval, on_attempt=note)).result()
+
+
 async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[str, Any]:
     """The change once it has ended, or as it is at the deadline. An outage of the gate is waited out."""
     started = time.monotonic()
@@ -105,8 +122,14 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
                     report(f"Still trying to reach the gate: {error}")
                 else:
                     if change["state"] == "queued":
-                        report(standing(change))
+                        report(_news(gate, change))
     return change
+
+
+def _news(gate: Gate, change: dict[str, Any]) -> str:
+    """A mistyped job looks like a red main, and then no verdict comes to point at the log."""
+    logs = gate.command(f"logs {change['id']}")
+    return standing(change) + (f". A build of it failed: see {logs}" if change["phase"] == "failing" else "")
 
 
 def _print_change(gate: Gate, change: dict[str, Any]) -> None:
@@ -115,4 +138,4 @@ def _print_change(gate: Gate, change: dict[str, Any]) -> None:
         return
     say(standing(change))
     if change["state"] == "failed":
-        say(f"See `tollgate show {change['id']}` and `tollgate logs {change['id']}`.")
+        say("See {} and {}.".format(*(gate.command(f"{verb} {change['id']}") for verb in ("show", "logs"))))

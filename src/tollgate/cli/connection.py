@@ -3,18 +3,20 @@
 import asyncio
 import functools
 import os
+import shlex
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import click
 
 from tollgate.cli.options import json_option
-from tollgate.client import Client, NoAnswer
+from tollgate.client import Client, NoAnswer, Refused
 from tollgate.errors import TollgateError
 from tollgate.tokens import Tokens
 
 POLL_SECONDS = 0.25
+T = TypeVar("T")
 
 change_argument = click.argument("change", metavar="ID", type=click.IntRange(min=1))
 
@@ -30,17 +32,39 @@ class Gate(NamedTuple):
     def client(self, patience: float = 10) -> Client:
         return Client(self.urls, self.token, self.tls_ca, patience)
 
+    def command(self, words: str) -> str:
+        """One that reaches this gate, for a hint."""
+        return f"`tollgate {words}{f' --dir {shlex.quote(str(self.folder))}' if self.folder else ''}`"
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        """Says what to do about a gate that does not answer, or does not know the token."""
+        try:
+            return asyncio.run(work)
+        except NoAnswer as error:
+            hint = f"start it with {self.command('up')}" if self.folder else "check TOLLGATE_URL"
+            raise NoAnswer(f"can't reach the gate: {hint} ({error})") from None
+        except Refused as error:
+            if error.status != 401 or self.folder:
+                raise
+            raise TollgateError(
+                "the gate does not know the token in TOLLGATE_TOKEN: ask its admin for one"
+            ) from None
+
 
 def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
     if folder:
         from tollgate.local.manifest import Manifest
 
         manifest = Manifest.read(folder)
+        if manifest.stopped:
+            raise TollgateError(f"the gate is stopped: start it with `tollgate up --dir {folder}`")
         return Gate(manifest.api, Tokens(folder / "tokens").own("admin"), manifest.tls_ca, folder, as_json)
     urls = os.environ.get("TOLLGATE_URL", "").replace(",", " ").split()
     token = os.environ.get("TOLLGATE_TOKEN", "").strip()
-    if not urls or not token:
+    if not urls:
         raise TollgateError("which gate? Give --dir, or set TOLLGATE_URL and TOLLGATE_TOKEN")
+    if not token:
+        raise TollgateError("set TOLLGATE_TOKEN too, to a token from the gate's admin")
     if not token.isprintable():
         raise TollgateError("TOLLGATE_TOKEN must be one token, on one line")
     for url in urls:
@@ -61,10 +85,7 @@ def gate_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[
     @json_option
     @functools.wraps(command)
     def connected(folder: Path | None, as_json: bool, **arguments: Any) -> None:
-        try:
-            asyncio.run(command(gate=find_gate(folder, as_json), **arguments))
-        except NoAnswer as error:
-            hint = f"start it with `tollgate up --dir {folder}`" if folder else "check TOLLGATE_URL"
-            raise NoAnswer(f"can't reach the gate: {hint} ({error})") from None
+        gate = find_gate(folder, as_json)
+        gate.run(command(gate=gate, **arguments))
 
     return connected

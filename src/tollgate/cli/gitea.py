@@ -1,7 +1,6 @@
 """`tollgate gitea`: tie a gate to its Gitea repository."""
 
 import asyncio
-import secrets
 from pathlib import Path
 
 import click
@@ -13,7 +12,7 @@ from tollgate.errors import TollgateError
 from tollgate.forge.gitea import settings
 from tollgate.forge.gitea.api import TOKEN_FILE, GiteaApi
 from tollgate.net import client_session
-from tollgate.tokens import Tokens
+from tollgate.tokens import Tokens, write_token
 
 
 @click.group()
@@ -45,8 +44,7 @@ def connect(config_file: Path, gate_url: str | None) -> None:
             await settings.require_scopes(api)
             if not tokens.lines(settings.SECRET_FILE):
                 path = Path(config.security.tokens_dir, settings.SECRET_FILE)
-                path.touch(mode=0o600)
-                path.write_text(secrets.token_hex(24) + "\n")
+                write_token(path)
                 say(f"Wrote {path}. Every coordinator needs a copy.")
             await settings.connect(api, url, tokens.own(settings.SECRET_FILE))
             return await settings.read_standing(api, config.repo.branch)

@@ -12,9 +12,9 @@ import click
 import msgspec
 
 from tollgate import preflight
-from tollgate.cli.options import FOLDER, json_option
+from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import SQLITE_FILE, Config, Queue, load_config, parse_config, resolve_repo
+from tollgate.config import SQLITE_FILE, Config, Overrides, Queue, load_config, parse_config, resolve_repo
 from tollgate.errors import TollgateError
 from tollgate.git.command import redact
 from tollgate.local.cluster import LocalCluster, Report
@@ -35,6 +35,7 @@ COUNT = click.IntRange(1, 50_000)
 @click.option(
     "--repo", help="A git URL, or the path of a bare repository.  [default: a new one, to try things]"
 )
+@branch_option
 @click.option("--job", help="The shell command that tests a checkout. Exit status 0 is a pass.")
 @click.option("--workers", type=COUNT, help="Worker nodes.  [default: 4, or one build's worth if more]")
 @click.option("--shards", type=int, help="Workers that run the job side by side.  [default: 1]")
@@ -60,6 +61,7 @@ COUNT = click.IntRange(1, 50_000)
 def up(
     folder: Path,
     repo: str | None,
+    branch: str | None,
     job: str | None,
     shards: int | None,
     policy: str | None,
@@ -77,10 +79,15 @@ def up(
         raise TollgateError(f"{folder} holds another gate's files but no cluster.json: use a new --dir")
     if not config_file and (folder / CONFIG_FILE).exists():
         config_file = folder / CONFIG_FILE
-    starter = not exists and not repo and not config_file
+    starter = not exists and repo is None and not config_file
     if starter:
         repo, job = str(folder / "origin.git"), STARTER_JOB if job is None else job
-    config = _configuration(config_file, repo, job, shards, policy)
+    overrides = {
+        "repo": _given({"url": repo and resolve_repo(repo), "branch": branch}),
+        "jobs": _given({"command": job, "shards": shards}),
+        "queue": _given({"policy": policy}),
+    }
+    config = _configuration(config_file, overrides)
     if not exists and config.cluster.coordinators and (folder / CONFIG_FILE).exists():
         raise TollgateError(f"{folder} holds the configuration of a deployment: use a new --dir")
     shape = _shape(LocalCluster.open(folder).manifest.shape if exists else None, config, sizes)
@@ -100,7 +107,7 @@ def up(
                 cluster = LocalCluster.open(folder)
                 await cluster.configure(config, shape)
             else:
-                served = make_starter_repository(Path(config.repo.url)) if starter else None
+                served = make_starter_repository(config.repo) if starter else None
                 cluster = LocalCluster.create(folder, config, shape, served)
             try:
                 await cluster.up(report)
@@ -130,16 +137,11 @@ def down(folder: Path, as_json: bool) -> None:
         say(f"Stopped. The data stays in {folder}.")
 
 
-def _configuration(
-    config_file: Path | None, repo: str | None, job: str | None, shards: int | None, policy: str | None
-) -> Config:
+def _configuration(config_file: Path | None, overrides: Overrides) -> Config:
     """The file's settings, with the options laid over them."""
-    options = {"repo": {"url": repo and resolve_repo(repo)}, "queue": {"policy": policy}}
-    overrides: dict[str, Any] = {name: _given(values) for name, values in options.items()}
-    overrides["jobs"] = _given({"command": job, "shards": shards})
     if config_file:
         return load_config(config_file, overrides)
-    if job is None:
+    if "command" not in overrides["jobs"]:
         raise TollgateError("which command tests a change? Give --job, or --config")
     return parse_config("", "these options", overrides)
 

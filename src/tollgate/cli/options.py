@@ -9,3 +9,4 @@ config_option = click.option(
     "--config", "config_file", required=True, type=click.Path(path_type=Path), help="The gate's TOML file."
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
+branch_option = click.option("--branch", help="The branch to guard.  [default: main]")

@@ -1,7 +1,7 @@
 """One role in the foreground. Each command imports only its own role."""
 
 import socket
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -9,8 +9,9 @@ import click
 import msgspec
 
 from tollgate.cli.options import FOLDER, config_option
-from tollgate.config import Name, Security, Url, load_config
+from tollgate.config import Config, Name, Security, Url, load_config
 from tollgate.errors import TollgateError
+from tollgate.forms import explain
 from tollgate.process import run_role
 from tollgate.tokens import Tokens
 
@@ -18,46 +19,42 @@ name_option = click.option("--name", required=True, help="This node's name under
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Where it keeps its data.")
 
 
-def _require_listed(name: str, section: str, members: Mapping[str, str]) -> None:
-    if name not in members:
+def _prepare(config_file: Path, section: str, name: str, folder: Path) -> Config:
+    """The configuration, once it is known to list this node in that section of [cluster]."""
+    config = load_config(config_file)
+    if name not in (members := getattr(config.cluster, section)):
         raise TollgateError(
             f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}"
         )
+    folder.mkdir(parents=True, exist_ok=True)
+    return config
 
 
-def _require_form(value: str, form: object, expected: str) -> None:
+def _require_form(value: str, form: object, option: str) -> None:
     try:
         msgspec.convert(value, form)
-    except msgspec.ValidationError:
-        raise TollgateError(f"{value!r} is not {expected}") from None
+    except msgspec.ValidationError as error:
+        raise TollgateError(f"{option} {value!r}: {explain(error)}") from None
 
 
-@click.command()
-@config_option
-@name_option
-@dir_option
+def node_command(run: Callable[[Path, str, Path], None]) -> click.Command:
+    return click.command()(config_option(name_option(dir_option(run))))
+
+
+@node_command
 def coordinator(config_file: Path, name: str, folder: Path) -> None:
     """Run a coordinator. One of them leads; all of them serve the API and the dashboard."""
     from tollgate.coordinator.main import run_coordinator
 
-    config = load_config(config_file)
-    _require_listed(name, "coordinators", config.cluster.coordinators)
-    folder.mkdir(parents=True, exist_ok=True)
-    run_role(name, run_coordinator(config, name, folder))
+    run_role(name, run_coordinator(_prepare(config_file, "coordinators", name, folder), name, folder))
 
 
-@click.command()
-@config_option
-@name_option
-@dir_option
+@node_command
 def cell(config_file: Path, name: str, folder: Path) -> None:
     """Run a cell, which links up to about 500 workers to the leader and caches packs for them."""
     from tollgate.cell.main import run_cell
 
-    config = load_config(config_file)
-    _require_listed(name, "cells", config.cluster.cells)
-    folder.mkdir(parents=True, exist_ok=True)
-    run_role(name, run_cell(config, name, folder))
+    run_role(name, run_cell(_prepare(config_file, "cells", name, folder), name, folder))
 
 
 @click.command()
@@ -92,10 +89,10 @@ def worker(
 
     urls = [url.strip().rstrip("/") for given in cells for url in given.split(",")]
     for url in urls:
-        _require_form(url, Url, "a cell's URL, such as https://host:7410")
+        _require_form(url, Url, "--cell")
     nodes = names or tuple(f"{machine}-{number}" for number in range(1, count + 1))
     for name in (machine, *nodes):
-        _require_form(name, Name, "a name of up to 63 letters, digits, dots and dashes: see --machine")
+        _require_form(name, Name, "--machine or --name")
     Tokens(tokens_dir).own("worker")
     folder.mkdir(parents=True, exist_ok=True)
 
@@ -120,6 +117,6 @@ def git(repo: Path, listen: str, config_file: Path | None) -> None:
     """Serve a bare repository over HTTP, as the origin of a trial."""
     from tollgate.git.server import serve_origin
 
-    _require_form(listen, Url, "a URL such as http://127.0.0.1:7430")
+    _require_form(listen, Url, "--listen")
     security = load_config(config_file).security if config_file else Security()
     run_role("git", serve_origin(repo, listen, security))

@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import logging
+import shlex
 import subprocess
 import tempfile
 from collections.abc import Iterable
@@ -14,7 +15,7 @@ import click
 import tomlkit
 from yarl import URL
 
-from tollgate.cli.options import FOLDER, config_option, json_option
+from tollgate.cli.options import FOLDER, branch_option, config_option, json_option
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.config import Config, load_config, parse_config, resolve_repo
 from tollgate.errors import TollgateError
@@ -25,12 +26,15 @@ from tollgate.tokens import create_tokens
 
 PORTS = {"store": 7420, "cell": 7410, "coordinator": 7400}
 HOSTS = "HOST[:PORT],..."
-CERTIFICATE_DAYS = 3650
+OPENSSL_REQUEST = (
+    "openssl req -x509 -config /dev/null -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -days 3650"
+)
 
 
 @click.command()
 @click.option("--dir", "folder", required=True, type=FOLDER, help="Where to write, such as /etc/tollgate.")
 @click.option("--repo", required=True, help="The origin's git URL.")
+@branch_option
 @click.option("--job", required=True, help="The shell command that tests a checkout.")
 @click.option("--shards", default=1, help="Workers that run the job side by side.")
 @click.option("--coordinators", default="127.0.0.1", metavar=HOSTS, help="Where coordinators will run.")
@@ -46,6 +50,7 @@ CERTIFICATE_DAYS = 3650
 def init(
     folder: Path,
     repo: str,
+    branch: str | None,
     job: str,
     shards: int,
     coordinators: str,
@@ -73,6 +78,8 @@ def init(
 
     document: Any = tomlkit.parse(files("tollgate.cli").joinpath("tollgate.toml").read_text())
     document["repo"]["url"] = resolve_repo(repo)
+    if branch is not None:
+        document["repo"]["branch"] = branch
     document["jobs"][0].update(command=job, shards=shards)
     document["security"]["allow_plain"] = remote and not tls
     for role, urls in members.items():
@@ -140,24 +147,7 @@ def _make_certificates(folder: Path, hosts: Iterable[str]) -> None:
     """The CA's key is thrown away, so nobody can add a certificate that the nodes would trust."""
 
     def issue(name: str, key: Path, *options: str) -> None:
-        command = [
-            "openssl",
-            "req",
-            "-x509",
-            "-config",
-            "/dev/null",
-            "-nodes",
-            "-subj",
-            f"/CN=Tollgate {name}",
-        ]
-        command += [
-            "-newkey",
-            "ec",
-            "-pkeyopt",
-            "ec_paramgen_curve:prime256v1",
-            "-days",
-            str(CERTIFICATE_DAYS),
-        ]
+        command = shlex.split(f"{OPENSSL_REQUEST} -subj '/CN=Tollgate {name}'")
         command += ["-keyout", str(key), "-out", str(folder / f"{name}.pem"), *options]
         if (done := subprocess.run(command, capture_output=True, text=True)).returncode:
             raise TollgateError(f"can't make certificates, which needs OpenSSL 3: {done.stderr[-300:]}")

@@ -3,12 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-FAILURES = {
-    "tests": "its tests failed",
-    "conflict": "it conflicts with main",
-    "parent": "a change that it depends on did not land",
-    "timeout": "its job timed out",
-}
+from tollgate.reasons import FAILURES
 
 
 def standing(change: Mapping[str, Any]) -> str:
@@ -32,7 +27,7 @@ def prefix(build: Mapping[str, Any]) -> str:
 def outcome(build: Mapping[str, Any]) -> str:
     if build["conflicts"]:
         return f"conflict in {_few(build['conflicts'])}"
-    return ": ".join(filter(None, [build["reason"], build["test"], build["note"]]))
+    return ": ".join(filter(None, [FAILURES.get(build["reason"]), build["test"], build["note"]]))
 
 
 def _few(items: Sequence[object]) -> str:

@@ -4,6 +4,7 @@ import re
 import time
 
 from tollgate.forge.interface import CommitStatus
+from tollgate.reasons import FAILURES
 from tollgate.views import ChangeView, Story
 
 MOST_STATUS_CHARACTERS = 240
@@ -17,12 +18,6 @@ PHASES = {
     "passed": "Passed",
     "failing": "A build failed",
     "landing": "Landing",
-}
-FAILURES = {
-    "tests": "its tests failed",
-    "timeout": "its tests ran out of time",
-    "conflict": "it conflicts with what has landed",
-    "parent": "a change that it depends on did not land",
 }
 _TERMINAL_CODES = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]|[\x00-\x08\x0b-\x1f\x7f]")
 

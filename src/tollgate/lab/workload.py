@@ -10,13 +10,14 @@ import msgspec
 from msgspec import Meta, field
 
 from tollgate.errors import TollgateError
+from tollgate.forms import explain, form
 
 Count = Annotated[int, Meta(ge=1)]
 Index = Annotated[int, Meta(ge=0)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Time = Annotated[float, Meta(ge=0, le=1e9)]
 # An id becomes a file name.
-Id = Annotated[str, Meta(pattern=r"^\w[\w.-]{0,99}\Z")]
+Id = Annotated[str, form(r"^\w[\w.-]{0,99}\Z", "an id of up to 100 letters, digits, dots and dashes")]
 # Component, file, slot.
 Edit = tuple[Index, Index, Index]
 
@@ -179,7 +180,7 @@ def parse_workload(lines: Iterable[str], source: str = "workload") -> Workload:
                 raise ValueError("events must be in order of `at`")
             _check_event(event, header, known)
         except (msgspec.DecodeError, ValueError) as error:
-            raise TollgateError(f"{source}, line {number}: {error}") from None
+            raise TollgateError(f"{source}, line {number}: {explain(error)}") from None
         events.append(event)
         if isinstance(event, Approve | OutsidePush):
             known[event.id] = event

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from tollgate.client import Client, NoAnswer
 from tollgate.config import SQLITE_FILE, Config, load_config
 from tollgate.errors import TollgateError, Unavailable
+from tollgate.git.command import redact
 from tollgate.local import layout, processes
 from tollgate.local.config_file import save_config
 from tollgate.local.layout import CONFIG_FILE, Wiring
@@ -49,7 +50,7 @@ class LocalCluster:
         if wiring != LOOPBACK:
             config = replace(config, security=replace(config.security, allow_plain=True))
         manifest = Manifest(
-            api=[], token="", origin=config.repo.url, folder=str(folder), shape=shape, nodes=nodes
+            api=[], token="", origin="", branch="", folder=str(folder), shape=shape, nodes=nodes
         )
         cluster = cls(folder, manifest, wiring)
         cluster._write_config(config)
@@ -109,8 +110,13 @@ class LocalCluster:
             raise TollgateError(
                 f"the data in {self.folder} is in {self.manifest.shape.store}: use a new --dir"
             )
-        if config.repo.url != self.manifest.origin:
+        # The URL may hold a password, which may be changed.
+        if redact(config.repo.url) != redact(self.manifest.origin):
             raise TollgateError(f"{self.folder} is the gate of another origin: use a new --dir")
+        if config.repo.branch != self.manifest.branch:
+            raise TollgateError(
+                f"{self.folder} is the gate of the branch {self.manifest.branch}: use a new --dir"
+            )
         if not self.manifest.api[0].startswith(f"{_scheme(config)}:"):
             raise TollgateError(f"TLS can't be turned on or off in {self.folder}: use a new --dir")
         if shape != self.manifest.shape:
@@ -141,6 +147,8 @@ class LocalCluster:
         order: tuple[Role, ...] = ("coordinator", "worker", "cell", "store", "git")
         for role in order:
             await self.stop(self.nodes(role))
+        self.manifest.stopped = True
+        self.manifest.write(self.folder)
 
     async def start(self, nodes: Iterable[Node]) -> None:
         """Starts the processes of those that have none, and does not wait for them to serve."""
@@ -159,6 +167,7 @@ class LocalCluster:
                     born, settings = processes.birth(pid), self._settings(config, hosted)
                     for node in hosted:
                         node.pid, node.born, node.settings = pid, born, settings
+                self.manifest.stopped = False
                 self.manifest.write(self.folder)
 
     async def stop(self, nodes: Iterable[Node]) -> None:
@@ -256,6 +265,7 @@ class LocalCluster:
 
     def _write_manifest(self, config: Config) -> None:
         self.manifest.api = [str(node.url) for node in self.nodes("coordinator")]
+        self.manifest.origin, self.manifest.branch = config.repo.url, config.repo.branch
         self.manifest.token = self.token("admin")
         self.manifest.tls_ca = config.security.tls_ca
         self.manifest.write(self.folder)

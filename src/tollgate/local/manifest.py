@@ -49,12 +49,15 @@ class Manifest(Struct, kw_only=True):
     api: list[str]
     token: str
     origin: str
+    branch: str
     tls_ca: str | None = None
     folder: str
     shape: Shape
     nodes: list[Node]
     # False until the store's members have formed their cluster. Only then may they start with --init.
     formed: bool = False
+    # From `down` to the next start. A client need not wait for a failover then.
+    stopped: bool = False
 
     @classmethod
     def read(cls, folder: Path) -> Self:

@@ -5,6 +5,8 @@ from pathlib import Path
 import pygit2
 from pygit2.enums import FileMode
 
+from tollgate.config import Repo
+
 STARTER_JOB = "sh test.sh"
 FILES = {
     "README.md": "A repository to try Tollgate on. Push a branch, and approve it.\n",
@@ -12,12 +14,13 @@ FILES = {
 }
 
 
-def make_starter_repository(path: Path) -> Path:
-    repository = pygit2.init_repository(path, bare=True, initial_head="main")
+def make_starter_repository(repo: Repo) -> Path:
+    path = Path(repo.url)
+    repository = pygit2.init_repository(path, bare=True, initial_head=repo.branch)
     if repository.head_is_unborn:
         tree = repository.TreeBuilder()
         for name, text in FILES.items():
             tree.insert(name, repository.create_blob(text.encode()), FileMode.BLOB)
         author = pygit2.Signature("Tollgate", "tollgate@localhost")
-        repository.create_commit("refs/heads/main", author, author, "Start\n", tree.write(), [])
+        repository.create_commit("HEAD", author, author, "Start\n", tree.write(), [])
     return path
