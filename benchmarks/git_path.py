@@ -147,7 +147,7 @@ class Bench:
 
     async def storm(self, queue):
         """Publishing overlaps with merging, as in a leader. The machines start only when both are done."""
-        onto, trees, deliveries = self.main.history, [self.main.tree], []
+        onto, trees, deliveries = self.merger.start_from(self.main.history), [self.main.tree], []
 
         async def deliver(first, last):
             await self.publisher.publish(self.main, list(itertools.pairwise(trees[first : last + 1])))
@@ -159,7 +159,7 @@ class Bench:
                     for approval, _ in queue[first : first + BATCH]:
                         with timed("one merge"):
                             merged = await self.merger.merge(onto, approval.commit, self.main.history)
-                        onto = merged.commit
+                            self.merger.save(onto := merged)
                         trees.append(merged.tree)
                     deliveries.append(asyncio.create_task(deliver(first, len(trees) - 1)))
                 tickets = [ticket for batch in await asyncio.gather(*deliveries) for ticket in batch]

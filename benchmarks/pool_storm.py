@@ -136,10 +136,10 @@ async def merge_chains(mirror, publisher, commits, depth):
     main, merger, chains = await mirror.refresh(), Merger(mirror), []
     await mirror.require(commits)
     for storm in range(STORMS + 1):
-        onto, pairs = main.history, [(main.tree, main.tree)]
+        onto, pairs = merger.start_from(main.history), [(main.tree, main.tree)]
         for commit in commits[:2] + commits[2 + storm :]:
-            merged = await merger.merge(onto, commit)
-            onto = merged.commit
+            merged = await merger.merge(onto, commit, main.history)
+            merger.save(onto := merged)
             pairs.append((pairs[-1][1], merged.tree))
         chains.append(pairs[1:])
     await merger.close()

@@ -108,9 +108,13 @@ class Leader:
         self.merger = Merger(self.mirror)
         self.origin = Origin(self.mirror)
 
-    async def merged(self, onto: str, commit: str, anchor: str | None = None) -> Merged:
-        result = await self.merger.merge(onto, commit, anchor)
+    async def merged(self, onto: Merged | str, commit: str, main: str | None = None) -> Merged:
+        if isinstance(onto, str):
+            await self.mirror.require([onto])
+            onto = self.merger.start_from(onto)
+        result = await self.merger.merge(onto, commit, main)
         assert isinstance(result, Merged), result
+        self.merger.save(result)
         return result
 
     async def steps(self, main: Main, *changes: Approval) -> list[LandingStep]:
@@ -118,7 +122,7 @@ class Leader:
         for change in changes:
             merged = await self.merged(onto, change.commit, main.history)
             steps.append(LandingStep(next(_numbers), merged.tree, [change]))
-            onto = merged.commit
+            onto = merged
         return steps
 
     async def land(self, *commits: str) -> Main:

@@ -4,9 +4,9 @@ import psutil
 import pytest
 
 from tests.git.rig import LINES, approval
-from tollgate.git import forks
 from tollgate.git.command import GitFailed
-from tollgate.git.merger import Conflicted
+from tollgate.git.merge_processes import Conflicted
+from tollgate.git.merger import Merged
 from tollgate.git.origin import LandingStep
 
 
@@ -17,13 +17,13 @@ def edited(host, parent, text):
 async def test_a_merge_is_the_one_that_git_makes(host, leader):
     renamed = host.commit(host.first, {"src/lines.txt": None, "lines.txt": LINES})
     changed = edited(host, host.first, LINES.replace("line 3", "three"))
-    merged = await leader.merged((await leader.merged(host.first, renamed)).commit, changed)
+    merged = await leader.merged(await leader.merged(host.first, renamed), changed)
     assert merged.tree == host.git("merge-tree", renamed, changed)
 
 
 async def test_a_conflict_names_its_paths_and_the_next_merge_works(host, leader):
     ours, theirs = (host.commit(host.first, {"README": text, "new é": text}) for text in ("a", "b"))
-    onto = (await leader.merged(host.first, ours)).commit
+    onto = await leader.merged(host.first, ours)
     assert await leader.merger.merge(onto, theirs) == Conflicted(("README", "new é"))
     assert (await leader.merged(host.first, theirs)).tree == host.tree(theirs)
 
@@ -31,7 +31,7 @@ async def test_a_conflict_names_its_paths_and_the_next_merge_works(host, leader)
 async def test_two_moves_of_one_submodule_conflict(host, leader):
     base = host.commit(host.first, {}, extra=f"M 160000 {'1' * 40} lib\n")
     ours, theirs = (host.commit(base, {}, extra=f"M 160000 {digit * 40} lib\n") for digit in "23")
-    onto = (await leader.merged(host.first, ours)).commit
+    onto = await leader.merged(host.first, ours)
     assert await leader.merger.merge(onto, theirs) == Conflicted(("lib",))
 
 
@@ -39,7 +39,7 @@ async def test_a_rewritten_main_conflicts_with_everything(host, leader):
     commit = host.change("a")
     host.set_main(host.commit(None, {"fresh": "start"}))
     main = await leader.origin.read_main()
-    assert await leader.merger.merge(main.history, commit) == Conflicted(())
+    assert await leader.merger.merge(leader.merger.start_from(main.history), commit) == Conflicted(())
 
 
 async def test_merging_survives_the_death_of_its_git(host, leader):
@@ -56,7 +56,7 @@ async def test_a_cancelled_merge_does_not_answer_the_next(host, leader):
     first, second = host.change("a"), host.change("b")
     await leader.merged(host.first, first)
     await leader.merged(host.first, second)
-    merging = asyncio.create_task(leader.merger.merge(host.first, first))
+    merging = asyncio.create_task(leader.merged(host.first, first))
     await asyncio.sleep(0)
     merging.cancel()
     assert (await leader.merged(host.first, second)).tree == host.tree(second)
@@ -70,8 +70,7 @@ async def test_merges_that_overlap_each_get_their_own_answer(host, leader):
 
 
 @pytest.mark.parametrize("method", ["merge", "squash"])
-async def test_a_known_merge_base_gives_the_tree_that_a_search_gives(host, leaders, method, monkeypatch):
-    monkeypatch.setattr(forks, "SEARCHES_BEFORE_ASKING", 1)
+async def test_a_known_merge_base_gives_the_tree_that_a_search_gives(host, leaders, method):
     leader = await leaders.next(merge_method=method)
     parent = edited(host, host.first, LINES.replace("line 3", "three"))
     children = [edited(host, parent, LINES), host.change("child", parent), host.change("unrelated")]
@@ -79,8 +78,8 @@ async def test_a_known_merge_base_gives_the_tree_that_a_search_gives(host, leade
     async def compare():
         history = (await leader.origin.read_main()).history
         for commit in children:
-            searched = await leader.merged(history, commit)
-            assert (await leader.merged(history, commit, history)).tree == searched.tree
+            known = await leader.merged(history, commit, history)
+            assert known.tree == (await leader.mirror.git("merge-tree", history, commit)).decode().strip()
 
     await leader.land(parent)
     await compare()
@@ -93,7 +92,9 @@ async def test_a_known_merge_base_gives_the_tree_that_a_search_gives(host, leade
 
 async def test_a_lost_merge_is_an_error_and_not_a_conflict(host, leader):
     with pytest.raises(GitFailed):
-        await leader.merger.merge("1" * 40, host.change("a"))
+        await leader.merger.merge(
+            Merged("1" * 40, ("1" * 40,), "1" * 40, leader.mirror.generation), host.change("a")
+        )
 
 
 @pytest.mark.parametrize("method", ["merge", "squash"])
@@ -103,11 +104,18 @@ async def test_a_change_written_on_a_landing_merges_behind_the_old_chain(host, l
     commits = [edited(host, host.first, text), host.change("b"), host.change("c")]
     chain = [await leader.merged(host.first, commits[0], host.first)]
     for commit in commits[1:]:
-        chain.append(await leader.merged(chain[-1].commit, commit, host.first))
+        chain.append(await leader.merged(chain[-1], commit, host.first))
     changes = [approval(commit) for commit in commits[: 2 if method == "merge" else 1]]
     step = LandingStep(1, chain[len(changes) - 1].tree, changes)
     _, main = await leader.origin.land(leader.mark, "one", host.first, [step])
 
     undo = edited(host, main.commit, LINES)
-    merged = await leader.merged(chain[-1].commit, undo, main.history)
+    merged = await leader.merged(chain[-1], undo, main.history)
     assert (await leader.mirror.git("cat-file", "blob", f"{merged.tree}:src/lines.txt")).decode() == LINES
+
+
+async def test_a_merge_on_which_git_aborts_is_a_conflict_and_holds_nobody_up(host, leader):
+    base = host.commit(host.first, {"a/f": "f\n" * 9, "c": "c\n" * 9})
+    ours, theirs = (host.commit(base, {}, extra=moves) for moves in ("R c a/c\n", "R a/f c\nR c a\n"))
+    assert isinstance(await leader.merger.merge(await leader.merged(base, ours), theirs), Conflicted)
+    assert (await leader.merged(base, theirs)).tree == host.tree(theirs)

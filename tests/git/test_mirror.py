@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import os
 import shutil
@@ -63,7 +64,7 @@ async def test_each_bad_commit_gets_its_own_reason_and_spoils_no_other(host, lea
 
 async def test_a_speculative_merge_cannot_be_approved(host, leader):
     merged = await leader.merged(host.first, host.change("a"))
-    [error] = await inspect(leader, merged.commit)
+    [error] = await inspect(leader, leader.mirror.objects.write_speculative(merged.tree, merged.heads))
     assert "not on the origin" in str(error)
 
 
@@ -178,14 +179,22 @@ async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
     assert isinstance((await leader.mirror.inspect([main.commit], main))[0], Conflict)
 
 
-async def test_old_merges_are_dropped_without_fetching_anything_again(host, leader, monkeypatch):
+async def test_merges_that_nobody_holds_are_swept_and_the_others_stay_whole(host, leader, monkeypatch):
     monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
-    commit = host.change("a")
-    merged, generation = await leader.merged(host.first, commit), leader.mirror.generation
+    monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda _: 1)
+    a, b, c = (host.commit(host.first, {f"src/{name}/f": name, "README": "new"}) for name in "abc")
+    first = await leader.merged(host.first, host.change("first"), host.first)
+    held = await leader.merged(await leader.merged(first, a, host.first), b, host.first)
+    dropped = (await leader.merged(first, c, host.first)).tree
+    await asyncio.sleep(0.05)
     await leader.mirror.tidy()
-    assert leader.mirror.generation > generation and not leader.mirror.has(merged.commit)
+    assert leader.mirror.has(dropped, "tree")
+    await leader.mirror.tidy()
+    assert not leader.mirror.has(dropped, "tree")
+    await leader.mirror.git("rev-list", "--objects", held.tree, *held.heads)
     host.path.rename(host.path.with_name("away"))
-    assert (await leader.merged(host.first, commit)).tree == merged.tree
+    assert (await leader.merged(first, c, host.first)).tree == dropped
+    await leader.mirror.git("rev-list", "--objects", dropped, (await leader.merged(held, c)).tree)
 
 
 async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch):
@@ -193,9 +202,8 @@ async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch
     monkeypatch.setattr(upkeep, "MOST_LOOSE", -1)
     onto = host.first
     for name in "abcdef":
-        onto = (await leader.merged(onto, host.change(name))).commit
+        onto = await leader.merged(onto, host.change(name))
     await leader.mirror.tidy()
     assert len(list(leader.folder.glob("fetched.git/objects/pack/*.pack"))) <= 2
-    assert not list(leader.folder.glob("work.git/objects/??/*"))
     merged = await leader.merged(onto, host.change("g"))
     assert len((await leader.mirror.git("ls-tree", f"{merged.tree}:src")).splitlines()) == 8

@@ -55,7 +55,7 @@ class Network:
         onto = main.history
         for commit in commits:
             merged = await self.leader.merged(onto, commit)
-            onto = merged.commit
+            onto = merged
             trees.append(merged.tree)
         await self.publisher.publish(main, list(zip(trees, trees[1:], strict=False)))  # noqa: RUF007
         return [await self.publisher.ticket(main, tree) for tree in trees[1:]]

@@ -1,7 +1,7 @@
-"""Turns candidates into real merges, each made once, and builds into tickets for the pool."""
+"""Turns candidates into real merges, and builds into tickets for the pool."""
 
 import asyncio
-from collections.abc import Iterator
+import time
 from weakref import WeakValueDictionary
 
 import structlog
@@ -10,6 +10,8 @@ from tollgate.coordinator.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Candidate
 from tollgate.errors import Unavailable
+from tollgate.git.command import GitFailed
+from tollgate.git.merge_processes import Conflicted
 from tollgate.git.merger import Merged, Merger
 from tollgate.git.mirror import Main, Mirror
 from tollgate.packs.publisher import Publisher
@@ -21,6 +23,12 @@ log = structlog.get_logger()
 RETRY_SECONDS = 1.0
 # The chain can only be merged in order. Scouts don't depend on each other, and must not hold it up.
 SCOUT_LANES = 3
+TURN_SECONDS = 0.01
+# A merge that nothing builds is not saved, but for one in so many, from which the others are made again.
+SAVED_EVERY = 64
+FEW_MERGES = 500
+# After a failover, the workers of an older scout have its tree.
+FETCH_SECONDS = 30.0
 
 
 class Assembler:
@@ -36,11 +44,13 @@ class Assembler:
         self._main_known = asyncio.Event()
         self._generation = mirror.generation
         self._merged: dict[int, Merged] = {}
+        self._last_kept, self._turn_ends = FEW_MERGES, 0.0
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._chain_lane, self._scout_lane = asyncio.Queue[int](), asyncio.Queue[int]()
         # A new leader has none of the merges that the live builds and their successors stand on.
-        for build in sorted(self._state.live_builds):
-            self.assemble(self._state.builds[build].candidate)
+        for build in self._state.live():
+            if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
+                self.assemble(build.candidate)
         self._to_dispatch: list[Dispatch] = []
         self._dispatches_due = asyncio.Event()
 
@@ -54,11 +64,23 @@ class Assembler:
         """Call together with telling the gate, with no wait in between."""
         if self._generation != self._mirror.generation:
             self._generation, self._merged = self._mirror.generation, {}
-        if len(self._merged) > 2 * len(self._state.candidates):
-            self._merged = {id: each for id, each in self._merged.items() if id in self._state.candidates}
         self._main = main
-        self._merged[self._state.root_id] = Merged(main.history, main.tree)
+        if not (root := self._merged.get(self._state.root_id)) or root.heads != (main.history,):
+            self._merged[self._state.root_id] = self._merger.start_from(main.history)
+        if len(self._merged) > 2 * self._last_kept:
+            self._let_go()
         self._main_known.set()
+
+    def _let_go(self) -> None:
+        """Of the merges that nothing will be built on, so that the mirror may delete them."""
+        candidates = self._state.candidates
+        needed = {self._path_to(candidates[build.candidate])[0] for build in self._state.live()}
+        self._merged = {
+            id: merged
+            for id, merged in self._merged.items()
+            if merged in needed or (id in candidates and not candidates[id].void)
+        }
+        self._last_kept = max(len(self._merged), FEW_MERGES)
 
     def assemble(self, candidate_id: int) -> None:
         candidate = self._state.candidates.get(candidate_id)
@@ -76,12 +98,17 @@ class Assembler:
         candidate = self._state.candidates.get(candidate_id)
         if candidate is None:
             return None
-        for step in reversed(list(self._unmerged(candidate))):
+        merged, steps = self._path_to(candidate)
+        for count, step in enumerate(steps, 1):
             async with self._turns.setdefault(step.id, asyncio.Lock()):
                 # In a storm, a second failure makes the rest of the first one's merges pointless.
-                if self._abandoned(candidate) or not await self._merge(step):
+                if not merged or self._abandoned(candidate):
                     return None
-        merged = self._merged.get(candidate_id)
+                merged = self._merged.get(step.id) or await self._merge(merged, step)
+                if merged and (step is candidate or count % SAVED_EVERY == 0 or self._is_awaited(step)):
+                    self._merger.save(merged)
+                    self._merged.setdefault(step.id, merged)
+            await self._take_turns()
         if merged and merged.tree != candidate.tree:
             self._gate.assembled(self._engine.now(), candidate_id, merged.tree)
             self._engine.stir()
@@ -92,30 +119,41 @@ class Assembler:
             return main
         raise Unavailable("main has not been read from the origin yet")
 
-    def _unmerged(self, candidate: Candidate | None) -> Iterator[Candidate]:
-        while candidate and candidate.id not in self._merged:
-            yield candidate
-            candidate = self._state.candidates.get(candidate.parent or 0)
+    def _path_to(self, candidate: Candidate) -> tuple[Merged | None, list[Candidate]]:
+        """The nearest saved merge at or above it, and the steps from there."""
+        steps: list[Candidate] = []
+        while candidate.id not in self._merged:
+            steps.append(candidate)
+            if not (parent := self._state.candidates.get(candidate.parent or 0)):
+                return None, []
+            candidate = parent
+        return self._merged[candidate.id], steps[::-1]
 
-    async def _merge(self, candidate: Candidate) -> bool:
-        if candidate.id in self._merged:
-            return True
-        main, onto = self._require_main(), self._merged.get(candidate.parent or 0)
-        change = self._state.changes.get(candidate.change or 0)
-        if candidate.broken or onto is None or change is None:
-            return False
+    def _is_awaited(self, candidate: Candidate) -> bool:
+        return any(build.state == "waiting" for build in self._state.builds_of(candidate))
+
+    async def _take_turns(self) -> None:
+        """A trivial merge never waits. Yielding after each would put a planning pass between any two."""
+        if time.monotonic() > self._turn_ends:
+            await asyncio.sleep(0)
+            self._turn_ends = time.monotonic() + TURN_SECONDS
+
+    async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
+        main, change = self._require_main(), self._state.changes.get(candidate.change or 0)
+        if candidate.broken or change is None:
+            return None
+        stacked = any(self._state.holders.get(commit) != [change.id] for commit in change.covers[1:])
         # A void candidate may lack what has landed since, so main is no ancestor of it.
         result = await self._merger.merge(
-            onto.commit, change.commit, None if candidate.void else main.history
+            onto, change.commit, None if candidate.void else main.history, stacked=stacked
         )
         self.merges += 1
-        if isinstance(result, Merged):
-            self._merged.setdefault(candidate.id, result)
-            self._gate.assembled(self._engine.now(), candidate.id, result.tree)
-        else:
-            self._gate.conflicted(self._engine.now(), candidate.id, result.paths)
         self._engine.stir()
-        return isinstance(result, Merged)
+        if isinstance(result, Conflicted):
+            self._gate.conflicted(self._engine.now(), candidate.id, result.paths)
+            return None
+        self._gate.assembled(self._engine.now(), candidate.id, result.tree)
+        return result
 
     async def keep_merging(self) -> None:
         await self._main_known.wait()
@@ -171,7 +209,7 @@ class Assembler:
     def _nearest_built_tree(self, candidate: Candidate) -> str | None:
         """Workers have most of it already, so only the difference is packed."""
         while parent := self._state.candidates.get(candidate.parent or 0):
-            if parent.builds:
+            if parent.builds and parent.id in self._merged:
                 return parent.tree
             candidate = parent
         return None
@@ -186,4 +224,8 @@ class Assembler:
     async def _back_off(self, error: Unavailable) -> None:
         self.trouble = f"can't prepare builds: {error}"
         log.warning("can't prepare builds", error=str(error))
+        if isinstance(error, GitFailed):
+            # If an object has gone missing, merging again writes it again.
+            self._merged = {id: each for id, each in self._merged.items() if id == self._state.root_id}
+            self._merger.forget()
         await asyncio.sleep(RETRY_SECONDS)

@@ -151,17 +151,20 @@ def init_bare(git_dir: Path, borrow_from: Path | None = None) -> None:
         scratch.replace(git_dir / name)
 
 
-def write_loose(git_dir: Path, kind: str, text: str) -> str:
+def write_loose(git_dir: Path, kind: str, text: str | bytes) -> str:
     """Returns the object's id. pygit2 would first look for it in every pack, and rescan them on the miss."""
-    body = text.encode()
+    body = text.encode() if isinstance(text, str) else text
     content = b"%s %d\0%s" % (kind.encode(), len(body), body)
     oid = hashlib.sha1(content).hexdigest()
-    folder = git_dir / "objects" / oid[:2]
-    scratch = folder / f"tmp_obj_{os.getpid()}"
+    # Plain strings: with paths, naming the files costs more than writing them.
+    folder = f"{git_dir}/objects/{oid[:2]}"
+    scratch = f"{folder}/tmp_obj_{os.getpid()}"
     try:
-        folder.mkdir(exist_ok=True)
-        scratch.write_bytes(zlib.compress(content, 0))
-        scratch.replace(folder / oid[2:])
+        if not os.path.isdir(folder):  # noqa: PTH112
+            Path(folder).mkdir(exist_ok=True)
+        with open(scratch, "wb") as file:  # noqa: PTH123
+            file.write(zlib.compress(content, 0))
+        os.replace(scratch, f"{folder}/{oid[2:]}")  # noqa: PTH105
     except OSError as error:
         raise GitFailed(f"can't write an object: {error}") from None
     return oid

@@ -1,48 +1,78 @@
-"""Knows the merge base of a one-commit change, so that git need not search for it.
+"""Knows where a change forked from main, so that git need not search for the merge base.
 
-Git's search walks all that has landed since the change forked, at every merge. But if the commit's only
-parent is in main, that parent is the base.
+Git's search walks all that has landed since the fork, at every merge. But if a change's own commits hang
+from one commit of main, and nothing ahead of it holds any of them, that commit is the base.
 """
 
-from collections import Counter, deque
+import asyncio
+import itertools
 
 from tollgate.git.mirror import Mirror
 
-# Asking git whether a parent is in main costs as much as several searches.
-SEARCHES_BEFORE_ASKING = 4
-MOST_STEPS = 300
-REMEMBERED = 50_000
+# For a change that forked before so many commits, or has more of its own, git searches.
+RECENT_COMMITS = 100_000
+MOST_OWN_COMMITS = 50
+REMEMBERED = 200_000
 
 
 class Forks:
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
-        self._main = ""
-        # Ancestors of `_main`.
-        self._in_main: set[str] = set()
-        self._searches: Counter[str] = Counter()
+        self._turn = asyncio.Lock()
+        self._serials = itertools.count()
+        # The values that main has had, each a descendant of the last, with their serials.
+        self._mains: dict[str, int] = {}
+        # Main's recent commits, with the serial of the first main to hold each. None is here without
+        # all its descendants in main.
+        self._landed: dict[str, int] = {}
+        self._parents: dict[str, list[str]] = {}
 
-    async def is_base(self, parent: str, main: str) -> bool:
-        """True only if `parent` is in `main`. False may also mean that it is not yet worth finding out."""
-        if main != self._main:
-            if len(self._searches) > REMEMBERED or (self._in_main and not self._follows(main, self._main)):
-                self._in_main, self._searches = set(), Counter()
-            self._main = main
-        if parent in self._in_main:
-            return True
-        self._searches[parent] += 1
-        if self._searches[parent] != SEARCHES_BEFORE_ASKING:
-            return False
-        found = await self._mirror.is_ancestor(parent, main)
-        if found and main == self._main:
-            self._in_main.add(parent)
-        return found
+    async def follow(self, main: str) -> None:
+        """Call with the present `Main.history`."""
+        if main == self._tip:
+            return
+        async with self._turn:
+            if main == self._tip:
+                return
+            moved = await self._list("--left-right", f"{self._tip}...{main}") if self._tip else []
+            rewound = any(line.startswith("<") for line in moved)
+            if rewound or not 0 < len(moved) < RECENT_COMMITS or len(self._landed) > REMEMBERED:
+                moved = await self._list("--topo-order", main)
+                self._mains, self._landed = {}, {}
+            serial = self._mains[main] = next(self._serials)
+            self._landed |= dict.fromkeys((line[-40:] for line in moved), serial)
 
-    def _follows(self, new: str, old: str) -> bool:
-        """Whether `old` is a near ancestor of `new`, as it is after a landing and is not after a rewind."""
-        pending, seen = deque([new]), {new}
-        while pending and old not in seen and len(seen) < MOST_STEPS:
-            parents = set(self._mirror.objects.parents_of(pending.popleft())) - seen
-            pending += parents
-            seen |= parents
-        return old in seen
+    def base(self, commit: str, main: str, *, stacked: bool) -> str | None:
+        """Of `commit` and a future of `main` that lacks it. None: git has to search.
+
+        `stacked`: that future may hold some commits that are in `commit` and not in `main`.
+        """
+        serial = self._mains.get(main, -1)
+        own, pending, forks = {commit}, [commit], set()
+        while pending:
+            if not (parents := self._parents_of(pending.pop())):
+                return None
+            for parent in parents:
+                if self._landed.get(parent, serial + 1) <= serial:
+                    forks.add(parent)
+                elif stacked or len(own) >= MOST_OWN_COMMITS:
+                    return None
+                elif parent not in own:
+                    own.add(parent)
+                    pending.append(parent)
+        return forks.pop() if len(forks) == 1 and commit not in self._landed else None
+
+    @property
+    def _tip(self) -> str | None:
+        return next(reversed(self._mains), None)
+
+    async def _list(self, *arguments: str) -> list[str]:
+        listing = await self._mirror.git("rev-list", f"--max-count={RECENT_COMMITS}", *arguments)
+        return listing.decode().split()
+
+    def _parents_of(self, commit: str) -> list[str]:
+        if commit not in self._parents:
+            if len(self._parents) > REMEMBERED:
+                self._parents.clear()
+            self._parents[commit] = self._mirror.objects.parents_of(commit)
+        return self._parents[commit]

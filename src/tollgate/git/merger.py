@@ -1,179 +1,121 @@
-"""Speculative merges, made by long-lived `git merge-tree --stdin` processes."""
+"""Speculative merges. Most are trivial and made in memory, and only those that get built reach the disk."""
 
-import asyncio
-import contextlib
-import shutil
-import subprocess
-import tempfile
-from pathlib import Path
-from typing import NamedTuple
+from dataclasses import dataclass, field
+from weakref import WeakSet
 
-from msgspec import Struct
-
-from tollgate.git.command import GitFailed, environment, kill, summarize
+from tollgate.git.command import GitFailed
 from tollgate.git.forks import Forks
+from tollgate.git.merge_processes import Conflicted, MergeProcesses
 from tollgate.git.mirror import Mirror
+from tollgate.git.trivial_merge import Drafts, NeedsGit, TrivialMerges
 
-MOST_CONFLICTS = 100
-MERGE_SECONDS = 300.0
-# Git keeps every object that it has parsed.
-MERGES_PER_PROCESS = 5000
-REMEMBERED = 50_000
-LANES = 4
+MOST_HEADS = 32
 
 
-class Merged(Struct, frozen=True):
-    commit: str
+@dataclass(eq=False)
+class Merged:
+    """A future of main. Once saved, its objects stay on disk for as long as someone holds this."""
+
     tree: str
-
-
-class Conflicted(Struct, frozen=True):
-    # Empty if the two have no history in common, because main was rewritten.
-    paths: tuple[str, ...]
-
-
-class _Known(NamedTuple):
-    tree: str
-    # A `Main.history` among its ancestors.
-    anchor: str | None
+    # Its history is that of these commits together.
+    heads: tuple[str, ...]
+    # The latest `Main.history` in it.
+    main: str
+    generation: int
+    drafts: Drafts = field(default_factory=dict)
 
 
 class Merger:
-    """Up to `LANES` merges run at once, each in a process of its own."""
-
     def __init__(self, mirror: Mirror) -> None:
-        self._mirror = mirror
-        self._lanes = asyncio.Semaphore(LANES)
-        self._idle: list[_MergeTree] = []
-        self._generation = mirror.generation
-        self._forks = Forks(mirror)
-        # Recent results, and the parents of approved commits. Both save look-ups on the event loop.
-        self._results: dict[str, _Known] = {}
-        self._parents: dict[str, list[str]] = {}
+        self._mirror, self._objects = mirror, mirror.objects
+        self._git = MergeProcesses(mirror)
+        self.close = self._git.close
+        self._saved: WeakSet[Merged] = WeakSet()
+        mirror.upkeep.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
+        # How many merges git had to make.
+        self.by_git = 0
+        self.forget()
 
-    async def merge(self, onto: str, commit: str, anchor: str | None = None) -> Merged | Conflicted:
-        """Merges the approved `commit` into `onto`: `Main.history`, or an earlier result that lacks it.
+    def forget(self) -> None:
+        """Drops all that assumes an object to be on disk."""
+        self._generation, self._sweeps = self._mirror.generation, self._mirror.upkeep.sweeps
+        self._forks, self._trivial = Forks(self._mirror), TrivialMerges(self._objects.read_tree)
+        self._trees: dict[str, bytes] = {}
 
-        `anchor` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it
-        an ancestor gives the right merge base to a change that was written on top of a landing.
+    def start_from(self, main: str) -> Merged:
+        """Takes a `Main.history`."""
+        merged = Merged(self._objects.tree_of(main), (main,), main, self._mirror.generation)
+        self.save(merged)
+        return merged
+
+    async def merge(
+        self, onto: Merged, commit: str, main: str | None = None, *, stacked: bool = True
+    ) -> Merged | Conflicted:
+        """Merges the approved `commit` into a future that lacks it.
+
+        `main` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it an
+        ancestor gives the right merge base to a change that was written on top of a landing.
+        `stacked`: `onto` may hold commits that are in `commit` and not in `main`.
         """
-        objects, generation = self._mirror.objects, self._mirror.generation
-        if self._generation != generation or len(self._results) > REMEMBERED:
-            self._generation, self._results, self._parents = generation, {}, {}
-        parents = await self._parents_of(commit)
-        known = self._results.get(onto) or self._look_up(onto)
-        ancestors = [onto, anchor] if anchor and anchor != known.anchor else [onto]
-        if anchor and len(parents) == 1 and await self._forks.is_base(parents[0], anchor):
-            ours = objects.write_speculative(known.tree, parents)
-        else:
-            ours = objects.write_speculative(known.tree, ancestors) if len(ancestors) > 1 else onto
-        async with self._lanes:
-            result = await self._merge_with_retry(ours, commit)
-        if generation != self._mirror.generation:
-            raise GitFailed("the mirror dropped its merges during this one")
+        self._check(onto)
+        if commit not in self._trees:
+            await self._mirror.require([commit])
+        if main:
+            await self._forks.follow(main)
+        self._check(onto)
+        heads = (*onto.heads, main) if main and main != onto.main else onto.heads
+        base = self._forks.base(commit, main or onto.main, stacked=stacked or not main)
+        result = await self._merge_trees(onto, commit, base, heads)
         if isinstance(result, Conflicted):
             return result
-        merged = objects.write_speculative(result, [*ancestors, commit])
-        self._results[merged] = _Known(result, anchor)
-        return Merged(merged, result)
+        tree, drafts = result
+        return Merged(tree, (*heads, commit), main or onto.main, onto.generation, drafts)
 
-    async def close(self) -> None:
-        """Ends the idle processes. A later merge starts another."""
-        while self._idle:
-            await self._idle.pop().stop()
+    def save(self, merged: Merged) -> None:
+        """Call before git or a worker needs its tree."""
+        self._check(merged)
+        for draft in merged.drafts.values():
+            self._objects.write_tree(draft.content)
+            self._trivial.keep(draft.id, draft.entries)
+        merged.drafts = {}
+        if len(merged.heads) > MOST_HEADS:
+            merged.heads = (self._objects.write_speculative(merged.tree, merged.heads),)
+        self._saved.add(merged)
 
-    async def _parents_of(self, commit: str) -> list[str]:
-        if commit not in self._parents:
-            await self._mirror.require([commit])
-            self._parents[commit] = self._mirror.objects.parents_of(commit)
-        return self._parents[commit]
+    def _check(self, merged: Merged) -> None:
+        if self._generation != self._mirror.generation:
+            self._saved.clear()
+            self.forget()
+        if self._sweeps != self._mirror.upkeep.sweeps:
+            self._sweeps = self._mirror.upkeep.sweeps
+            self._trivial.forget_files()
+            self._trees.clear()
+        if merged.generation != self._generation:
+            raise GitFailed("the mirror has dropped its merges")
 
-    def _look_up(self, onto: str) -> _Known:
-        if not self._mirror.has(onto):
-            raise GitFailed(f"the mirror no longer has the merge {onto}")
-        self._results[onto] = _Known(self._mirror.objects.tree_of(onto), onto)
-        return self._results[onto]
+    def _tree_of(self, commit: str) -> bytes:
+        if commit not in self._trees:
+            self._trees[commit] = bytes.fromhex(self._objects.tree_of(commit))
+        return self._trees[commit]
 
-    async def _merge_with_retry(self, ours: str, commit: str) -> str | Conflicted:
-        """One failure may be a killed process. Two are the repository."""
-        with contextlib.suppress(GitFailed):
-            return await self._merge_trees(ours, commit)
-        await self.close()
-        try:
-            return await self._merge_trees(ours, commit)
-        except GitFailed:
-            self._parents.pop(commit, None)
-            await self._mirror.repair()
-            raise
-
-    async def _merge_trees(self, onto: str, commit: str) -> str | Conflicted:
-        while self._idle and self._idle[-1].spent(self._mirror.generation):
-            await self._idle.pop().stop()
-        process = None
-        try:
-            process = (
-                self._idle.pop() if self._idle else _MergeTree(self._mirror.git_dir, self._mirror.generation)
-            )
-            clean, tree, *paths = await process.ask(onto, commit)
-        except BaseException as error:
-            if process:
-                # Its next answer would be to the wrong question.
-                await process.stop()
-            if isinstance(error, GitFailed) and "unrelated histories" in str(error):
-                return Conflicted(())
-            if isinstance(error, OSError):
-                raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
-            raise
-        self._idle.append(process)
-        return tree if clean == "1" else Conflicted(tuple(paths[:MOST_CONFLICTS]))
-
-
-class _MergeTree:
-    def __init__(self, git_dir: Path, generation: int) -> None:
-        # Git flushes after each answer only from version 2.49.
-        unbuffered = ["stdbuf", "-o0"] if shutil.which("stdbuf") else []
-        options = ["--stdin", "--name-only", "--no-messages"]
-        self._complaints = tempfile.TemporaryFile(dir=git_dir)  # noqa: SIM115
-        self._generation = generation
-        self._merges = 0
-        self._git = subprocess.Popen(
-            [*unbuffered, "git", f"--git-dir={git_dir}", "merge-tree", *options],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=self._complaints,
-            bufsize=0,
-            env=environment({"core.fsync": "none", "core.looseCompression": "0"}),
-            start_new_session=True,
-        )
-        self._answers = asyncio.StreamReader(limit=2**26)
-        self._pipe: asyncio.ReadTransport | None = None
-
-    def spent(self, generation: int) -> bool:
-        return self._merges >= MERGES_PER_PROCESS or self._generation != generation
-
-    async def ask(self, onto: str, commit: str) -> list[str]:
-        """Returns 1 if the merge is clean, then its tree, then the paths that conflict."""
-        assert self._git.stdin
-        if not self._pipe:
-            protocol = asyncio.StreamReaderProtocol(self._answers)
-            self._pipe, _ = await asyncio.get_running_loop().connect_read_pipe(
-                lambda: protocol, self._git.stdout
-            )
-        self._merges += 1
-        self._git.stdin.write(f"{onto} {commit}\n".encode())
-        try:
-            async with asyncio.timeout(MERGE_SECONDS):
-                answer = await self._answers.readuntil(b"\0\0")
-        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError):
-            self._complaints.seek(0)
-            raise GitFailed(f"can't merge {commit}: {summarize(self._complaints.read()[-1000:])}") from None
-        return answer[:-2].decode(errors="replace").split("\0")
-
-    async def stop(self) -> None:
-        assert self._git.stdin
-        kill(self._git)
-        if self._pipe:
-            self._pipe.close()
-        self._git.stdin.close()
-        self._complaints.close()
-        await asyncio.to_thread(self._git.wait)
+    async def _merge_trees(
+        self, onto: Merged, commit: str, base: str | None, heads: tuple[str, ...]
+    ) -> tuple[str, Drafts] | Conflicted:
+        theirs, files = self._tree_of(commit), {}
+        if base:
+            try:
+                ours = bytes.fromhex(onto.tree)
+                tree, drafts = self._trivial.merge(self._tree_of(base), ours, theirs, onto.drafts)
+                return tree.hex(), drafts
+            except NeedsGit as obstacle:
+                files = obstacle.files
+        self.save(onto)
+        self.by_git += 1
+        # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
+        stand_in = self._objects.write_speculative(onto.tree, [base] if base else heads)
+        result = await self._git.merge(stand_in, commit)
+        self._check(onto)
+        if isinstance(result, Conflicted):
+            return result
+        self._trivial.learn(files, bytes.fromhex(result))
+        return result, {}

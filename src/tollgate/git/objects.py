@@ -56,6 +56,14 @@ class Objects:
         author = self.commit(commit).author
         return author.raw_name.decode(errors="replace"), author.raw_email.decode(errors="replace")
 
+    def read_tree(self, oid: bytes) -> bytes:
+        with self._repository() as repository:
+            content: bytes = repository.odb.read(pygit2.Oid(raw=oid))[1]
+            return content
+
+    def write_tree(self, content: bytes) -> None:
+        write_loose(self._git_dir, "tree", content)
+
     def write_commit(
         self,
         tree: str | None,

@@ -8,6 +8,7 @@ import contextlib
 import secrets
 import shutil
 import time
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import structlog
@@ -22,7 +23,7 @@ TIDY_SECONDS = 20.0
 MOST_PACKS = 30
 # Of the 256 directories of loose objects, in one.
 MOST_LOOSE = 20
-# Past this, all speculative merges are dropped, and the leader makes the live ones again.
+# Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted.
 MOST_WORK_BYTES = 2**28
 
 
@@ -33,8 +34,14 @@ class Upkeep:
         self.scratch = self.git_dir / "scratch"
         self.objects = Objects(self.git_dir, repo)
         self.from_origin = Objects(self.fetched, repo)
-        # Rises whenever the speculative commits are dropped.
+        # Rises whenever `work` is emptied.
         self.generation = 0
+        # Rises when a sweep is announced. From then on, only `in_use` keeps an object written before.
+        self.sweeps = 0
+        self.in_use: dict[str, Callable[[], Iterable[str]]] = {}
+        self._sweep_before: float | None = None
+        self._kept_bytes = 0
+        self._branch = f"refs/heads/{repo.branch}"
         self._tidy_turn = asyncio.Lock()
         self._tidier: asyncio.Task[None] | None = None
         self._sound_at = 0.0
@@ -102,23 +109,45 @@ class Upkeep:
             try:
                 await self.tidy()
             except (GitFailed, OSError) as error:
-                log.warning("can't repack the mirror", error=str(error))
+                log.warning("can't tidy the mirror", error=str(error))
 
     async def tidy(self) -> None:
-        """Gathers small packs and loose objects. Nothing fetched is dropped: queued commits have no ref."""
         async with self._tidy_turn:
-            if (
-                sum(pack.stat().st_size for pack in self.git_dir.glob("objects/pack/*.pack"))
-                > MOST_WORK_BYTES
-            ):
-                await self._start_over(self.git_dir)
-            for git_dir in (self.fetched, self.git_dir):
-                packs, loose = (list(git_dir.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
-                if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
-                    # A fetch that was stopped early leaves its pack marked as in use.
-                    for mark in git_dir.glob("objects/pack/*.keep"):
-                        mark.unlink(missing_ok=True)
-                    await git(git_dir, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
-                    self._reopen()
-                    if git_dir == self.fetched:
-                        await git(git_dir, "commit-graph", "write", "--reachable", "--split")
+            await self._repack_fetched()
+            if self._sweep_before is not None:
+                await self._sweep(self._sweep_before)
+                self._sweep_before, self._kept_bytes = None, self._work_bytes()
+            elif self._work_bytes() > max(MOST_WORK_BYTES, 2 * self._kept_bytes):
+                # It comes at the next turn, by when whatever was under way has ended or is in use.
+                self._sweep_before = time.time()
+                self.sweeps += 1
+
+    async def _repack_fetched(self) -> None:
+        """Nothing is dropped: a queued commit may have no ref."""
+        packs, loose = (list(self.fetched.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
+        if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
+            # A fetch that was stopped early leaves its pack marked as in use.
+            for mark in self.fetched.glob("objects/pack/*.keep"):
+                mark.unlink(missing_ok=True)
+            await git(self.fetched, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
+            self._reopen()
+            await git(self.fetched, "commit-graph", "write", "--reachable", "--split")
+
+    def _work_bytes(self) -> int:
+        """Estimated from one of the 256 directories. Most merges die young, so they are never packed."""
+        return 256 * sum(path.stat().st_blocks * 512 for path in self.git_dir.glob("objects/17/[0-9a-f]*"))
+
+    async def _sweep(self, before: float) -> None:
+        """Deletes the older objects of `work` that nothing uses. `git prune` would walk all of history."""
+        main = self.from_origin.ref(self._branch)
+        tips = {tip for holder in self.in_use.values() for tip in holder()}
+        asked = "".join(f"{tip}\n" for tip in (*tips, *([f"^{main}"] if main else []))).encode()
+        options = ("--objects", "--no-object-names", "--ignore-missing", "--stdin")
+        used = set((await git(self.git_dir, "rev-list", *options, stdin=asked)).decode().split())
+        for folder in self.git_dir.glob("objects/[0-9a-f][0-9a-f]"):
+            for path in folder.iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    if folder.name + path.name not in used and path.stat().st_mtime < before:
+                        path.unlink()
+            await asyncio.sleep(0)
+        self._reopen()

@@ -1,0 +1,125 @@
+"""Git's own merges, made by long-lived `git merge-tree --stdin` processes."""
+
+import asyncio
+import contextlib
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from msgspec import Struct
+
+from tollgate.git.command import GitFailed, environment, kill, summarize
+from tollgate.git.mirror import Mirror
+
+MOST_CONFLICTS = 100
+MERGE_SECONDS = 300.0
+# Git keeps every object that it has parsed.
+MERGES_PER_PROCESS = 5000
+LANES = 4
+# Git aborts on some tangles of renames, and would again at every retry.
+_NEVER_MERGES = re.compile(r"unrelated histories|merge-ort\.c:\d+: ")
+
+
+class Conflicted(Struct, frozen=True):
+    # Empty if git names none: main was rewritten and has no history in common, or git itself gave up.
+    paths: tuple[str, ...]
+
+
+class MergeProcesses:
+    """Up to `LANES` merges run at once, each in a process of its own."""
+
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror = mirror
+        self._lanes = asyncio.Semaphore(LANES)
+        self._idle: list[_MergeTree] = []
+
+    async def merge(self, ours: str, theirs: str) -> str | Conflicted:
+        """Returns the tree. One failure may be a killed process. Two are the repository."""
+        async with self._lanes:
+            with contextlib.suppress(GitFailed):
+                return await self._merge_trees(ours, theirs)
+            await self.close()
+            try:
+                return await self._merge_trees(ours, theirs)
+            except GitFailed:
+                await self._mirror.repair()
+                raise
+
+    async def close(self) -> None:
+        """Ends the idle processes. A later merge starts another."""
+        while self._idle:
+            await self._idle.pop().stop()
+
+    async def _merge_trees(self, onto: str, commit: str) -> str | Conflicted:
+        while self._idle and self._idle[-1].spent(self._mirror.generation):
+            await self._idle.pop().stop()
+        process = None
+        try:
+            process = (
+                self._idle.pop() if self._idle else _MergeTree(self._mirror.git_dir, self._mirror.generation)
+            )
+            clean, tree, *paths = await process.ask(onto, commit)
+        except BaseException as error:
+            if process:
+                # Its next answer would be to the wrong question.
+                await process.stop()
+            if isinstance(error, GitFailed) and _NEVER_MERGES.search(str(error)):
+                return Conflicted(())
+            if isinstance(error, OSError):
+                raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
+            raise
+        self._idle.append(process)
+        return tree if clean == "1" else Conflicted(tuple(paths[:MOST_CONFLICTS]))
+
+
+class _MergeTree:
+    def __init__(self, git_dir: Path, generation: int) -> None:
+        # Git flushes after each answer only from version 2.49.
+        unbuffered = ["stdbuf", "-o0"] if shutil.which("stdbuf") else []
+        options = ["--stdin", "--name-only", "--no-messages"]
+        self._complaints = tempfile.TemporaryFile(dir=git_dir)  # noqa: SIM115
+        self._generation = generation
+        self._merges = 0
+        self._git = subprocess.Popen(
+            [*unbuffered, "git", f"--git-dir={git_dir}", "merge-tree", *options],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=self._complaints,
+            bufsize=0,
+            env=environment({"core.fsync": "none", "core.looseCompression": "0"}),
+            start_new_session=True,
+        )
+        self._answers = asyncio.StreamReader(limit=2**26)
+        self._pipe: asyncio.ReadTransport | None = None
+
+    def spent(self, generation: int) -> bool:
+        return self._merges >= MERGES_PER_PROCESS or self._generation != generation
+
+    async def ask(self, onto: str, commit: str) -> list[str]:
+        """Returns 1 if the merge is clean, then its tree, then the paths that conflict."""
+        assert self._git.stdin
+        if not self._pipe:
+            protocol = asyncio.StreamReaderProtocol(self._answers)
+            self._pipe, _ = await asyncio.get_running_loop().connect_read_pipe(
+                lambda: protocol, self._git.stdout
+            )
+        self._merges += 1
+        self._git.stdin.write(f"{onto} {commit}\n".encode())
+        try:
+            async with asyncio.timeout(MERGE_SECONDS):
+                answer = await self._answers.readuntil(b"\0\0")
+        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError):
+            self._complaints.seek(0)
+            raise GitFailed(f"can't merge {commit}: {summarize(self._complaints.read()[-1000:])}") from None
+        return answer[:-2].decode(errors="replace").split("\0")
+
+    async def stop(self) -> None:
+        assert self._git.stdin
+        kill(self._git)
+        if self._pipe:
+            self._pipe.close()
+        self._git.stdin.close()
+        self._complaints.close()
+        await asyncio.to_thread(self._git.wait)
