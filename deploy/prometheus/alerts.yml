@@ -1,4 +1,5 @@
 # FrontIsStuck assumes that a run takes 35 minutes: put in your own.
+# A dry run counts as a pause: silence Paused and FrontIsStuck during one.
 groups:
   - name: tollgate
     rules:
@@ -58,7 +59,9 @@ groups:
           summary: "Nearly every worker has been busy for an hour."
           runbook: docs/runbook.md#the-queue-is-slow
       - alert: TollgateWorkersMissing
-        expr: max(tollgate_workers_live) < 0.8 * max(max_over_time(tollgate_workers_live[6h]))
+        expr: >-
+          max(tollgate_workers_live) < 0.8 * max(max_over_time(tollgate_workers_live[6h]))
+          and max(tollgate_leader) == 1
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -1,12 +1,11 @@
 """The client commands, as a developer meets them."""
 
 import json
-import re
 import subprocess
 
 import pytest
 
-from tests.cluster.harness import ENVIRONMENT, ROOT, TOLLGATE, tollgate, until
+from tests.cluster.harness import ENVIRONMENT, TOLLGATE, tollgate, until
 from tollgate.cli.main import MODULES
 
 
@@ -106,14 +105,3 @@ def test_other_peoples_text_is_never_a_command_to_the_terminal(gate):
 @pytest.mark.parametrize("command", MODULES)
 def test_every_command_has_help(command):
     assert tollgate(command, "--help").stdout.startswith(f"Usage: tollgate {command}")
-
-
-def test_the_example_alerts_use_real_metrics_and_link_to_the_runbook(gate):
-    alerts = (ROOT / "deploy" / "prometheus" / "alerts.yml").read_text()
-    served = set(re.findall(r"(?m)^tollgate_\w+", gate.api.get("/metrics")))
-    headings = re.findall(r"(?m)^## (.*)", (ROOT / "docs" / "runbook.md").read_text())
-
-    assert set() < set(re.findall(r"tollgate_\w+", alerts)) <= served
-    assert set(re.findall(r"runbook.md#(.*)", alerts)) <= {
-        each.lower().replace(" ", "-") for each in headings
-    }

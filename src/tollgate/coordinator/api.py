@@ -148,9 +148,17 @@ class Api:
             raise Unavailable("this coordinator can't reach the origin, or any cell")
         return json_response({})
 
+    async def _sounded_leader(self) -> Leader | None:
+        """An idle leader would never find that the store is gone. This makes it try, for the next asker."""
+        if (leader := self._election.leader) and not leader.engine.trouble:
+            with contextlib.suppress(TimeoutError, Unavailable):
+                async with asyncio.timeout(0):
+                    await leader.engine.stored()
+        return self._election.leader
+
     async def _health(self, _: web.Request) -> web.Response:
         """200 while this coordinator can serve requests, itself or through the leader."""
-        leader = self._election.leader
+        leader = await self._sounded_leader()
         if leader and leader.engine.trouble:
             raise Unavailable(leader.engine.trouble)
         if not (leader or self._election.other):
@@ -158,7 +166,7 @@ class Api:
         return json_response({"role": "leader" if leader else "standby"})
 
     async def _metrics(self, _: web.Request) -> web.Response:
-        leader = self._election.leader
+        leader = await self._sounded_leader()
         body = self._premises.metrics.render(leader.readings() if leader else {})
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
