@@ -61,7 +61,7 @@ class PlainTrio(Trio):
 class PlainMembers(Members):
     async def ask(self, name, path, body, reply, seconds):
         """Without the token, which etcd would take for one of its own."""
-        return await ask(self.session, self.urls[name] + path, body, reply)
+        return await ask(self.session, self.urls[name] + path, body, reply, seconds, {})
 
 
 class Load:

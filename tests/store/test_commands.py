@@ -171,9 +171,12 @@ async def test_a_member_refuses_settings_that_would_do_harm(trio, tmp_path):
     (tmp_path / "usual").mkdir()
     assert (tmp_path / "shared").stat().st_mode == (tmp_path / "usual").stat().st_mode
     assert "can't find no-etcd" in await refused(*member("a", "a"), TOLLGATE_ETCD="no-etcd")
-    (faulty := tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.5.2\n")
-    faulty.chmod(0o755)
-    assert "3.5.2, and the store needs" in await refused(*member("a", "a"), TOLLGATE_ETCD=str(faulty))
+    for version in ("3.4.16", "3.5.2"):
+        (faulty := tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+        faulty.chmod(0o755)
+        assert f"{version}, and the store needs" in await refused(
+            *member("a", "a"), TOLLGATE_ETCD=str(faulty)
+        )
     await trio.kill("a", "b")
     assert "is the directory of a" in await refused(*member("b", "a"))
 

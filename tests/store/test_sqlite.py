@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import fcntl
 import os
 import signal
 import sqlite3
@@ -11,6 +13,8 @@ import pytest
 
 from tests.store.rig import config_with, eventually, is_alive, lead, read_all
 from tollgate.config import Cluster
+from tollgate.store import sqlite_engine
+from tollgate.store.connect import open_backend
 from tollgate.store.interface import StoreUnavailable
 
 BUSY_LEADER = """
@@ -68,12 +72,7 @@ async def test_the_store_outlives_its_sqlite_process(sqlite, connect):
     store = await connect(sqlite)
     term = await lead(store)
     await store.append(term, 1, [b"kept"])
-    [engine] = [
-        child
-        for child in psutil.Process().children()
-        if is_alive(child) and sqlite.cluster.sqlite_file in child.cmdline()
-    ]
-    engine.kill()
+    engine_of(sqlite).kill()
     assert await eventually(lambda: read_all(store)) == [b"kept"]
 
 
@@ -98,3 +97,63 @@ async def test_an_unusable_file_is_named_and_left_alone(tmp_path, connect, probl
     with pytest.raises(StoreUnavailable, match=f"{named}.*{problem}"):
         await connect(config_with(Cluster(sqlite_file=str(named))))
     assert path.read_bytes() == before
+
+
+def engine_of(config):
+    file = config.cluster.sqlite_file
+    return [child for child in psutil.Process().children() if is_alive(child) and file in child.cmdline()][-1]
+
+
+@pytest.mark.parametrize("fate", ["deleted", "replaced"])
+async def test_nothing_is_acknowledged_into_a_file_that_has_lost_its_name(sqlite, connect, fate):
+    store, path = await connect(sqlite), Path(sqlite.cluster.sqlite_file)
+    term = await lead(store)
+    path.unlink()
+    if fate == "replaced":
+        path.touch()
+    with pytest.raises(StoreUnavailable, match=path.name):
+        await store.append(term, 1, [b"lost"])
+
+
+async def test_writers_take_turns_whatever_they_call_the_file(sqlite, connect, tmp_path):
+    await connect(sqlite)
+    (link := tmp_path / "link").symlink_to(path := Path(sqlite.cluster.sqlite_file))
+    store = await connect(config_with(Cluster(sqlite_file=str(link))))
+    with Path(f"{path}-lock").open() as lock:  # noqa: ASYNC230
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        campaign = asyncio.create_task(lead(store))
+        assert not (await asyncio.wait([campaign], timeout=0.5))[0]
+    await campaign
+
+
+def test_every_commit_is_synced(tmp_path):
+    with contextlib.closing(sqlite_engine.connect(tmp_path / "store.sqlite")) as db:
+        assert db.execute("SELECT * FROM pragma_journal_mode, pragma_synchronous").fetchone() == ("wal", 2)
+
+
+async def test_a_full_disk_refuses_a_write_whole_and_is_survived(sqlite, connect):
+    store = await connect(sqlite)
+    term, engine = await lead(store), engine_of(sqlite)
+    await store.append(term, 1, [b"kept"])
+    limits = engine.rlimit(psutil.RLIMIT_FSIZE)
+    engine.rlimit(psutil.RLIMIT_FSIZE, (2**18, limits[1]))
+    with pytest.raises(StoreUnavailable, match="disk"):
+        await store.append(term, 2, [large := os.urandom(2**19)])
+    assert await read_all(store) == [b"kept"]
+    engine.rlimit(psutil.RLIMIT_FSIZE, limits)
+    await store.append(term, 2, [large])
+    assert await read_all(await connect(sqlite)) == [b"kept", large]
+
+
+async def test_a_dump_fails_rather_than_go_on_from_another_moment(sqlite, connect):
+    store, backend = await connect(sqlite), await open_backend(sqlite)
+    await store.put(await lead(store), {"row": b"1"})
+    before = {*psutil.Process().children()}
+    pages = backend.dump()
+    await anext(pages)
+    [reader] = {*psutil.Process().children()} - before
+    reader.kill()
+    await asyncio.sleep(0.3)
+    with pytest.raises(StoreUnavailable, match="ended"):
+        await anext(pages)
+    await backend.close()

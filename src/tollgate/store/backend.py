@@ -6,6 +6,8 @@ from typing import Protocol
 
 import msgspec
 
+from tollgate.store.layout import LOG_END, log_key
+
 Row = tuple[bytes, bytes]
 Scan = Callable[[bytes, bytes, int], Awaitable[list[Row]]]
 
@@ -15,6 +17,8 @@ BATCH_BYTES = 512 * 2**10
 MAX_VALUE_BYTES = 4 * 2**20
 DELETE_ROWS = 2000
 EVERY_KEY = (b"\x00", b"\xff")
+# Where each part of a dump ends, and its rows to a page: archive rows are small, and snapshot chunks large.
+DUMP_PARTS = ((log_key(0), 2000), (LOG_END, 200), (EVERY_KEY[1], 4))
 
 
 class Write(msgspec.Struct, frozen=True, kw_only=True):
@@ -74,6 +78,14 @@ async def pages(scan: Scan, start: bytes, end: bytes, rows: int) -> AsyncIterato
             start, prefix = just_after(page[-1][0]), _common_prefix(page[0][0], page[-1][0])
         else:
             start, prefix = stop, prefix[:-1]
+
+
+async def every_page(scan: Scan) -> AsyncIterator[list[Row]]:
+    start = EVERY_KEY[0]
+    for end, rows in DUMP_PARTS:
+        async for page in pages(scan, start, end, rows):
+            yield page
+        start = end
 
 
 async def spans_to_delete(backend: Backend, start: bytes, end: bytes) -> AsyncIterator[tuple[bytes, bytes]]:

@@ -44,10 +44,8 @@ def require_new(path: Path) -> None:
 
 async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
     """Safe while the gate runs. `path` appears only when it is whole."""
-    [row] = await backend.get([IDENTITY])
-    if row is None:
+    if await backend.get([IDENTITY]) == [None]:
         raise TollgateError("the store is empty: no coordinator has led on it")
-    layout.require_readable(row)
     summary = Summary()
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as scratch:
         partial = Path(scratch, path.name)
@@ -55,6 +53,8 @@ async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
         with gzip.open(partial, "wb", compresslevel=1) as file:
             file.write(FIRST_LINE)
             async for page in backend.dump():
+                if identity := dict(page).get(IDENTITY):
+                    layout.require_readable(identity)
                 data = encode(page)
                 file.write(len(data).to_bytes(8) + data)
                 summary.count(page)

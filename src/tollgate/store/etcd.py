@@ -3,15 +3,16 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 import aiohttp
 import msgspec
 
 from tollgate.config import Security
 from tollgate.net import client_session
-from tollgate.store.backend import EVERY_KEY, Row, Write, pages
+from tollgate.store.backend import EVERY_KEY, Row, Write, every_page, just_after
 from tollgate.store.interface import StoreUnavailable
+from tollgate.store.layout import BARRIER
 from tollgate.tokens import Tokens
 
 T = TypeVar("T")
@@ -20,8 +21,8 @@ T = TypeVar("T")
 HEDGE_SECONDS = 0.5
 RETRY_SECONDS = 0.03
 CALL_SECONDS = 4.0
-DUMP_ROWS = 2000
 DUMP_PAGE_SECONDS = 60.0
+COMPACTED = "required revision has been compacted"
 
 
 # The gateway omits false, zero and empty fields, and writes 64-bit integers as strings.
@@ -36,8 +37,14 @@ class Pair(msgspec.Struct):
     value: bytes = b""
 
 
-class RangeReply(msgspec.Struct):
+class Reply(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
+
+
+Answer = TypeVar("Answer", bound=Reply)
+
+
+class RangeReply(Reply):
     kvs: list[Pair] = []
 
 
@@ -45,8 +52,7 @@ class Step(msgspec.Struct):
     response_range: RangeReply = msgspec.field(default_factory=RangeReply)
 
 
-class TxnReply(msgspec.Struct):
-    header: Header
+class TxnReply(Reply):
     succeeded: bool = False
     responses: list[Step] = []
 
@@ -60,15 +66,31 @@ class MemberError(Exception):
     """Why one member gave no answer."""
 
 
-async def ask(session: aiohttp.ClientSession, url: str, body: object, reply: type[T], **options: Any) -> T:
-    """One request to one guard, or to an etcd. The caller bounds the wait."""
+def require_success(status: int, data: bytes) -> None:
+    if status != 200:
+        failure = msgspec.json.decode(data, type=Failure)
+        raise MemberError(failure.error or failure.message)
+
+
+async def ask(
+    session: aiohttp.ClientSession,
+    url: str,
+    body: object,
+    reply: type[T],
+    seconds: float,
+    headers: Mapping[str, str],
+) -> T:
+    """One request to one guard, or to an etcd."""
     try:
-        async with session.post(url, data=msgspec.json.encode(body), **options) as response:
+        async with (
+            asyncio.timeout(seconds),
+            session.post(url, data=msgspec.json.encode(body), headers=headers) as response,
+        ):
             data = await response.read()
-        if response.status != 200:
-            failure = msgspec.json.decode(data, type=Failure)
-            raise MemberError(failure.error or failure.message)
+        require_success(response.status, data)
         return msgspec.json.decode(data, type=reply, strict=False)
+    except TimeoutError:
+        raise MemberError("no answer") from None
     except aiohttp.ClientSSLError as error:
         raise MemberError(f"TLS failed: {error.os_error}") from None
     except (aiohttp.ClientError, OSError):
@@ -97,12 +119,8 @@ class Members:
     async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
         if self.session.closed:
             raise StoreUnavailable("the store is closed")
-        try:
-            async with asyncio.timeout(seconds):
-                headers = self.tokens.header("cluster")
-                return await ask(self.session, self.urls[name] + path, body, reply, headers=headers)
-        except TimeoutError:
-            raise MemberError("no answer") from None
+        headers = self.tokens.header("cluster")
+        return await ask(self.session, self.urls[name] + path, body, reply, seconds, headers)
 
     async def close(self) -> None:
         await self.session.close()
@@ -113,9 +131,11 @@ class EtcdBackend:
         self._members = members
         self._names = names
         self._preferred = names[0]
+        # By cluster: the latest revision of any answer.
+        self._revisions: dict[int, int] = {}
 
     async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        # A transaction that only reads is linearizable, and does not go through the log.
+        # A transaction that only reads does not go through the log.
         body = {"success": [{"request_range": {"key": key}} for key in keys]}
         reply = await self.call("/v3/kv/txn", body, TxnReply)
         return [kvs[0].value if (kvs := step.response_range.kvs) else None for step in reply.responses]
@@ -131,7 +151,9 @@ class EtcdBackend:
             else {"key": key, "target": "VALUE", "value": value}
             for key, value in write.expect
         ]
-        deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in write.delete]
+        # With nothing to write, etcd would check `compare` by a read, which may be stale (see `_ask`).
+        spans = write.delete if write.put or write.delete else [(BARRIER, just_after(BARRIER))]
+        deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in spans]
         puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
         reply = await self.call("/v3/kv/txn", {"compare": compare, "success": deletes + puts}, TxnReply)
         return reply.succeeded
@@ -143,24 +165,26 @@ class EtcdBackend:
             body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
             return _rows(await self.call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
 
-        async for page in pages(scan, *EVERY_KEY, DUMP_ROWS):
+        async for page in every_page(scan):
             yield page
 
     async def close(self) -> None:
         await self._members.close()
 
-    async def call(self, path: str, body: object, reply: type[T], seconds: float = CALL_SECONDS) -> T:
+    async def call(
+        self, path: str, body: object, reply: type[Answer], seconds: float = CALL_SECONDS
+    ) -> Answer:
         """Asks members in turn until one answers. A slow one is not given up, as all may be that slow."""
         names = sorted(self._names, key=lambda name: name != self._preferred)
         reasons = dict.fromkeys(self._names, "no answer")
         hedge_seconds = HEDGE_SECONDS * seconds / CALL_SECONDS
-        asked: dict[asyncio.Task[T], str] = {}
+        asked: dict[asyncio.Task[Answer], str] = {}
         try:
             async with asyncio.timeout(seconds):
                 turns = itertools.cycle(names)
                 while True:
                     name = next(turns)
-                    asked[asyncio.create_task(self._members.ask(name, path, body, reply, seconds))] = name
+                    asked[asyncio.create_task(self._ask(name, path, body, reply, seconds))] = name
                     done, _ = await asyncio.wait(asked, timeout=hedge_seconds, return_when="FIRST_COMPLETED")
                     for task in done:
                         name = asked.pop(task)
@@ -176,6 +200,23 @@ class EtcdBackend:
             for task in asked:
                 if not task.cancel() and not task.cancelled():
                     task.exception()
+
+    async def _ask(self, name: str, path: str, body: object, reply: type[Answer], seconds: float) -> Answer:
+        """Before 3.4.42, 3.5.28 and 3.6.9, a member that was paused can answer a read from the past."""
+        known = self._revisions.copy()
+        try:
+            answer = await self._members.ask(name, path, body, reply, seconds)
+        except MemberError as error:
+            if COMPACTED in str(error):
+                raise StoreUnavailable(
+                    "etcd dropped the history that the backup was reading: run it again"
+                ) from None
+            raise
+        cluster, revision = answer.header.cluster_id, answer.header.revision
+        if revision < known.get(cluster, 0):
+            raise MemberError("is behind an earlier answer")
+        self._revisions[cluster] = max(revision, self._revisions.get(cluster, 0))
+        return answer
 
 
 def _rows(reply: RangeReply) -> list[Row]:

@@ -56,8 +56,7 @@ class FencedStore:
         return None
 
     async def renew(self, term: Term) -> None:
-        if not await self._commit(term, Write(put=[(LEASE, self._new_lease())])):
-            raise _deposed(term)
+        await self._write(term, Write(put=[(LEASE, self._new_lease())]))
 
     async def resign(self, term: Term) -> None:
         ended = encode(layout.TermRow(term, ended=True))
@@ -65,7 +64,7 @@ class FencedStore:
 
     async def append(self, term: Term, first_index: int, records: Sequence[bytes]) -> None:
         if not records:
-            await self._get_as_leader(term, HEAD)
+            await self._write(term, Write())
             return
         last_index = first_index + len(records) - 1
         key, batch = layout.log_key(last_index), encode(layout.Batch(term.epoch, first_index, list(records)))
@@ -167,6 +166,11 @@ class FencedStore:
         same_store = [(IDENTITY, self._identity)] if self._identity else []
         expect = [_fence(term), *same_store, *write.expect]
         return await self._backend.commit(Write(expect=expect, put=write.put, delete=write.delete))
+
+    async def _write(self, term: Term, write: Write) -> None:
+        """For a write that depends on nothing but the term, and that a copy does not harm."""
+        if not await self._commit(term, write):
+            raise _deposed(term)
 
     async def _get_as_leader(self, term: Term, key: bytes) -> bytes | None:
         identity, current, value = await self._backend.get([IDENTITY, TERM, key])

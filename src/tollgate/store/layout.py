@@ -17,7 +17,7 @@ HEAD = b"m/head"
 # Changed by each write to the archive or the snapshot, which makes late copies of earlier ones fail.
 SERIAL = b"m/serial"
 SNAPSHOT = b"m/snapshot"
-# Never exists. A guard deletes it to make the other two members commit.
+# Never exists. Deleting it makes etcd commit, and changes nothing.
 BARRIER = b"m/barrier"
 LOG_END = b"l0"
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import sys
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -9,21 +10,58 @@ from pathlib import Path
 import msgspec
 
 from tollgate.store import sqlite_engine as engine
-from tollgate.store.backend import EVERY_KEY, Row, Write, pages
+from tollgate.store.backend import Row, Write, every_page
 from tollgate.store.interface import StoreUnavailable
 
 CALL_SECONDS = 15.0
 REPLY_BYTES = 2**30
-DUMP_ROWS = 500
+
+
+class Child:
+    """One SQLite process. No request waits for another's reply, or look-ups could hold up the lease."""
+
+    def __init__(self, process: asyncio.subprocess.Process) -> None:
+        assert process.stdin and process.stdout
+        self._process, self._requests = process, process.stdin
+        self._numbers = itertools.count()
+        self._waiting: dict[int, asyncio.Future[engine.Reply]] = {}
+        self.ended = asyncio.create_task(self._deliver(process.stdout))
+
+    async def ask(self, request: engine.Request) -> engine.Reply:
+        await self._requests.drain()
+        if self.ended.done() or self._requests.is_closing():
+            raise BrokenPipeError
+        number = next(self._numbers)
+        self._requests.write(msgspec.json.encode((number, request)) + b"\n")
+        self._waiting[number] = asyncio.get_running_loop().create_future()
+        return await self._waiting[number]
+
+    async def close(self) -> None:
+        self._requests.close()
+        await asyncio.wait([self.ended], timeout=CALL_SECONDS)
+        if not self.ended.done():
+            with contextlib.suppress(ProcessLookupError):
+                self._process.kill()
+        await self.ended
+
+    async def _deliver(self, replies: asyncio.StreamReader) -> None:
+        with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            while True:
+                reply = msgspec.json.decode(await replies.readuntil(), type=engine.Reply)
+                if not (caller := self._waiting.pop(reply.number)).cancelled():
+                    caller.set_result(reply)
+        await self._process.wait()
+        for caller in self._waiting.values():
+            if not caller.cancelled():
+                caller.set_exception(BrokenPipeError())
 
 
 class SqliteBackend:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._engine: asyncio.subprocess.Process | None = None
-        self._turn = asyncio.Lock()
-        self._number = 0
-        self._closed = False
+        self._child: Child | None = None
+        self._starting = asyncio.Lock()
+        self._may_start = True
 
     async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
         return (await self._call(engine.Get(list(keys)))).values
@@ -39,66 +77,46 @@ class SqliteBackend:
         frozen = SqliteBackend(self._path)
         try:
             await frozen._call(engine.Freeze())
-            async for page in pages(frozen.scan, *EVERY_KEY, DUMP_ROWS):
+            # Another process would see another moment.
+            frozen._may_start = False
+            async for page in every_page(frozen.scan):
                 yield page
         finally:
             await frozen.close()
 
     async def close(self) -> None:
-        self._closed = True
-        async with self._turn:
-            if self._engine and self._engine.stdin:
-                self._engine.stdin.close()
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._engine.communicate(), CALL_SECONDS)
-            self._drop_engine()
+        self._may_start = False
+        async with self._starting:
+            if self._child:
+                await self._child.close()
 
     async def _call(self, request: engine.Request) -> engine.Reply:
         try:
-            async with asyncio.timeout(CALL_SECONDS), self._turn:
-                reply = await self._exchange(request)
+            async with asyncio.timeout(CALL_SECONDS):
+                reply = await (await self._running_child()).ask(request)
         except TimeoutError:
             raise StoreUnavailable(
                 f"{self._path}: no answer in {CALL_SECONDS:.0f} s; check its disk"
             ) from None
+        except OSError as error:
+            raise StoreUnavailable(f"{self._path}: its SQLite process ended ({error!r})") from None
         if reply.error:
             raise StoreUnavailable(f"{self._path}: {reply.error}")
         return reply
 
-    async def _exchange(self, request: engine.Request) -> engine.Reply:
-        self._number += 1
-        try:
-            requests, replies = await self._pipes()
-            await requests.drain()
-            requests.write(msgspec.json.encode((self._number, request)) + b"\n")
-            while True:
-                # Replies to callers that were cancelled come first.
-                reply = msgspec.json.decode(await replies.readuntil(), type=engine.Reply)
-                if reply.number == self._number:
-                    return reply
-        except (OSError, asyncio.IncompleteReadError) as error:
-            self._drop_engine()
-            raise StoreUnavailable(f"{self._path}: its SQLite process ended ({error})") from None
-
-    async def _pipes(self) -> tuple[asyncio.StreamWriter, asyncio.StreamReader]:
-        if self._closed:
-            raise StoreUnavailable("the store is closed")
-        if self._engine is None:
-            pipe = asyncio.subprocess.PIPE
-            # In its own session, so that a signal to the coordinator's process group misses it.
-            self._engine = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", engine.__name__, self._path),
-                stdin=pipe,
-                stdout=pipe,
-                limit=REPLY_BYTES,
-                start_new_session=True,
-            )
-        if not self._engine.stdin or not self._engine.stdout or self._engine.stdin.is_closing():
-            raise BrokenPipeError("its input is closed")
-        return self._engine.stdin, self._engine.stdout
-
-    def _drop_engine(self) -> None:
-        if self._engine and self._engine.returncode is None:
-            with contextlib.suppress(ProcessLookupError):
-                self._engine.kill()
-        self._engine = None
+    async def _running_child(self) -> Child:
+        async with self._starting:
+            if not self._child or self._child.ended.done():
+                if not self._may_start:
+                    raise StoreUnavailable(f"{self._path}: its SQLite process has ended")
+                pipe = asyncio.subprocess.PIPE
+                # In its own session, so that a signal to the coordinator's process group misses it.
+                process = await asyncio.create_subprocess_exec(
+                    *(sys.executable, "-P", "-m", engine.__name__, self._path),
+                    stdin=pipe,
+                    stdout=pipe,
+                    limit=REPLY_BYTES,
+                    start_new_session=True,
+                )
+                self._child = Child(process)
+            return self._child

@@ -117,13 +117,17 @@ def _get(db: sqlite3.Connection, keys: list[bytes]) -> list[bytes | None]:
 def serve(path: Path) -> None:
     os.umask(0o077)
     decoder = msgspec.json.Decoder(tuple[int, Request])
-    db = None
+    db, opened = None, None
     for line in sys.stdin.buffer:
         if not line.endswith(b"\n"):
             break  # The coordinator died in the middle of a request.
         number, request = decoder.decode(line)
         try:
             db = db or connect(path)
+            opened = opened or path.stat()
+            # SQLite would go on writing to a file that nobody can find.
+            if not os.path.samestat(opened, path.stat()):
+                raise sqlite3.DatabaseError("it was replaced while in use: restart this coordinator")
             reply = answer(db, path, number, request)
         except (sqlite3.Error, OSError) as error:
             reply = Reply(number, error=str(error))
@@ -135,6 +139,7 @@ def serve(path: Path) -> None:
 
 if __name__ == "__main__":
     try:
-        serve(Path(sys.argv[1]))
+        # SQLite follows links, so the lock has to as well.
+        serve(Path(sys.argv[1]).resolve())
     except BrokenPipeError:
         os._exit(0)

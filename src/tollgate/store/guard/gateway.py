@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from tollgate.store.etcd import DUMP_PAGE_SECONDS, Failure, MemberError, ask
+from tollgate.store.etcd import DUMP_PAGE_SECONDS, MemberError, ask, require_success
 from tollgate.store.guard.peers import Status
 from tollgate.store.guard.process import CLIENT_SOCKET
 from tollgate.store.layout import BARRIER
@@ -20,6 +20,14 @@ NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
 OWN = "etcd"
 HEALTH_SECONDS = 2.0
 UPKEEP_SECONDS = 600.0
+
+
+class Alarm(msgspec.Struct):
+    member: str = msgspec.field(name="memberID")
+
+
+class Alarms(msgspec.Struct):
+    alarms: list[Alarm] = []
 
 
 class Gateway:
@@ -37,9 +45,7 @@ class Gateway:
                 self._session.post(path, data=body, headers=NEEDS_LEADER) as response,
             ):
                 data = await response.read()
-            if response.status != 200:
-                failure = msgspec.json.decode(data, type=Failure)
-                raise MemberError(failure.error or failure.message)
+            require_success(response.status, data)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             raise MemberError("its etcd does not answer") from None
         return web.Response(body=data, content_type="application/json")
@@ -60,17 +66,15 @@ class Gateway:
         await self.ask(OWN, "/v3/maintenance/defragment", {}, object, UPKEEP_SECONDS)
         return await self.ask(OWN, "/v3/maintenance/status", {}, Status, UPKEEP_SECONDS)
 
-    async def clear_alarm(self, status: Status) -> None:
-        """Each member raises its own."""
-        request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(status.header.member_id)}
-        await self.ask(OWN, "/v3/maintenance/alarm", request, object, HEALTH_SECONDS)
+    async def clear_alarms(self) -> None:
+        """Every member's, or a dead one's would stop the store. One that is still full raises it again."""
+        path, kind = "/v3/maintenance/alarm", {"alarm": "NOSPACE"}
+        for alarm in (await self.ask(OWN, path, kind | {"action": "GET"}, Alarms, HEALTH_SECONDS)).alarms:
+            request = kind | {"action": "DEACTIVATE", "memberID": alarm.member}
+            await self.ask(OWN, path, request, object, HEALTH_SECONDS)
 
     async def close(self) -> None:
         await self._session.close()
 
     async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
-        try:
-            async with asyncio.timeout(seconds):
-                return await ask(self._session, path, body, reply, headers=NEEDS_LEADER)
-        except TimeoutError:
-            raise MemberError("no answer") from None
+        return await ask(self._session, path, body, reply, seconds, NEEDS_LEADER)

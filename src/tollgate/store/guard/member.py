@@ -24,7 +24,7 @@ log = structlog.get_logger()
 WAIT_POLL_SECONDS = 0.1
 RUN_POLL_SECONDS = 0.25
 UPKEEP_POLL_SECONDS = 2.0
-CRASH_PAUSE_SECONDS = 0.5
+CRASH_PAUSE_SECONDS, LONGEST_CRASH_PAUSE_SECONDS = 0.5, 30.0
 # etcd that fails this often in a row, before it has a quorum, can't use its disk.
 CRASHES_WHEN_DAMAGED = 2
 DAMAGED_RETRY_SECONDS = 10.0
@@ -42,6 +42,7 @@ class Member:
         self._quota_bytes = quota_bytes
         self._survey: Survey = {}
         self._crashes = 0
+        self._crash_pause_seconds = CRASH_PAUSE_SECONDS
         self._last_words = ""
         self._patience_seconds = PATIENCE_SECONDS
         self.gateway = Gateway()
@@ -142,7 +143,7 @@ class Member:
     async def _watch_health(self) -> None:
         while True:
             if status := await self.gateway.status_with_quorum():
-                self._crashes = 0
+                self._crashes, self._crash_pause_seconds = 0, CRASH_PAUSE_SECONDS
                 self._publish(
                     quorum=True,
                     reason="out of space: raise cluster.store_quota_mib" if status.out_of_space else "",
@@ -170,7 +171,7 @@ class Member:
                     if (status := await self.gateway.shrink(status)).size_bytes < full_bytes:
                         shrink_at = time.monotonic()
                 if status.out_of_space and status.size_bytes < ROOM_TO_WRITE * self._quota_bytes:
-                    await self.gateway.clear_alarm(status)
+                    await self.gateway.clear_alarms()
             except MemberError as error:
                 log.warning("can't free space", error=str(error))
 
@@ -192,7 +193,9 @@ class Member:
         self._publish(
             state="loading", quorum=False, reason=f"etcd ended with status {status} {etcd.last_words}"
         )
-        await asyncio.sleep(CRASH_PAUSE_SECONDS)
+        await asyncio.sleep(self._crash_pause_seconds)
+        # Each try to rejoin makes the other two swap their leader, and a full disk fails every try.
+        self._crash_pause_seconds = min(2 * self._crash_pause_seconds, LONGEST_CRASH_PAUSE_SECONDS)
         return None
 
     def _etcd(self, founding: str | None = None) -> contextlib.AbstractAsyncContextManager[Etcd]:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from tollgate.store.etcd import EtcdBackend, Header, MemberError, Members
+from tollgate.store.etcd import EtcdBackend, MemberError, Members, Reply
 from tollgate.store.guard.rules import PROTOCOL, Report, Survey
 from tollgate.store.layout import BARRIER
 
@@ -14,11 +14,10 @@ REPORT_SECONDS = 2.0
 BARRIER_SECONDS = 5.0
 
 
-class Status(msgspec.Struct):
-    header: Header
+class Status(Reply):
     leader: int = 0
     size_bytes: int = msgspec.field(default=0, name="dbSize")
-    errors: list[str] = []
+    errors: tuple[str, ...] = ()
 
     @property
     def out_of_space(self) -> bool:
@@ -51,7 +50,7 @@ async def barrier(members: Members, names: Sequence[str]) -> None:
 
     async def commit() -> None:
         # A delete goes through the log even if it finds nothing, and is allowed when the quota is used up.
-        await EtcdBackend(members, names).call("/v3/kv/deleterange", {"key": BARRIER}, object)
+        await EtcdBackend(members, names).call("/v3/kv/deleterange", {"key": BARRIER}, Reply)
 
     await commit()
     statuses = {

@@ -52,10 +52,11 @@ def find_etcd() -> Path:
     if not (match := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)):
         raise TollgateError(f"{found} is not etcd")
     version = tuple(map(int, match.groups()))
+    # Early 3.4 releases send no reply over 4 MiB, or refuse reads at the quota.
     # Early 3.5 releases can apply a write twice, or not at all, after a crash.
-    if version < (3, 4, 16) or (3, 5, 0) <= version < (3, 5, 6):
+    if version < (3, 4, 20) or (3, 5, 0) <= version < (3, 5, 6):
         raise TollgateError(
-            f"{found} is {match[0]}, and the store needs 3.4.16, 3.5.6 or a later release of either"
+            f"{found} is {match[0]}, and the store needs 3.4.20, 3.5.6 or a later release of either"
         )
     return Path(found).absolute()
 

@@ -15,6 +15,7 @@ from aiohttp import web
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.store.etcd import Members
 from tollgate.store.guard.process import peer_socket
+from tollgate.tasks import race
 
 PATH = "/guard/tunnel"
 CHUNK_BYTES = 256 * 2**10
@@ -108,10 +109,4 @@ async def _splice(
             await asyncio.sleep(KEEPALIVE_SECONDS)
             await socket.send_bytes(b"")
 
-    tasks = [asyncio.create_task(copy()) for copy in (outward, inward, keep_alive)]
-    try:
-        await asyncio.wait(tasks, return_when="FIRST_COMPLETED")
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+    await race(outward(), inward(), keep_alive())

@@ -1,0 +1,110 @@
+"""What etcd's manual and change log say that it may do."""
+
+import asyncio
+import contextlib
+import os
+import shlex
+
+import pytest
+
+from tests.store.rig import NAMES, Writer, lead
+from tollgate.store.backend import Write
+from tollgate.store.backup import back_up
+from tollgate.store.connect import open_backend
+from tollgate.store.etcd import EtcdBackend, Header, Pair, RangeReply
+from tollgate.store.guard.gateway import OWN, Gateway
+from tollgate.store.guard.peers import Status
+from tollgate.store.guard.process import find_etcd
+from tollgate.store.interface import StoreUnavailable
+
+
+@pytest.fixture
+async def backend(trio):
+    backend = await open_backend(trio.config)
+    yield backend
+    await backend.close()
+
+
+async def tell_etcd(trio, name, path, body, reply=object):
+    """Through the member's private socket, as its guard does."""
+    with contextlib.chdir(trio.folder / name):
+        gateway = Gateway()
+        try:
+            return await gateway.ask(OWN, path, body, reply, 30)
+        finally:
+            await gateway.close()
+
+
+async def test_an_answer_from_before_an_earlier_one_is_not_believed():
+    answers = [(1, 9, b"new"), (1, 8, b"stale"), (1, 9, b"new"), (2, 1, b"of a new cluster")]
+
+    class Scripted:
+        async def ask(self, *_):
+            cluster, revision, value = answers.pop(0)
+            return RangeReply(Header(revision, cluster_id=cluster), [Pair(b"key", value)])
+
+    backend = EtcdBackend(Scripted(), NAMES)
+    for expected in (b"new", b"new", b"of a new cluster"):
+        assert await backend.scan(b"a", b"z", 1) == [(b"key", expected)]
+
+
+async def test_a_check_of_the_fence_goes_through_the_log(trio, connect):
+    store, leader = await connect(trio.config), await trio.ready()
+    term = await lead(store)
+
+    async def log_end():
+        return int((await tell_etcd(trio, leader, "/v3/maintenance/status", {}))["raftIndex"])
+
+    before = await log_end()
+    await store.append(term, 1, [])
+    assert await log_end() > before
+
+
+async def test_a_dump_has_no_huge_page(trio, backend, connect):
+    store = await connect(trio.config)
+    await store.save_snapshot(await lead(store), os.urandom(20 * 2**20))
+    sizes = [sum(len(value) for _, value in page) async for page in backend.dump()]
+    assert max(sizes) <= 2 * 2**20 < 20 * 2**20 < sum(sizes)
+
+
+async def test_a_backup_overtaken_by_compaction_says_so_at_once(trio, backend, connect, tmp_path):
+    store = await connect(trio.config)
+    await store.put(await lead(store), {"row": b"1"})
+    pages = backend.dump()
+    await anext(pages)
+    await backend.commit(Write(put=[(b"later", b"1")]))
+    now = (await tell_etcd(trio, "a", "/v3/kv/range", {"key": b"later"}, RangeReply)).header.revision
+    await tell_etcd(trio, "a", "/v3/kv/compaction", {"revision": now, "physical": True})
+    with pytest.raises(StoreUnavailable, match="run it again"):
+        await asyncio.wait_for(anext(pages), 10)
+    assert (await back_up(backend, tmp_path / "backup", str)).rows
+
+
+async def test_the_alarm_of_a_dead_member_does_not_stop_the_store(trio, connect):
+    store = await connect(trio.config)
+    writer = Writer(store, await lead(store))
+    member = (await tell_etcd(trio, "c", "/v3/maintenance/status", {}, Status)).header.member_id
+    await trio.kill("c")
+    await writer.write()
+    alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": str(member)}
+    await tell_etcd(trio, "a", "/v3/maintenance/alarm", alarm)
+    await asyncio.wait_for(writer.write(), 20)
+    await writer.check()
+
+
+async def test_a_member_with_a_full_disk_leaves_the_other_two_in_peace(trio, tmp_path, monkeypatch):
+    cramped = tmp_path / "cramped"
+    cramped.write_text(f'#!/bin/sh\nulimit -f 1000\nexec {shlex.quote(str(find_etcd()))} "$@"\n')
+    cramped.chmod(0o755)
+    monkeypatch.setenv("TOLLGATE_ETCD", str(cramped))
+
+    async def elections():
+        return int((await tell_etcd(trio, "a", "/v3/maintenance/status", {}))["raftTerm"])
+
+    await trio.kill("c")
+    trio.wipe("c")
+    trio.start("c")
+    await trio.says("c", "etcd ended")
+    before = await elections()
+    await asyncio.sleep(10)
+    assert 0 < await elections() - before <= 5
