@@ -45,6 +45,9 @@ async def timed(work: Awaitable) -> float:
 
 
 def show(title: str, seconds: list[float]) -> None:
+    if not seconds:
+        print(f"{title}: none finished", flush=True)
+        return
     ms = sorted(1000 * value for value in seconds)
     figures = f"median {statistics.median(ms):,.1f}, p99 {ms[len(ms) * 99 // 100]:,.1f}, worst {ms[-1]:,.1f}"
     print(f"{title}: {figures} ms (n={len(ms)})", flush=True)
