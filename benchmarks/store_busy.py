@@ -1,9 +1,9 @@
 """Loads a store as the leader of 30,000 workers does, and times the lease as a standby sees it.
 
-2,000 records a second. Every 10 s, 15,000 archive rows, a snapshot of 25 MiB, a trim and a range delete.
+2,000 records a second. Every 10 s, 15,000 archive rows, a snapshot of 40 MiB, a trim and a range delete.
 Meanwhile another process takes backups. A small quota makes etcd compact and defragment too.
 
-python -m benchmarks.store_busy --store etcd --quota-mib 256
+python -m benchmarks.store_busy --store etcd --quota-mib 900 --rows 1000000
 python -m benchmarks.store_busy --store sqlite --turn-ms 200 --readers 20
 """
 
@@ -21,7 +21,7 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.store_scale import change_rows, show, timed
+from benchmarks.store_scale import ROWS_PER_CHANGE, fill, show, timed
 from tests.store.rig import NAMES, Trio, config_with, lead, running
 from tollgate.config import Cluster, Config
 from tollgate.store.backup import back_up
@@ -31,7 +31,8 @@ from tollgate.store.layout import LEASE
 from tollgate.store.lease import keep_lease
 
 RECORDS_PER_SECOND, RECORD_BYTES, RECORDS_KEPT = 2000, 300, 40_000
-SNAPSHOT_SECONDS, SNAPSHOT_BYTES, CHANGES_PER_SNAPSHOT = 10, 25 * 2**20, 5000
+SNAPSHOT_SECONDS, SNAPSHOT_BYTES, ROWS_PER_SNAPSHOT = 10, 40 * 2**20, 15_000
+BACKUP_PAUSE_SECONDS = 20
 
 
 async def watch_lease(config: Config, seconds: float) -> None:
@@ -50,9 +51,9 @@ async def watch_lease(config: Config, seconds: float) -> None:
 
 
 async def take_backups(config: Config, seconds: float) -> None:
-    backend, times = await open_backend(config), []
-    for _ in range(int(seconds / 20)):
-        await asyncio.sleep(15)
+    backend, times, deadline = await open_backend(config), [], time.monotonic() + seconds
+    while time.monotonic() + BACKUP_PAUSE_SECONDS < deadline:
+        await asyncio.sleep(BACKUP_PAUSE_SECONDS)
         with tempfile.TemporaryDirectory() as folder:
             try:
                 times.append(await timed(back_up(backend, Path(folder, "backup"), str)))
@@ -73,9 +74,10 @@ async def insist(write: Callable[..., Awaitable], *arguments: object) -> None:
         await asyncio.sleep(0.2)
 
 
-async def load(config: Config, seconds: float, turn_seconds: float, readers: int) -> None:
+async def load(config: Config, rows: int, seconds: float, turn_seconds: float, readers: int) -> None:
     store = await open_store(config)
-    term, began, cpu_before = await lead(store), time.monotonic(), time.process_time()
+    await fill(store, term := await lead(store), 0, rows)
+    began, cpu_before = time.monotonic(), time.process_time()
     record, snapshot = os.urandom(RECORD_BYTES), os.urandom(SNAPSHOT_BYTES)
     index, appends, saves = 0, [], []
 
@@ -88,14 +90,13 @@ async def load(config: Config, seconds: float, turn_seconds: float, readers: int
             index += due
 
     async def save(first: int) -> None:
-        changes = map(change_rows, range(first, first + CHANGES_PER_SNAPSHOT))
-        await store.put(term, {key: value for change in changes for key, value in change.items()})
+        await fill(store, term, first, first + ROWS_PER_SNAPSHOT)
         await store.save_snapshot(term, snapshot)
         await store.trim(term, index - RECORDS_KEPT)
-        await store.delete(term, "decider/", f"decider/{first:012}")
+        await store.delete(term, f"decider/{rows // ROWS_PER_CHANGE:012}", "decider0")
 
     async def keep_saving() -> None:
-        for first in itertools.count(step=CHANGES_PER_SNAPSHOT):
+        for first in itertools.count(rows, ROWS_PER_SNAPSHOT):
             saves.append(await timed(insist(save, first)))
             await asyncio.sleep(SNAPSHOT_SECONDS - saves[-1])
 
@@ -137,12 +138,13 @@ async def run(folder: Path, kind: str, quota_mib: int, *settings) -> None:
 @click.command(help=__doc__)
 @click.option("--store", "kind", type=click.Choice(["sqlite", "etcd"]), default="etcd")
 @click.option("--quota-mib", default=8192)
+@click.option("--rows", default=0, help="In the archive before the load starts.")
 @click.option("--seconds", default=60.0)
 @click.option("--turn-ms", default=0, help="Other work in each turn of the leader's event loop.")
 @click.option("--readers", default=0, help="Look-ups that the leader has under way at all times.")
-def main(kind: str, quota_mib: int, seconds: float, turn_ms: int, readers: int) -> None:
+def main(kind: str, quota_mib: int, rows: int, seconds: float, turn_ms: int, readers: int) -> None:
     with tempfile.TemporaryDirectory(prefix="store-busy-") as scratch:
-        uvloop.run(run(Path(scratch), kind, quota_mib, seconds, turn_ms / 1000, readers))
+        uvloop.run(run(Path(scratch), kind, quota_mib, rows, seconds, turn_ms / 1000, readers))
 
 
 if __name__ == "__main__":

@@ -38,6 +38,13 @@ def change_rows(number: int) -> dict[str, bytes]:
     }
 
 
+async def fill(store: Store, term: Term, first_row: int, end_row: int) -> None:
+    changes = range(first_row // ROWS_PER_CHANGE, end_row // ROWS_PER_CHANGE)
+    for start in range(0, len(changes), 1000):
+        made = map(change_rows, changes[start : start + 1000])
+        await store.put(term, {key: value for change in made for key, value in change.items()})
+
+
 async def timed(work: Awaitable) -> float:
     started = time.monotonic()
     await work
@@ -120,16 +127,10 @@ async def grow_archive(config: Config, rows: int) -> None:
         show(f"{held:,} rows, append", [await timed(writer.write()) for _ in range(1000)])
         show(f"{held:,} rows, open and read", [await timed(open_and_read(config)) for _ in range(10)])
 
-    async def fill(first: int, end: int) -> None:
-        changes = range(first // ROWS_PER_CHANGE, end // ROWS_PER_CHANGE)
-        for start in range(0, len(changes), 1000):
-            made = map(change_rows, changes[start : start + 1000])
-            await store.put(term, {key: value for change in made for key, value in change.items()})
-
-    await fill(0, 1000)
+    await fill(store, term, 0, 1000)
     await measure(1000)
     async with renewing(store, term) as renewals:
-        print(f"filled in {await timed(fill(1000, rows)):.0f} s")
+        print(f"filled in {await timed(fill(store, term, 1000, rows)):.0f} s")
     show("renewal while filling", renewals)
     await measure(rows)
     print(f"size: {(await read_status(config)).size_bytes / 2**20:,.0f} MiB")

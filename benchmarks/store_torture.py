@@ -110,10 +110,7 @@ async def under_load(trio: Trio) -> AsyncIterator[Load]:
 async def bad_disk_round(trio: Trio, disk: str) -> Load:
     """c falls behind, all three die, b returns on a bad disk beside c, and a returns last."""
     async with under_load(trio) as load:
-        await trio.kill("b")
-        trio.keep_disk("b")
-        trio.start("b")
-        await trio.ready()
+        await trio.copy_disk("b")
         trio.send("c", signal.SIGSTOP)
         await asyncio.sleep(3)
         await trio.kill(*NAMES)

@@ -196,6 +196,13 @@ class Trio:
         shutil.rmtree(self.folder / f"{name}.old", ignore_errors=True)
         subprocess.run(["cp", "-a", "--sparse=always", name, f"{name}.old"], cwd=self.folder, check=True)
 
+    async def copy_disk(self, name: str) -> None:
+        """Of a running member, which is stopped for it."""
+        await self.kill(name)
+        self.keep_disk(name)
+        self.start(name)
+        await self.ready()
+
     def put_back_disk(self, name: str) -> None:
         self.wipe(name)
         (self.folder / f"{name}.old").rename(self.folder / name)

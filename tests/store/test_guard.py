@@ -29,10 +29,7 @@ async def refusal(writer) -> str:
 
 async def write_without_c(trio, writer):
     """Leaves writes on a and b alone, and a copy of b's disk from before them."""
-    await trio.kill("b")
-    trio.keep_disk("b")
-    trio.start("b")
-    await trio.ready()
+    await trio.copy_disk("b")
     trio.links.isolate("c")
     await writer.write(10)
 
@@ -107,6 +104,15 @@ async def test_two_empty_disks_pause_the_store_in_spite_of_init(trio, writer):
     trio.start("b")
     await trio.ready()
     await writer.check()
+
+
+async def test_three_unreadable_disks_are_not_taken_for_empty_ones(trio, writer):
+    await trio.kill(*NAMES)
+    for name in NAMES:
+        spoil(trio, name, "corrupt")
+    trio.start(*NAMES)
+    await trio.says("a", "no member has readable data")
+    assert [*trio.folder.glob("*/etcd.set-aside")] == []
 
 
 async def test_a_paused_leader_is_left_and_catches_up(trio, writer):

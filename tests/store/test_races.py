@@ -13,6 +13,7 @@ from tollgate.store.backend import EVERY_KEY, MAX_VALUE_BYTES, Write
 from tollgate.store.connect import open_backend
 from tollgate.store.fenced import FencedStore
 from tollgate.store.interface import Deposed, StoreUnavailable
+from tollgate.store.lease import keep_lease
 
 LEASE_SECONDS = 0.1
 
@@ -164,6 +165,14 @@ async def test_a_leader_that_wakes_as_a_restore_begins_stops_it(stepped, rival, 
     with pytest.raises(Conflict):
         await backup.restore(stepped, path, True, str)
     assert await rival.get(["row"]) == [b"newer"]
+
+
+async def test_a_leader_between_two_renewals_stops_a_restore(backend, saved):
+    leader = FencedStore(backend, 2.0)
+    keeper = asyncio.create_task(keep_lease(leader, await lead(leader), 2.0))
+    with pytest.raises(Conflict):
+        await backup.restore(backend, saved[0], True, str)
+    assert keeper.cancel()
 
 
 async def test_late_copies_of_a_restores_writes_undo_nothing(stepped, backend, store, saved):

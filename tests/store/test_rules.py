@@ -82,6 +82,12 @@ def test_a_guard_that_restarted_between_two_reads_is_read_again():
         assert decide(me, survey(b, c), before) == Wait("comparing logs")
 
 
+@pytest.mark.parametrize("state", ["loading", "running"])
+def test_a_log_that_may_still_grow_is_not_compared(state):
+    seen = survey(waiting("b", Log(7, 2, 9)), replace(waiting("c", Log(7, 2, 5)), state=state))
+    assert isinstance(decide(waiting("a", Log(7, 3, 9)), seen, seen), Wait)
+
+
 def test_an_invitation_is_for_one_start_only():
     seen = survey(serving("a", quorum=False, invitation=Invitation(("bb",))), waiting("c"))
     assert decide(waiting("b", Log(7, 2, 9)), seen, seen) == Start(Invitation())
