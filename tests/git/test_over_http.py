@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 
+import aiohttp
 import pytest
 
 from tests.git.rig import approval
@@ -91,3 +92,12 @@ async def test_the_server_clears_locks_that_a_power_loss_left(host, leaders):
 async def test_the_server_refuses_a_folder_that_is_no_repository(tmp_path):
     with pytest.raises(TollgateError, match="not a bare git repository"):
         await serve_origin(tmp_path, f"http://127.0.0.1:{reserve_ports()}", Security())
+
+
+async def test_the_server_lists_proposed_changes_for_a_fetch_and_not_for_a_push(host, url):
+    host.git("update-ref", "refs/changes/1", host.change("a"))
+    async with aiohttp.ClientSession() as session:
+        for service, listed in (("git-upload-pack", True), ("git-receive-pack", False)):
+            async with session.get(f"{url}/info/refs", params={"service": service}) as response:
+                refs = await response.read()
+            assert b"refs/heads/main" in refs and (b"refs/changes/1" in refs) == listed

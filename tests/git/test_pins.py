@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.git.rig import approval
+from tests.git.rig import approval, run_git
 from tollgate.git import pins as pins_module
 from tollgate.git.mirror import PINS
 from tollgate.git.origin import Fenced, OriginDown, PushRefused
@@ -155,3 +155,14 @@ async def test_a_group_is_edited_after_the_mirror_has_lost_it(host, leaders, lea
     await leader.mirror.repair()
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])
+
+
+async def test_reading_its_own_pins_fetches_nothing(host, leader):
+    await pin_singly(leader, approvals(host, 6))
+    await leader.origin.unpin(leader.mark, [])
+    host.path.rename(host.path.with_name("away"))
+    with pytest.raises(OriginDown):
+        await leader.origin.read_pins()
+    [group] = (await leader.origin.pins.read()).values()
+    assert len(group.pins) == 6
+    run_git(leader.folder / "fetched.git", "fsck", "--strict")

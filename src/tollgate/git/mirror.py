@@ -40,6 +40,8 @@ _SETTINGS = {
     # Or a push ends by looking for a short id for each of the origin's refs.
     "core.abbrev": "no",
 }
+# A landing is mostly versions of a few trees, whose best delta is the next version.
+_PACKING = {"pack.threads": "1", "pack.window": "3", "pack.compression": "1"}
 # With an origin on this machine, the receiving git is a child of ours. Killed with us, it would leave its
 # locks on the origin, or half of an atomic push.
 _DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack', *sys.argv[1:]])"
@@ -92,10 +94,11 @@ class Mirror:
             for lock in lock_files(self._fetched):
                 if lock.parent.name != "commit-graphs":
                     lock.unlink(missing_ok=True)
-            generation, pushed, self._pushed = self.generation, self._pushed, {}
-            if pushed:
-                with contextlib.suppress(GitFailed):
-                    await self._copy_pushed(pushed)
+            generation = self.generation
+            with contextlib.suppress(GitFailed):
+                await self._copy_landings()
+                if pins:
+                    await self._copy_pins()
             try:
                 await self._fetch("--prune", "origin", *refspecs)
             except OriginDown as error:
@@ -116,9 +119,14 @@ class Mirror:
         refs = {name: commit for commit, name in map(bytes.split, listing.splitlines())}
         return refs.get(self.branch.encode(), b"").decode() or None
 
-    def note_landing(self, main: str, fence: str) -> None:
+    def note_push(self, refspecs: Iterable[str]) -> None:
         """The origin has taken these from us, so the next `refresh` can copy them instead of fetching."""
-        self._pushed = {self.branch: main, FENCE: fence}
+        for refspec in refspecs:
+            oid, _, name = refspec.removeprefix("+").partition(":")
+            if oid:
+                self._pushed[name] = oid
+            else:
+                self._pushed.pop(name, None)
 
     def ref(self, name: str) -> str | None:
         """The origin's value of it, at the last `refresh`."""
@@ -191,7 +199,7 @@ class Mirror:
     async def push(self, *arguments: str) -> None:
         # A URL with no colon before its first slash is a path.
         local = self.repo.url.startswith("file://") or ":" not in self.repo.url.partition("/")[0]
-        settings = {"remote.origin.receivepack": _DETACHED_RECEIVER} if local else {}
+        settings = _PACKING | ({"remote.origin.receivepack": _DETACHED_RECEIVER} if local else {})
         command = ("push", "--progress", "--porcelain", "--no-verify", *arguments)
         await self._talk(
             self.git_dir, command, settings, SECONDS_A_REF * sum(":refs/" in each for each in arguments)
@@ -273,15 +281,30 @@ class Mirror:
             fetching.cancel()
             await asyncio.gather(fetching, return_exceptions=True)
 
-    async def _copy_pushed(self, values: Mapping[str, str]) -> None:
+    async def _copy_landings(self) -> None:
+        tips = self._take_pushed(self.branch, FENCE)
         known = [f"^{commit}" for name in (self.branch, FENCE) if (commit := self.ref(name))]
-        revisions = "\n".join([*values.values(), *known, ""]).encode()
-        options = ("--revs", "--quiet", "--non-empty", "--delta-base-offset")
-        await git(
-            self.git_dir, "pack-objects", *options, f"{self._fetched}/objects/pack/pack", stdin=revisions
+        await self._copy(tips, [*tips.values(), *known], "--revs")
+
+    async def _copy_pins(self) -> None:
+        """By name, since a walk would compare the trees of all the queued commits, which are here."""
+        tags = self._take_pushed(*(name for name in self._pushed if name.startswith(PINS)))
+        held = [self.objects.commit(tag) for tag in tags.values()]
+        await self._copy(
+            tags, [*tags.values(), *(str(oid) for each in held for oid in (each.id, each.tree_id))]
         )
-        for name, commit in values.items():
-            self._from_origin.set_ref(name, commit)
+
+    def _take_pushed(self, *names: str) -> dict[str, str]:
+        taken = {name: self._pushed.pop(name) for name in names if name in self._pushed}
+        return {name: oid for name, oid in taken.items() if self.objects.kind(oid)}
+
+    async def _copy(self, refs: Mapping[str, str], wanted: Sequence[str], *options: str) -> None:
+        if refs:
+            command = ("pack-objects", *options, "--local", "--quiet", "--non-empty", "--delta-base-offset")
+            stdin, target = "\n".join([*wanted, ""]).encode(), f"{self._fetched}/objects/pack/pack"
+            await git(self.git_dir, *command, target, stdin=stdin, env=environment(_PACKING))
+        for name, oid in refs.items():
+            self._from_origin.set_ref(name, oid)
 
     async def _current_main(self) -> Main:
         commit, fence = self.ref(self.branch), self.ref(FENCE)

@@ -314,8 +314,6 @@ class Origin:
         await self._push([*refspecs, *self.pins.refspecs(edits)], leases)
         self.pins.apply(edits)
         self._seen = _Seen(fence, commit, kept)
-        if move:
-            self._mirror.note_landing(move[1], commit)
 
     async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
         conditions = [f"--force-with-lease={ref}:{expected}" for ref, expected in (leases or {}).items()]
@@ -323,6 +321,7 @@ class Origin:
             await self._mirror.push("--atomic", *conditions, "origin", *refspecs)
         except GitFailed as error:
             raise _explain(error) from None
+        self._mirror.note_push(refspecs)
 
     async def _doomed_push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> PushRefused | None:
         try:

@@ -31,6 +31,8 @@ PATIENCE = 4
 SMALL_GROUP, LARGEST_GROUP = 64, 256
 MOST_EDITED = 250
 _HOLDER = "Tollgate's hold on queued commits\n"
+# Git walks history newest first. Dated today, a holder would make each push read all its parents.
+_LONG_AGO = 10**9
 
 
 class Pin(Struct, frozen=True):
@@ -120,9 +122,8 @@ class Pins:
     def _grouped(self, pins: Sequence[Pin]) -> Iterator[tuple[str, Group]]:
         for first in range(0, len(pins), LARGEST_GROUP):
             members = pins[first : first + LARGEST_GROUP]
-            holder = self._mirror.objects.write_commit(
-                None, [pin.approval.commit for pin in members], _HOLDER
-            )
+            commits = [pin.approval.commit for pin in members]
+            holder = self._mirror.objects.write_commit(None, commits, _HOLDER, at=_LONG_AGO)
             yield f"{PINS}group-{secrets.token_hex(8)}", Group(holder, _by_name(members))
 
     def _write_tag(self, ref: str, group: Group) -> str:

@@ -18,6 +18,10 @@ _SERVICES = ("git-upload-pack", "git-receive-pack")
 # A push that was answered must survive a power loss.
 _SETTINGS = {"core.fsync": "committed,reference", "core.fsyncMethod": "batch"}
 
+# Both ends of a push pay for each ref that is listed. As on a forge, proposed changes are left out.
+# Only from the list: hidden from the push itself, they would make git walk the tree for every pin.
+_UNLISTED = {"receive.hideRefs": "refs/changes"}
+
 
 async def serve_origin(bare_repo: Path, url: str, security: Security) -> None:
     """Runs until cancelled. The repository answers at `url`, and at any path under it."""
@@ -70,6 +74,8 @@ class _Server:
         headers = {"Content-Type": f"application/x-{service}-{kind}", "Cache-Control": "no-cache"}
         response = web.StreamResponse(headers=headers)
         settings = {**_SETTINGS, "core.hooksPath": str(self._repo / "hooks")}
+        if kind == "advertisement":
+            settings |= _UNLISTED
         env = environment(settings) | {"GIT_PROTOCOL": request.headers.get("Git-Protocol", "")}
         async with self._slots:
             # In its own session, so that killing the server never stops git between two refs of one push.
