@@ -263,16 +263,17 @@ class Origin:
     async def _move_fence(self, mark: Mark, unpin: Sequence[str] | None) -> Fence:
         seen = (await self._recall())[1]
         for _ in range(FENCE_TRIES):
-            self._require_leading(mark, seen)
             edits = {} if unpin is None else self._dropping(unpin, with_landing=False)
             if unpin is not None and not edits:
                 return seen.fence
+            self._require_leading(mark, seen)
             try:
                 await self._push_fenced(
                     seen, msgspec.structs.replace(seen.fence, mark=mark), seen.history, edits
                 )
             except PushRefused:
                 before, seen = seen, (await self._read())[1]
+                self._require_leading(mark, seen)
                 if seen == before:
                     raise
             else:
