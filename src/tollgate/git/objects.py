@@ -17,8 +17,8 @@ class Objects:
         self._git_dir = git_dir
         self._committer = repo.committer_name, repo.committer_email
         self._opened: pygit2.Repository | None = None
-        # Set by an error that damage may explain.
-        self.suspect = False
+        # The last error that damage may explain.
+        self.suspect = ""
 
     def reopen(self) -> None:
         """Lets go of packs that have been deleted."""
@@ -100,5 +100,5 @@ class Objects:
                 self._opened = pygit2.Repository(self._git_dir, RepositoryOpenFlag.NO_SEARCH)
             yield self._opened
         except (pygit2.GitError, OSError, KeyError, ValueError) as error:
-            self.suspect = True
+            self.suspect = repr(error)
             raise GitFailed(f"the mirror can't read or write an object: {error}") from None

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
+import sys
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -80,6 +81,8 @@ class Upkeep:
         async with self._tidy_turn:
             if self._sound_at > asked_at:
                 return
+            why = sys.exception() or self.objects.suspect or self.from_origin.suspect
+            log.warning("checking the mirror for damage", why=str(why)[:300])
             try:
                 await git(self.fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
                 await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
@@ -90,7 +93,7 @@ class Upkeep:
                 with contextlib.suppress(OSError):
                     await self._start_over(self.git_dir, self.fetched)
             self._sound_at = time.monotonic()
-            self.objects.suspect = self.from_origin.suspect = False
+            self.objects.suspect = self.from_origin.suspect = ""
 
     async def _start_over(self, *git_dirs: Path) -> None:
         """Empties them in one step, so that nothing reads a repository that is half deleted."""
