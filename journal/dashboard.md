@@ -34,3 +34,9 @@ took, up to ten seconds.
 - Under a fast replay, "2 min on average, 2 min at most" said nothing. Short times now have a decimal.
 - After a drain the tile read "8 of 6 workers busy": a drained machine finishes its builds, but is no longer live.
 - A suspect's evidence names builds of other changes, which its page did not lead to. They are links now.
+
+## A thinned chain looked idle
+
+With 460 changes on 60 workers, the first seven in the queue were grey, and the first said that its build was yet to be planned.
+All seven were being tested, in the eighth one's build. A change with no build of its own now takes its standing from the nearest
+build behind it that could carry it.

@@ -51,3 +51,11 @@ comment such as `# old` added the tokens `#` and `old`.
 The failover tests first asserted that the jobs which ran were exactly one for each change. They failed at once: the
 gate also tests bare main beside the first change. They now leave out builds of kind `main`, and still require every
 other build to run exactly once.
+
+## The alerts, run for real
+
+They had only been checked for syntax. Prometheus 2.42 and its blackbox exporter then watched a gate that the systemd units'
+own command lines had started, under two unprivileged accounts and TLS, with each `for` cut to 3 s. A pause, a full pool, a red main, an outside
+push and the loss of workers, a coordinator and a store member each set off their alerts. The loss of the store's quorum paged nobody: the
+leader was idle, had nothing to write, and went on reporting `store_up 1`. Now `/metrics` and `/healthz` make it try the store. They don't
+wait for the answer, since clients use `/healthz` to tell a slow coordinator from a dead one.

@@ -56,7 +56,7 @@ class ChangeView(Struct, kw_only=True):
     position: int | None = None
     waiting_for: str | None = None
     phase: Literal["waiting", "scouting", "building", "passed", "failing", "landing"] | None = None
-    # The latest chain build that could still decide it.
+    # The latest chain build that could still decide it: its own, or else a later change's that holds it.
     current_build: int | None = None
     suspect: bool = False
     expected_at: float | None = None

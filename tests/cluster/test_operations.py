@@ -4,6 +4,7 @@ import asyncio
 import re
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import trustme
@@ -162,3 +163,19 @@ def test_a_drained_machine_gets_no_builds(gate, project):
     gate.cli("undrain", "machine-1")
     until(lambda: api.status()["workers"]["live"] == 2)
     gate.check_promises()
+
+
+def test_a_change_that_a_later_build_holds_is_shown_as_building(gate, project):
+    gate.hold()
+    api = gate.up("--workers", 8)
+    commits = [project.branch(f"thin-{number}") for number in range(24)]
+    with ThreadPoolExecutor(24) as pool:
+        list(pool.map(api.approve, commits))
+
+    def carried():
+        return [each for each in api.get("/v1/changes")["changes"] if "holds it" in each["waiting_for"]]
+
+    change = until(carried)[0]
+    build = api.get(f"/v1/builds/{change['current_build']}")
+    assert change["phase"] == "building" and change["id"] in build["ahead"]
+    until(lambda: f"==> build {build['id']}," in gate.cli("logs", change["id"]).stderr)

@@ -57,7 +57,7 @@ async def _of_change(client: Client, change: int, shard: int | None, follow: boo
     shown: set[int] = set()
     while True:
         story = await client.get(f"/v1/changes/{change}/story")
-        view, build = story["change"], _most_telling(story)
+        view, build = story["change"], await _most_telling(client, story)
         if build and build["id"] not in shown:
             shown.add(build["id"])
             async for piece in _of_build(client, build, shard, follow):
@@ -74,9 +74,11 @@ async def _of_change(client: Client, change: int, shard: int | None, follow: boo
         say(standing(view), err=True)
 
 
-def _most_telling(story: dict[str, Any]) -> Build | None:
-    view = story["change"]
-    started: dict[int, Build] = {build["id"]: build for build in story["builds"] if build["shards"]}
+async def _most_telling(client: Client, story: dict[str, Any]) -> Build | None:
+    view, builds = story["change"], story["builds"]
+    if view["current_build"] not in (None, *(build["id"] for build in builds)):
+        builds = [*builds, await client.get(f"/v1/builds/{view['current_build']}")]
+    started: dict[int, Build] = {build["id"]: build for build in builds if build["shards"]}
     if view["build"]:
         return started.get(view["build"])
     return started.get(view["current_build"]) or next(reversed(started.values()), None)

@@ -32,7 +32,8 @@ def describe_change(gate: Gate, change: Change, now: float) -> ChangeView:
         note=change.note,
     )
     if change.state == "queued":
-        ahead, build = gate.state.position(change), _current_build(gate, change)
+        ahead = gate.state.position(change)
+        build = _own_build(gate, change) or _carrier(gate, change, ahead)
         view.position, view.current_build = ahead + 1, build.id if build else None
         view.phase, view.waiting_for = _standing(gate, change, build, ahead)
         view.suspect = bool(evidence(gate, change))
@@ -45,7 +46,7 @@ def evidence(gate: Gate, change: Change) -> list[str]:
     return gate.policy.suspicion(change) if change.state == "queued" and gate.state.health != "red" else []
 
 
-def _current_build(gate: Gate, change: Change) -> Build | None:
+def _own_build(gate: Gate, change: Change) -> Build | None:
     state = gate.state
     counting = [
         build
@@ -57,6 +58,19 @@ def _current_build(gate: Gate, change: Change) -> Build | None:
     return max(counting, key=lambda build: (build.candidate, build.state != "failed", build.id), default=None)
 
 
+def _carrier(gate: Gate, change: Change, ahead: int) -> Build | None:
+    """In a short pool most changes get no build of their own, and land on the pass of one just behind."""
+    state, reach = gate.state, gate.planner.max_carry
+    for id in state.queue[ahead + 1 : ahead + reach]:
+        behind = state.changes[id]
+        if behind.builds and (build := _own_build(gate, behind)) and build.state != "failed":
+            top = state.candidates[build.candidate]
+            held = state.lineage(top, max(state.root.depth, top.depth - reach))
+            if any(each.change == change.id for each in held):
+                return build
+    return None
+
+
 def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tuple[Phase, str]:
     state = gate.state
     paused = None if change.urgent and gate.brakes.may_decide(urgent=True) else gate.brakes.reason
@@ -65,8 +79,9 @@ def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tu
     if build and build.live:
         lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]
         again = f" (build {lost[-1].id} was lost: {lost[-1].note})" if lost else ""
-        doing = "its build" if build.state == "running" else "workers for its build"
-        return "building", f"{doing} {build.id}{again}"
+        other = f"build {build.id} of change {build.change}, which holds it"
+        name = f"its build {build.id}" if build.change == change.id else other
+        return "building", f"{'' if build.state == 'running' else 'workers for '}{name}{again}"
     turn = f"the {ahead} changes ahead to end" if ahead > 1 else "the change ahead to end"
     if not ahead:
         turn = f"the pause to end: {paused}" if paused else ""

@@ -54,7 +54,7 @@ function summary(change, evidence) {
 }
 
 function history(change, builds, shown) {
-  if (!builds.length) return card("builds", "Builds", null, empty("It has had no build."));
+  if (!builds.length) return card("builds", "Builds", null, empty("It has had no build of its own."));
   const end = change.ended_at ?? now();
   const share = (at) => percent(Math.min(Math.max(at, change.approved_at), end) - change.approved_at, end - change.approved_at);
   const rows = builds.map((build) => {
