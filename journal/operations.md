@@ -40,8 +40,8 @@ Three launchers would mean that the tests start something other than what users 
 The deployment guide's blocks were run in three network namespaces, with only the directories, the origin and the job
 swapped, and with `--job-user` added. Every end-to-end test had passed, and the first build could not start: the store
 had made the parent of its directory private too, so the job's account could not reach its checkout. The tests had run
-everything as one account. The systemd units were only checked with `systemd-analyze verify`, and the alerts with
-`promtool`.
+everything as one account. The units pass `systemd-analyze verify`, and their command lines were run by hand, but never
+under systemd itself.
 
 Reading the runbook's rotation steps as an operator found another: the token files were split on white space, so a
 comment such as `# old` added the tokens `#` and `old`.
