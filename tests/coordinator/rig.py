@@ -27,7 +27,8 @@ from tollgate.coordinator.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.errors import Unavailable
 from tollgate.git.merger import Merger
-from tollgate.git.mirror import FENCE, PINS, Mirror, OriginDown
+from tollgate.git.mirror import FENCE, PINS, Mirror
+from tollgate.git.remote import OriginDown
 from tollgate.store.connect import open_store
 from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.tasks import race
@@ -129,7 +130,7 @@ class WatchedMirror(Mirror):
     checkpoints: Checkpoints
 
     async def push(self, *arguments: str) -> None:
-        refspecs = " " + " ".join(arguments[arguments.index("origin") :])
+        refspecs = " ".join(each for each in arguments if not each.startswith("--"))
         marks = {"check": ["/check/"], "main": [f":{self.branch}"], "unpin": [FENCE, PINS]}
         marks |= {"fence": [FENCE], "pin": [PINS]}
         kind = next(kind for kind, each in marks.items() if all(mark in refspecs for mark in each))

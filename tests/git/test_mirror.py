@@ -5,12 +5,12 @@ import shutil
 
 import pytest
 
-from tests.git.rig import damage, full_disk
+from tests.git.rig import damage, full_disk, run_git
 from tollgate.errors import Conflict, TollgateError
 from tollgate.git import upkeep
 from tollgate.git.command import GitFailed, summarize
 from tollgate.git.inspection import Inspected
-from tollgate.git.mirror import OriginDown
+from tollgate.git.remote import OriginDown
 from tollgate.local.ports import reserve_ports
 
 
@@ -109,6 +109,39 @@ async def test_a_missing_branch_is_named(leaders):
         await (await leaders.standby(branch="trunk")).mirror.refresh()
 
 
+async def test_a_shallow_origin_is_named(host, leaders, tmp_path):
+    host.set_main(host.change("a"))
+    run_git(tmp_path, "clone", "--bare", "--depth=1", f"file://{host.path}", "shallow.git")
+    leader = await leaders.standby(url=str(tmp_path / "shallow.git"))
+    with pytest.raises(OriginDown, match="shallow clone"):
+        await leader.mirror.refresh()
+    run_git(tmp_path / "shallow.git", "fetch", "--unshallow")
+    assert (await leader.mirror.refresh()).commit == host.main
+
+
+async def test_a_sha256_origin_is_named(leaders, tmp_path):
+    run_git(tmp_path, "init", "--object-format=sha256", "--initial-branch=main", "other")
+    run_git(tmp_path / "other", "commit", "--allow-empty", "-m", "First")
+    with pytest.raises(OriginDown, match="needs SHA-1"):
+        await (await leaders.standby(url=str(tmp_path / "other"))).mirror.refresh()
+
+
+@pytest.mark.parametrize("setting", ["url = nowhere", "pushurl = nowhere", "mirror = true"])
+async def test_the_accounts_own_remote_is_not_ours(host, leaders, tmp_path, monkeypatch, setting):
+    (tmp_path / "gitconfig").write_text(f'[remote "origin"]\n{setting}\n')
+    monkeypatch.setenv("GIT_CONFIG_GLOBAL", str(tmp_path / "gitconfig"))
+    assert (await (await leaders.next()).land(host.change("a"))).commit == host.main
+
+
+async def test_what_git_finds_last_in_a_pack_is_refused_every_time(host, leader):
+    # The new tree then comes as a delta, which git reads only after the file that it names.
+    host.set_main(host.commit(host.first, {f"file-{number}": "x" for number in range(50)}))
+    commit = host.commit(host.main, {".gitmodules": '[submodule "../x"]\npath = x\nurl = ./x\n'})
+    for _ in range(2):
+        [error] = await inspect(leader, commit)
+        assert "disallowed submodule name" in str(error)
+
+
 async def test_a_password_reaches_no_error_and_no_file(leaders):
     leader = await leaders.standby(url=f"http://gate:s3cret@127.0.0.1:{reserve_ports()}/repo.git")
     with pytest.raises(OriginDown) as caught:
@@ -167,7 +200,7 @@ async def test_a_full_disk_blames_no_commit_and_leaves_nothing_behind(host, lead
     commit = host.commit(host.first, {"large": os.urandom(2**20).hex()})
     with full_disk(), pytest.raises(OriginDown):
         await leader.mirror.inspect([commit], main)
-    assert not list(leader.folder.glob("fetched.git/objects/pack/tmp_*"))
+    assert not list(leader.folder.rglob("tmp*"))
     assert (await leader.land(commit)).commit == host.main
 
 

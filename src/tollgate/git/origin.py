@@ -19,8 +19,9 @@ from tollgate.errors import TollgateError, Unavailable
 from tollgate.git import history
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge, write_squash
-from tollgate.git.mirror import FENCE, Main, Mirror, OriginDown
+from tollgate.git.mirror import FENCE, Main, Mirror
 from tollgate.git.pins import Edits, Pin, Pins
+from tollgate.git.remote import OriginDown
 
 __all__ = [
     "Fence",
@@ -319,7 +320,7 @@ class Origin:
     async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
         conditions = [f"--force-with-lease={ref}:{expected}" for ref, expected in (leases or {}).items()]
         try:
-            await self._mirror.push("--atomic", *conditions, "origin", *refspecs)
+            await self._mirror.push("--atomic", *conditions, *refspecs)
         except GitFailed as error:
             raise _explain(error) from None
         self._mirror.note_push(refspecs)
