@@ -145,11 +145,6 @@ LISTED = {
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
     ],
     "coordinator/snapshots.py": [
-        (
-            "a snapshot is not ahead of the record",
-            "encode(state)\n        await engine.stored()",
-            "encode(state)",
-        ),
         ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
         ("a gap in the record is refused", "index != state.index + 1", "False"),
     ],

@@ -3,7 +3,7 @@
 import hashlib
 import zlib
 from collections.abc import Iterable, Sequence
-from itertools import groupby
+from itertools import pairwise
 from typing import Any, Self, TypeVar
 
 import msgspec
@@ -34,16 +34,17 @@ class BuildRow(Struct, frozen=True):
     @classmethod
     def of(cls, state: State, build: Build) -> Self:
         candidate = state.candidates[build.candidate]
-        groups = groupby(enumerate(state.members(build)[:-1]), key=lambda pair: pair[1] - pair[0])
-        runs = ((run[0][1], run[-1][1]) for run in (list(group) for _, group in groups))
-        return cls(build, candidate.tree, candidate.conflicts, tuple(runs))
+        ahead = state.members(build)[:-1]
+        gaps = [id for last, first in pairwise(ahead) if first != last + 1 for id in (last, first)]
+        ends = [*ahead[:1], *gaps, *ahead[-1:]]
+        return cls(build, candidate.tree, candidate.conflicts, tuple(zip(ends[::2], ends[1::2], strict=True)))
 
     @property
     def ahead(self) -> list[int]:
         return [id for first, last in self.ahead_runs for id in range(first, last + 1)]
 
 
-Stored = TypeVar("Stored", ChangeRow, BuildRow, State)
+Stored = TypeVar("Stored", ChangeRow, BuildRow)
 
 
 def pack(value: ChangeRow | BuildRow) -> bytes:

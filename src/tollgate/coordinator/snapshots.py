@@ -1,15 +1,18 @@
 """Loads the state for a new leader, and keeps that quick: archive, snapshot, trim."""
 
 import asyncio
+import io
 import itertools
+import math
 import time
 import zlib
+from collections.abc import Iterator
 
 import msgspec
 import structlog
 
 from tollgate.config import Retention
-from tollgate.coordinator.archive import Archive, build_rows, change_rows, require_format, unpack
+from tollgate.coordinator.archive import Archive, build_rows, change_rows, require_format
 from tollgate.coordinator.engine import Engine
 from tollgate.core.apply import apply
 from tollgate.core.records import Elected, record_decoder
@@ -22,14 +25,38 @@ log = structlog.get_logger()
 PAGE = 5000
 CHECK_SECONDS = 1.0
 RECORDS_BETWEEN_SNAPSHOTS = 5000
-CHANGES_PER_BATCH = 5000
+CHANGES_PER_BATCH = 500
 SLICE_SECONDS = 0.01
+# A snapshot is lines of JSON, each a `State`. The later ones hold only so many entries of one of these.
+TABLES, ENTRIES_PER_LINE = ("changes", "candidates", "builds"), 2000
 
 
-async def load_state(store: Store) -> State:
-    snapshot = await store.load_snapshot()
-    state = unpack(snapshot, State) if snapshot else State()
-    while page := await store.read(state.index, PAGE):
+def snapshot_lines(state: State) -> Iterator[bytes]:
+    yield msgspec.json.encode(msgspec.structs.replace(state, **{table: {} for table in TABLES}))
+    for table in TABLES:
+        entries = iter(getattr(state, table).items())
+        while part := dict(itertools.islice(entries, ENTRIES_PER_LINE)):
+            yield msgspec.json.encode({table: part})
+
+
+async def _load_snapshot(store: Store) -> State:
+    if not (snapshot := await store.load_snapshot()):
+        return State()
+    lines = io.BytesIO(await asyncio.to_thread(zlib.decompress, snapshot))
+    state = msgspec.json.decode(next(lines), type=State)
+    require_format(state.format)
+    for line in lines:
+        part = msgspec.json.decode(line, type=State)
+        for table in TABLES:
+            getattr(state, table).update(getattr(part, table))
+        await asyncio.sleep(0)
+    return state
+
+
+async def load_state(store: Store, through: float = math.inf) -> State:
+    """Reads on until it has the record `through`, or the last."""
+    state = await _load_snapshot(store)
+    while state.index < through and (page := await store.read(state.index, PAGE)):
         for index, data in page:
             if index != state.index + 1:
                 raise TollgateError(
@@ -61,22 +88,28 @@ class Snapshots:
                     log.warning("can't save a snapshot", error=str(error))
 
     async def save(self) -> int:
-        engine, state = self._engine, self._engine.state
-        await self._archive_ended()
-        index, data = state.index, msgspec.json.encode(state)
+        engine = self._engine
+        while await self._archive_ended():
+            pass
         await engine.stored()
-        await self._store.save_snapshot(self._term, await asyncio.to_thread(zlib.compress, data, 1))
+        # Not the live state: it would have to stand still, and the loop with it, until all was encoded.
+        state = await load_state(self._store, through=engine.stored_index)
+        index, packer, packed = state.index, zlib.compressobj(1), []
+        for line in snapshot_lines(state):
+            packed.append(await asyncio.to_thread(packer.compress, line + b"\n"))
+        await self._store.save_snapshot(self._term, b"".join([*packed, packer.flush()]))
         if (through := index - self._retention.records) > 0:
             await self._store.trim(self._term, through)
         if (below := state.next_build - self._retention.builds) > 0:
             await self._archive.forget_builds(self._term, below)
         return index
 
-    async def _archive_ended(self) -> None:
+    async def _archive_ended(self) -> bool:
+        """Archives one batch. Returns whether there may be another."""
         engine, state = self._engine, self._engine.state
         batch = engine.gate.archivable(CHANGES_PER_BATCH)
         if not (batch.changes or batch.builds):
-            return
+            return False
         # A row must not tell of an ending that a crash could still undo.
         await engine.stored()
         rows: dict[str, bytes] = {}
@@ -92,3 +125,4 @@ class Snapshots:
         await self._store.put(self._term, rows)
         engine.gate.archived(batch)
         engine.step()
+        return len(batch.changes) == CHANGES_PER_BATCH and batch.changes[0] not in state.changes

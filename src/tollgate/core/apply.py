@@ -197,6 +197,7 @@ def _main_passed(state: State, build: Build) -> None:
 
 def _new_root(state: State, id: int, tree: str | None, why: str) -> None:
     _void(state, [state.root_id], why)
+    _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
     state.root_id, state.next_candidate = id, id + 1
     state.main_passed, state.main_failures, state.blame_from = False, 0, state.index
@@ -207,6 +208,7 @@ def _extend(state: State, record: r.Extended) -> None:
     state.candidates[id] = Candidate(id=id, parent=parent.id, change=record.change, depth=parent.depth + 1)
     state.candidates[id].broken = "parent" if record.lacks_parent else None
     parent.children[record.change] = id
+    parent.branches += 1
     state.changes[record.change].candidates.append(id)
     state.next_candidate = id + 1
 
@@ -257,38 +259,38 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
 
 
 def _evict(state: State, record: r.Archived) -> None:
-    for id in record.builds:
-        del state.builds[id]
+    tips = [state.builds.pop(id).candidate for id in record.builds]
     for id in record.changes:
         change = state.changes.pop(id)
+        tips += change.candidates
         for key in (change.key, *change.other_keys):
             state.keys.pop(key, None)
     state.root.builds = [id for id in state.root.builds if id in state.builds]
-    kept = _still_built_on(state)
-    for candidate in [each for each in state.candidates.values() if each.void and each.id not in kept]:
-        del state.candidates[candidate.id]
-        parent = state.candidates.get(candidate.parent or 0)
-        if parent and parent.children.get(candidate.change or 0) == candidate.id:
-            del parent.children[candidate.change or 0]
-    for tree in state.attempts.keys() - {each.tree for each in state.candidates.values()}:
+    _trim_trunk(state)
+    for id in tips:
+        _prune(state, state.candidates.get(id))
+    trees = {state.root.tree, *(state.candidates[build.candidate].tree for build in state.builds.values())}
+    for tree in state.attempts.keys() - trees:
         del state.attempts[tree]
 
 
-def _still_built_on(state: State) -> set[int]:
-    """The void candidates, and some others, that lie between a build in the state and its base."""
-    # A candidate that is not void hangs from the root, so one walk from there serves all such builds.
-    oldest_base, walks = state.root.depth, []
-    for build in state.builds.values():
-        if state.candidates[build.candidate].void:
-            walks.append((build.base_depth, build.candidate))
-        elif build.base_depth < oldest_base:
-            oldest_base = build.base_depth
-    kept: set[int] = set()
-    # Oldest base first, so that a walk can stop at the first candidate that is already kept.
-    for base_depth, id in sorted([*walks, (oldest_base, state.root_id)]):
-        while id not in kept:
-            kept.add(id)
-            candidate = state.candidates[id]
-            if candidate.depth > base_depth and candidate.parent is not None:
-                id = candidate.parent
-    return kept
+def _trim_trunk(state: State) -> None:
+    """Drops the candidates that landed before the base of every build in the state."""
+    oldest_base = min([build.base_depth for build in state.builds.values()], default=state.root.depth)
+    candidate = state.root
+    while parent := state.candidates.get(candidate.parent or 0):
+        if parent.depth < oldest_base:
+            del state.candidates[parent.id]
+        candidate = parent
+
+
+def _prune(state: State, candidate: Candidate | None) -> None:
+    """Drops a void candidate that nothing stands on, and so on towards the root."""
+    while candidate and candidate.void and not candidate.branches and not state.builds_of(candidate):
+        del state.candidates[candidate.id]
+        parent = state.candidates.get(candidate.parent or 0)
+        if parent:
+            parent.branches -= 1
+            if parent.children.get(candidate.change or 0) == candidate.id:
+                del parent.children[candidate.change or 0]
+        candidate = parent

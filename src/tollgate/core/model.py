@@ -73,6 +73,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     void: str = ""
     # By change id.
     children: dict[int, int] = field(default_factory=dict)
+    # How many in the state have it as their parent. A void child may have lost its place in `children`.
+    branches: int = 0
     builds: list[int] = field(default_factory=list)
 
 

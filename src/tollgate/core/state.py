@@ -99,8 +99,13 @@ class State(Struct, kw_only=True):
 
     def members(self, build: Build) -> list[int]:
         """The changes that a build adds to its base, in order. The last is its own."""
-        lineage = self.lineage(self.candidates[build.candidate], build.base_depth)
-        return [candidate.change for candidate in lineage if candidate.change is not None][::-1]
+        candidates, found = self.candidates, []
+        candidate = candidates[build.candidate]
+        # Not through `lineage`: archiving calls this for every build, and this is twice as fast.
+        for _ in range(candidate.depth - build.base_depth):
+            found.append(candidate.change or 0)
+            candidate = candidates[candidate.parent or 0]
+        return found[::-1]
 
     def subtree(self, candidate: Candidate) -> Iterator[Candidate]:
         """`candidate` and all on top of it, parents first, but for branches that are already void."""

@@ -33,7 +33,7 @@ from tollgate.policy.base import MakePolicy
 from tollgate.policy.registry import POLICIES
 
 REPLICAS = 3
-RECORDS_BETWEEN_ARCHIVES = 20_000
+RECORDS_BETWEEN_ARCHIVES, CHANGES_PER_ARCHIVE = 10_000, 500
 # A run is given up after so many run lengths with no event and no verdict.
 PATIENCE_RUNS = 100
 
@@ -175,7 +175,7 @@ class Simulation:
             self._wake_at = ready.wake_at
         if self._wake_at > self.now and gate.state.index - self._archived_at > RECORDS_BETWEEN_ARCHIVES:
             self._archived_at = gate.state.index
-            gate.archived(gate.archivable(RECORDS_BETWEEN_ARCHIVES))
+            gate.archived(gate.archivable(CHANGES_PER_ARCHIVE))
 
     def _note(self, record: r.Record) -> None:
         self.on_record(record)
