@@ -26,8 +26,8 @@ def cancelled_chain_builds(play: Play, since: float, why: str = "") -> int:
 
 
 @pytest.fixture(autouse=True)
-def _recall_in_many_passes(monkeypatch):
-    monkeypatch.setattr(policy, "RECALLED_PER_PASS", 50)
+def _recall_in_many_steps(monkeypatch):
+    monkeypatch.setattr(policy, "RECALLED_PER_STEP", 50)
 
 
 def test_a_new_leader_cancels_no_more_than_the_old_one_would_have():
@@ -55,7 +55,7 @@ def test_a_promotion_loses_neither_suspects_nor_conflicts():
 
 
 def test_what_happens_during_the_recall_is_heard_once(monkeypatch):
-    monkeypatch.setattr(policy, "RECALLED_PER_PASS", 10)
+    monkeypatch.setattr(policy, "RECALLED_PER_STEP", 10)
     kill = Fault(at=2 * RUN, kind="kill", target="leader", seconds=1)
     play = long_queue(kill, Withdraw(at=2.04 * RUN, id="c500")).until(2.3)
     play.sim.gate.step(play.sim.now)

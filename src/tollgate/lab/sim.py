@@ -52,6 +52,8 @@ class Delays(NamedTuple):
     push: float = 0.0
     # The least time from one of the gate's steps to the next.
     step: float = 0.0
+    # To read main from the origin, which every failing verdict waits for.
+    read: float = 0.0
 
 
 def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool = False) -> Config:
@@ -201,6 +203,8 @@ class Simulation:
                 )
             case Push():
                 self._push(effect.landing)
+            case ReadMain() if self._delays.read:
+                self._at(self.now + self._delays.read, partial(self._tell, self._read_main))
             case ReadMain():
                 self._read_main()
 

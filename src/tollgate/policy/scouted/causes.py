@@ -52,6 +52,17 @@ class Clue(NamedTuple):
     failure: int
 
 
+def _fold(clues: list[Clue], members: int, owners: int) -> list[Clue]:
+    """One clue for all those that hold the same of `members`, as the builds behind one in a chain do."""
+    folded: dict[int, Clue] = {}
+    for clue in clues:
+        if clue.members & owners:
+            held = clue.members & members
+            _, factor, failure = folded.get(held, (held, 1.0, 0))
+            folded[held] = Clue(held, factor * clue.factor, failure | clue.failure)
+    return list(folded.values())
+
+
 class CauseFinder:
     def __init__(self, evidence: Evidence, rates: Rates, run: float, now: float, main_passed: bool) -> None:
         self.evidence, self.rates, self.run, self.now = evidence, rates, run, now
@@ -115,6 +126,8 @@ class CauseFinder:
             bears_on_main = not failure.main_cleared and self._same_main(failure, trial.started)
             if not (bears_on_main or trial.members & failure.owners):
                 continue
+            if trial.build not in self.evidence.trials:
+                continue  # It was tidied away, and its bits may be out of date.
             survived = trial.survived(shard, now)
             if trial.members & failure.culprit and survived < math.inf:
                 kept += [trial] if trial.running(shard) else []
@@ -137,9 +150,7 @@ class CauseFinder:
         # A build that holds all of `members` below some bit holds every cause of the owners below it.
         whole: list[tuple[int, Clue]] = []
         partial: dict[int, list[Clue]] = {}
-        for clue in clues:
-            if not clue.members & owners:
-                continue
+        for clue in _fold(clues, members, owners):
             missing = members & ~clue.members
             cut = lowest(missing) if missing else members.bit_length()
             whole.append((cut, clue))

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
+from tollgate.core.state import State
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence, bits
 from tollgate.policy.scouted.exposure import Exposure
@@ -50,6 +51,19 @@ class Chain:
     # The changes past the last open link that nothing is testing, in order.
     unscouted: list[Change] = field(default_factory=list)
 
+    def refresh(self, state: State, evidence: Evidence) -> None:
+        """Leaves out what has landed, ended or met a conflict since it was laid."""
+        root = state.root
+        self.links = [
+            link
+            for link in self.links
+            if not (link.candidate.void or link.candidate is root)
+            and (link.suspect or not link.candidate.broken)
+        ]
+        self.doubtful = {id: chance for id, chance in self.doubtful.items() if evidence.is_queued(id)}
+        if self.base.void:
+            self.base, self.base_members = root, evidence.merged
+
 
 @dataclass(slots=True)
 class Outlook:
@@ -75,7 +89,7 @@ class Outlook:
         rivals = {rival for id in guesses for rival in self.blame.rivals(id - evidence.offset)}
         break_rate, hidden = self.rates.break_rate, self.exposure.hidden
         charged, conflicts = self.blame.charges, evidence.conflicts
-        unseen_bits = set(bits(self.exposure.unseen))
+        unseen_bits = set(bits(self.exposure.unseen | evidence.queued & ~self.exposure.known))
         # Scouts go ahead of the window, so that changes enter it with their evidence.
         for position, id in enumerate(state.queue[: 2 * self.window]):
             change, owner = state.changes[id], id - evidence.offset

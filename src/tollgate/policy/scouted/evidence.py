@@ -5,11 +5,11 @@ the queue, so that sets stay as short as the queue.
 """
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import takewhile
+from itertools import islice
 from typing import NamedTuple
 
 from tollgate.core.model import ShardResult
@@ -159,11 +159,18 @@ class Evidence:
             mates |= self._in_project.get(project, 0)
         return peers, peers & mates
 
+    def projects(self, change: int) -> list[int]:
+        """For each project of a queued change, the changes in it that came earlier."""
+        earlier = self.bit(change) - 1
+        return [self._in_project[project] & earlier for project in self._arrivals[change][1]]
+
     def trials_since(self, failure: Failure) -> list[Trial]:
         """Those that `failure` has not been shown yet."""
-        fresh = list(takewhile(lambda trial: trial.serial > failure.seen, reversed(self.trials.values())))
+        # No more than these can be new. Some of the new ones may be gone.
+        fresh = list(islice(reversed(self.trials.values()), self._serial - failure.seen))[::-1]
+        first = bisect_right(fresh, failure.seen, key=lambda trial: trial.serial)
         failure.seen = self._serial
-        return [trial for trial in reversed(fresh) if trial is not failure.trial]
+        return [trial for trial in fresh[first:] if trial is not failure.trial]
 
     def approved(self, change: int, projects: frozenset[str], oldest: int | None = None) -> None:
         """`oldest`: the oldest change that was queued when it came, if that was not just now."""
@@ -244,9 +251,7 @@ class Evidence:
         self._in_project = {name: rest for name, all_ in self._in_project.items() if (rest := all_ >> shift)}
         self._arrivals = {change: facts for change, facts in self._arrivals.items() if change >= self.offset}
         failures = self.all_failures()
-        # A failure may still watch a trial that was dropped above.
         for failure in failures:
-            failure.watch = deque(trial for trial in failure.watch if trial.build in self.trials)
             failure.shift(shift)
         for trial in {*self.trials.values(), *(failure.trial for failure in failures)}:
             trial.members >>= shift

@@ -13,11 +13,13 @@ class Exposure:
     unseen: int
     # By bit, for the others: the chance that a defect of theirs would still be hidden. Absent: none.
     hidden: dict[int, float]
+    # The changes that were queued when it was measured. Any that came later are unseen too.
+    known: int
 
 
 def measure_exposure(evidence: Evidence, spoilers: dict[int, int], hiding: Hiding, now: float) -> Exposure:
     """`spoilers`: by shard, the changes known to fail there. That shard says little of their company."""
-    exposure, spoilt = Exposure(0, {}), 0
+    exposure, spoilt = Exposure(0, {}, evidence.queued), 0
     for members in spoilers.values():
         spoilt |= members
 

@@ -141,12 +141,11 @@ class Observer:
         """It is taken to conflict with those ahead that touch the same files, or else with main."""
         state, evidence = self._state, self.evidence
         # It may be void by now, on an older main whose candidates are partly archived.
-        ahead, above = [], candidate
-        while (parent := state.candidates.get(above.parent or 0)) and evidence.is_queued(parent.change or 0):
-            ahead.append(parent.change or 0)
+        paths, rivals, above = set(candidate.conflicts), [], candidate
+        while (parent := state.candidates.get(above.parent or 0)) and parent.change in state.changes:
+            if not paths.isdisjoint(state.changes[parent.change].paths) and evidence.is_queued(parent.change):
+                rivals.append(parent.change)
             above = parent
-        paths = set(candidate.conflicts)
-        rivals = [id for id in ahead if id in state.changes and paths.intersection(state.changes[id].paths)]
         if candidate.change is not None and evidence.is_queued(candidate.change):
             evidence.conflicts[candidate.change] = sum(map(evidence.bit, rivals))
 

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from itertools import islice
 
 import msgspec
@@ -32,8 +33,10 @@ MIN_PAUSE_SECONDS = 0.05
 FLUSH, CATCH_UP = 0.05, 0.1
 # The share of the pool that other futures leave free.
 HEDGE_RESERVE = 0.1
-# A new policy takes in so many changes, builds or records in one pass.
-RECALLED_PER_PASS = 1000
+# A pass goes on in the gate's next step once it has looked at so many changes or builds in this one.
+WORK_PER_STEP = 5000
+# In one step, a new policy takes in so many changes or builds, or ten times as many records.
+RECALLED_PER_STEP = 1000
 _ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
 
 
@@ -56,7 +59,10 @@ class Scouted:
         self._cause = "the gate planned afresh"
         self._planned_at: float | None = None
         self._began_at, self._built_at = math.inf, 0.0
-        self._news = self._unfinished = True
+        self._news = True
+        # The pass under way, and whether it ran out of records to write, so that another must follow.
+        self._stages: Iterator[int] | None = None
+        self._cut_short = False
         self._catch_up()
 
     @property
@@ -81,11 +87,11 @@ class Scouted:
             self._backlog.append(record)
 
     def _catch_up(self) -> bool:
-        """Whether the evidence was up to date. If not, it takes a pass's worth of it in."""
+        """Whether the evidence was up to date. If not, it takes a step's worth of it in."""
         if self._backlog is None:
             return True
-        if sum(1 for _ in islice(self._observer.recall, RECALLED_PER_PASS)) < RECALLED_PER_PASS:
-            for _ in range(min(len(self._backlog), 10 * RECALLED_PER_PASS)):
+        if sum(1 for _ in islice(self._observer.recall, RECALLED_PER_STEP)) < RECALLED_PER_STEP:
+            for _ in range(min(len(self._backlog), 10 * RECALLED_PER_STEP)):
                 self._take_in(self._backlog.popleft())
             self._backlog = self._backlog or None
         return False
@@ -108,15 +114,23 @@ class Scouted:
         # The margin keeps a wake-up that rounding made a hair early from being lost.
         due = not 0 <= since < 0.99 * pause or (self._news and len(state.queue) <= SHORT_QUEUE)
         land_front(planner)
-        if due or self._unfinished:
-            if not (self._catch_up() and self._weigh(now, run)):
-                self._unfinished = True
-                return now
-            self._count_exposure(min(max(since, 0), pause * 2), run)
-            self._replan(planner, run)
-            self._planned_at, self._news, self._unfinished, since = now, False, planner.spent, 0
+        if self._stages is None and (due or self._cut_short):
+            self._stages = self._pass(planner, run, min(max(since, 0), pause * 2))
+            self._planned_at, self._news, self._cut_short, since = now, False, False, 0
+        self._proceed(planner)
         self._reject_head(planner)
-        return now + pause - since if state.queue and (state.live_builds or self._news) else None
+        if self._stages or self._cut_short:
+            return now
+        wake_at = now + max(0.0, pause - since)
+        return wake_at if state.queue and (state.live_builds or self._news) else None
+
+    def _proceed(self, planner: Planner) -> None:
+        work = 0
+        while self._stages and work < WORK_PER_STEP:
+            if (done := next(self._stages, None)) is None:
+                self._stages = None
+            work += done or 0
+            self._cut_short |= planner.spent
 
     def _run_seconds(self, now: float) -> float:
         """Until a build has passed, the oldest running one is taken to be half done."""
@@ -131,40 +145,58 @@ class Scouted:
             running = sum(trial.live for trial in self.evidence.trials.values())
             self.rates.flakes.add(0, FLAKE_HORIZON, weight=running * seconds / run)
 
-    def _weigh(self, now: float, run: float) -> bool:
-        """Brings blame up to date. False: that takes another pass."""
-        if not self._unfinished and (shift := self._observer.tidy()):
-            self.blame.shift(shift)
-        # Results that came during a failover may still be on their way. Until then silence proves nothing.
-        self._began_at = min(now, self._began_at)
-        heard = now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)
-        return self.blame.update(self.evidence, self.rates, run, heard, self._state.main_passed)
-
-    def _replan(self, planner: Planner, run: float) -> None:
-        evidence, rates, blame, now = self.evidence, self.rates, self.blame, planner.now
+    def _pass(self, planner: Planner, run: float, seconds_since_last: float) -> Iterator[int]:
+        """Yields the work of each stage. The state may have moved on after any of them."""
+        state, evidence, rates, blame = self._state, self.evidence, self.rates, self.blame
+        while not self._catch_up():
+            yield WORK_PER_STEP
+        if shift := self._observer.tidy():
+            blame.shift(shift)
+        yield len(evidence.trials) // 4
+        while not blame.update(evidence, rates, run, self._heard(planner.now, run), state.main_passed):
+            yield WORK_PER_STEP
+        yield len(blame.charges)
+        self._count_exposure(seconds_since_last, run)
         spoilers = blame.spoilers(id - evidence.offset for id in self._suspects)
-        exposure = measure_exposure(evidence, spoilers, Hiding(rates, run), now)
+        exposure = measure_exposure(evidence, spoilers, Hiding(rates, run), planner.now)
+        yield len(evidence.trials) // 2
         outlook = Outlook(planner, evidence, blame, exposure, rates, self.window, self._suspects)
-        chain = outlook.lay()
+        futures = [chain := outlook.lay()]
         self._hedged = choose_hedges(outlook, chain, self._hedged, run)
-        hedges = [outlook.lay(guesses) for guesses in self._hedged]
-        self._cut(planner, chain, hedges)
+        yield len(state.queue)
+        for guesses in self._hedged:
+            futures.append(outlook.lay(guesses))
+            yield len(futures[-1].links)
+        self._cut(planner, chain, futures[1:])
         self._suspects = chain.suspects
+        yield len(state.live_builds) // 2
+        yield from self._staff(planner, futures, run)
+        chain.refresh(state, evidence)
+        self.scouts.send(planner, chain, blame, run)
+
+    def _heard(self, now: float, run: float) -> float:
+        """Results from during a failover may still be on their way. Until then silence proves nothing."""
+        self._began_at = min(now, self._began_at)
+        return now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)
+
+    def _staff(self, planner: Planner, futures: list[Chain], run: float) -> Iterator[int]:
+        state, evidence, rates = self._state, self.evidence, self.rates
         self._verdicts = {
             link.candidate.id: build
-            for future in (chain, *hedges)
+            for future in futures
             for link in future.links
-            if link.suspect and (build := deciding_build(planner, link, evidence, blame, rates))
+            if link.suspect and (build := deciding_build(planner, link, evidence, self.blame, rates))
         }
-        flush = abs(now - self._built_at) >= FLUSH * run
-        reserve, first_build = self.scouts.reserve(planner, chain), self._state.next_build
+        flush = abs(planner.now - self._built_at) >= FLUSH * run
+        reserve, first_build = self.scouts.reserve(planner, futures[0]), state.next_build
         causes = (self._cause, *(f"change {min(ids)} may fail" for ids in self._hedged))
-        for future, cause in zip((chain, *hedges), causes, strict=True):
+        for future, cause in zip(futures, causes, strict=True):
+            future.refresh(state, evidence)
             Staffing(planner, rates, future.links, reserve, flush).staff(self._verdicts, cause)
             reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
-        if self._state.next_build != first_build:
-            self._built_at = now
-        self.scouts.send(planner, chain, blame, run)
+            if state.next_build != first_build:
+                self._built_at = planner.now
+            yield len(future.links)
 
     def _cut(self, planner: Planner, chain: Chain, hedges: list[Chain]) -> None:
         """Cancels what was built on futures that are no longer likely."""

@@ -5,14 +5,13 @@ solid part of the chain, and add the queued changes in their members' projects, 
 """
 
 from collections.abc import Sequence
-from itertools import islice
 from typing import NamedTuple
 
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.chain import Chain
-from tollgate.policy.scouted.evidence import Evidence, bits
+from tollgate.policy.scouted.evidence import Evidence, highest
 from tollgate.policy.scouted.pools import design
 from tollgate.policy.scouted.rates import Rates
 
@@ -21,7 +20,8 @@ GATHER, BLOCK = 0.08, 28
 # How many bare pools a change joins, and how many with company. Without the names of failed tests it
 # takes more to tell two defects apart.
 NAMED, UNNAMED = (2, 2), (3, 3)
-# Of the changes in a subject's projects, only so many of the latest go with it.
+# So many of the changes in a subject's project go with it. In a more crowded project each is less likely
+# to be its partner, and still costs a merge, so ever fewer of the latest go.
 MAX_MATES = 24
 MAX_PROBES = 3
 # The share of a run for which a scout is worth starting again.
@@ -141,8 +141,10 @@ class Scouts:
         for change in pool.subjects:
             wanted |= evidence.bit(change.id) & allowed
             if pool.company and evidence.bit(change.id) & allowed:
-                mates = evidence.neighbours(change.id - evidence.offset)[1] & allowed & ~shunned
-                wanted |= sum(1 << mate for mate in islice(bits(mates), MAX_MATES))
+                for project in evidence.projects(change.id):
+                    mates = project & allowed & ~shunned
+                    crowd = mates.bit_count()
+                    wanted |= mates if crowd <= MAX_MATES else highest(mates, MAX_MATES**2 // crowd)
         for change in map(state.changes.__getitem__, evidence.ids(wanted)):
             if change.needs:
                 wanted |= sum(evidence.bit(each.id) for each in state.with_parents(change)) & allowed
