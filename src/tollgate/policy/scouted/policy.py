@@ -118,7 +118,8 @@ class Scouted:
             self._stages = self._pass(planner, run, min(max(since, 0), pause * 2))
             self._planned_at, self._news, self._cut_short, since = now, False, False, 0
         self._proceed(planner)
-        self._reject_head(planner)
+        while self._reject_head(planner):
+            land_front(planner)
         if self._stages or self._cut_short:
             return now
         wake_at = now + max(0.0, pause - since)
@@ -214,12 +215,13 @@ class Scouted:
         if cancel_other_futures(planner, wanted, why) and surprise:
             self._window.shrink(planner.now, self._run_seconds(planner.now))
 
-    def _reject_head(self, planner: Planner) -> None:
+    def _reject_head(self, planner: Planner) -> bool:
         state = self._state
         head = state.child(state.root, state.queue[0]) if state.queue else None
         build = self._verdicts.get(head.id) if head else None
         if build and head and build in planner.failures(head) and not state.passed(head):
-            planner.reject(build)
+            return planner.reject(build)
+        return False
 
     def suspicion(self, change: Change) -> list[str]:
         chance = self._suspects.get(change.id)
