@@ -169,6 +169,7 @@ async def measure(folder, url, commits, options):
     leading, load = asyncio.create_task(leader.run()), Load(leader, commits)
     try:
         figures = {"fill": await timed(load.approve_many(options.queued))}
+        await mirror.tidy()
         figures |= await load.steady(options.rate, options.seconds)
         figures["storms"] = [await load.storm() for _ in range(STORMS)]
         figures["ack_alone"] = Spread.of([await timed(load.approve()) for _ in range(20)])

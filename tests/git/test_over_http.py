@@ -1,18 +1,22 @@
 """The origin server, and what only a network can do to a push."""
 
 import asyncio
+import base64
 import contextlib
 import os
 
 import aiohttp
+import psutil
 import pytest
+from aiohttp import web
 
 from tests.git.rig import approval
 from tollgate.config import Security
 from tollgate.errors import TollgateError
 from tollgate.git.origin import OriginDown, PushRefused
-from tollgate.git.server import serve_origin
-from tollgate.local.ports import reserve_ports
+from tollgate.git.server import _Server, serve_origin
+from tollgate.local.ports import reserve_ports, reserve_url
+from tollgate.net import serve
 
 
 @contextlib.asynccontextmanager
@@ -71,6 +75,29 @@ async def test_the_fence_tells_of_a_push_whose_reply_was_dropped(host, leaders, 
     assert (await leader.origin.land(leader.mark, "one", main.commit, steps))[0] == fence.commits
 
 
+async def test_a_password_reaches_the_host_and_no_command_line(host, leaders):
+    command_lines = []
+
+    @web.middleware
+    async def sign_in(request, handler):
+        for child in psutil.Process().children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                command_lines.append(" ".join(child.cmdline()))
+        if request.headers.get("Authorization") != "Basic " + base64.b64encode(b"gate:s3cret $@/%s").decode():
+            raise web.HTTPUnauthorized(headers={"WWW-Authenticate": 'Basic realm="origin"'})
+        return await handler(request)
+
+    server, app, url = _Server(host.path), web.Application(middlewares=[sign_in]), reserve_url()
+    app.add_routes([web.get("/info/refs", server.advertise), web.post("/{service}", server.exchange)])
+    async with serve(app, url, Security()):
+        leader = await leaders.next(url=url.replace("://", "://gate:s3cret%20$%40%2F%25s@"))
+        assert (await leader.land(host.change("a"))).commit == host.main
+        with pytest.raises(OriginDown, match="Authentication failed"):
+            await leaders.next(url=url.replace("://", "://gate:wrong@"))
+    assert any("remote-http" in line for line in command_lines)
+    assert not [line for line in command_lines if "s3cret" in line]
+
+
 async def test_a_silent_origin_is_given_up_on(leaders):
     accepted = []
     port = reserve_ports()
@@ -84,9 +111,11 @@ async def test_a_silent_origin_is_given_up_on(leaders):
 
 async def test_the_server_clears_locks_that_a_power_loss_left(host, leaders):
     (host.path / "refs/heads/main.lock").touch()
+    (host.path / "reftable").mkdir(exist_ok=True)
+    (host.path / "reftable/tables.list.lock").touch()
     async with serving(host) as url:
         main = await (await leaders.next(url=url)).land(host.change("a"))
-    assert host.main == main.commit
+    assert host.main == main.commit and not list(host.path.rglob("*.lock"))
 
 
 async def test_the_server_refuses_a_folder_that_is_no_repository(tmp_path):

@@ -24,7 +24,9 @@ from tollgate.views import ApprovalRequest
 
 BATCH = 500
 # A batch costs about as much as one approval. So once they overlap, batches begin this far apart.
-BATCH_SECONDS = 0.35
+BATCH_SECONDS = 0.45
+# But a batch this large has paid its way.
+WORTHWHILE = 50
 RUSH_SECONDS = 2.0
 MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
@@ -117,7 +119,7 @@ class Admission:
                 for applicant in batch:
                     applicant.obstacle = error
             self._to_admit.join(batch)
-            if began < self._rush_ends and len(batch) < BATCH // 10:
+            if began < self._rush_ends and len(batch) < WORTHWHILE:
                 await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
 
     async def _prefetch(self, batch: list[_Applicant]) -> None:

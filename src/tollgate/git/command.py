@@ -172,4 +172,5 @@ def write_loose(git_dir: Path, kind: str, text: str | bytes) -> str:
 
 def lock_files(git_dir: Path) -> list[Path]:
     """The locks that a killed git may leave behind."""
-    return [*git_dir.glob("*.lock"), *git_dir.glob("refs/**/*.lock"), *git_dir.glob("objects/info/**/*.lock")]
+    places = ("", "refs/**/", "reftable/", "objects/info/**/")
+    return [lock for place in places for lock in git_dir.glob(f"{place}*.lock")]

@@ -77,7 +77,7 @@ class Intake:
                 await race(self._remote.fetch(quarantine, *commits), _pack_arrives(quarantine))
                 for index in _indexes(quarantine):
                     pack = index.with_suffix(".pack")
-                    await git(quarantine, "index-pack", "--verify", "--strict", str(pack))
+                    await git(quarantine, "index-pack", "--verify", "--strict", "--threads=1", str(pack))
                     for file in (pack, index):
                         file.replace(fetched / "objects/pack" / file.name)
         except (GitFailed, OSError) as error:

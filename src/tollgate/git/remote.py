@@ -5,6 +5,7 @@ import shlex
 import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from urllib.parse import unquote
 
 from tollgate.config import Repo
 from tollgate.errors import Unavailable
@@ -35,6 +36,8 @@ PACKING = {"pack.threads": "1", "pack.window": "3", "pack.compression": "1"}
 # locks on the origin, or half of an atomic push.
 _DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack', *sys.argv[1:]])"
 _DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
+_WITH_PASSWORD = re.compile(r"(https?://)([^/:]*):([^/]*)@([^/]*)(.*)")
+_SIGN_IN = '!printf %s "$TOLLGATE_SIGN_IN" #'
 _LOCAL_TROUBLE = re.compile(
     r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
     r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
@@ -75,10 +78,24 @@ class Remote:
     async def _talk(
         self, git_dir: Path, command: Sequence[str], settings: Mapping[str, str], extra_seconds: float = 0
     ) -> bytes:
-        env = environment({**_SETTINGS, f"remote.{_NAME}.url": self._repo.url, **settings}, remote=True)
+        env = _environment(self._repo.url, settings)
         try:
             return await git(git_dir, *command, env=env, timeout=self._repo.timeout_seconds + extra_seconds)
         except GitFailed as error:
             if _LOCAL_TROUBLE.search(str(error)):
                 await self._upkeep.repair()
             raise
+
+
+def _environment(url: str, settings: Mapping[str, str]) -> dict[str, str]:
+    """A password goes apart, as git puts the URL on its helpers' command lines for any account to read."""
+    secret, sign_in = {}, {}
+    if parts := _WITH_PASSWORD.fullmatch(url):
+        scheme, user, password, host, path = parts.groups()
+        url = f"{scheme}{host}{path}"
+        secret = {
+            "TOLLGATE_SIGN_IN": unquote(f"username={user}\npassword={password}\n", errors="surrogateescape")
+        }
+        # The empty one sets the account's own helpers aside.
+        sign_in = {"credential.helper": "", f"credential.{scheme}{host}.helper": _SIGN_IN}
+    return environment({**_SETTINGS, f"remote.{_NAME}.url": url, **sign_in, **settings}, remote=True) | secret
