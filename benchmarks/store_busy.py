@@ -3,7 +3,7 @@
 2,000 records a second. Every 10 s, 15,000 archive rows, a snapshot of 40 MiB, a trim and a range delete.
 Meanwhile another process takes backups. A small quota makes etcd compact and defragment too.
 
-python -m benchmarks.store_busy --store etcd --quota-mib 900 --rows 1000000
+python -m benchmarks.store_busy --store etcd --quota-mib 600 --rows 1000000
 python -m benchmarks.store_busy --store sqlite --turn-ms 200 --readers 20
 """
 

@@ -38,6 +38,7 @@ async def test_look_ups_on_sqlite_do_not_make_a_renewal_wait_turn_by_turn(sqlite
         turns += 1
         time.sleep(0.02)  # noqa: ASYNC251
         await asyncio.sleep(0)
+    await calls
     assert turns < 200
 
 

@@ -1,4 +1,10 @@
-"""The store's checks for `tests.simulation.teeth`: each as its code, and what stands there without it."""
+"""The store's safety checks: each as its code, and what stands there without it.
+
+`python -m tests.store.teeth` removes each in turn, as `tests.simulation.teeth` does for the core.
+"""
+
+from tests.simulation import teeth
+from tests.simulation.safety_checks import Check
 
 LISTED = {
     "store/fenced.py": [
@@ -145,3 +151,8 @@ LISTED = {
         ("a faulty etcd is refused", "version < (3, 4, 20) or (3, 5, 0) <= version < (3, 5, 6)", "False"),
     ],
 }
+
+if __name__ == "__main__":
+    teeth.CHECKS = [Check(file, *check) for file, checks in LISTED.items() for check in checks]
+    teeth.SUITES["store"] = ["tests/store"]
+    teeth.main()
