@@ -40,20 +40,3 @@ async def test_look_ups_on_sqlite_do_not_make_a_renewal_wait_turn_by_turn(sqlite
         await asyncio.sleep(0)
     await calls
     assert turns < 200
-
-
-async def test_a_new_leader_has_time_to_decode_a_large_snapshot(sqlite, connect):
-    first, second, standby = [await connect(sqlite) for _ in range(3)]
-    await first.save_snapshot(term := await lead(first), bytes(40 * 2**20))
-    await first.resign(term)
-    await second.renew(term := await lead(second, "second"))
-
-    async def leader_after_silence():
-        await standby.leader()
-        await asyncio.sleep(2 * sqlite.cluster.lease_seconds)
-        return await standby.leader()
-
-    assert await leader_after_silence() == term
-    await second.append(term, 1, [b"elected"])
-    await second.renew(term)
-    assert await leader_after_silence() is None

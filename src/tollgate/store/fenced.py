@@ -25,15 +25,12 @@ from tollgate.store.interface import Deposed, StoreUnavailable, Term
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 
 ATTEMPTS = 5
-# A new leader can't renew while it decodes the snapshot. Until it appends, its lease is this much longer.
-LOADING_SECONDS_PER_CHUNK = 0.05
 
 
 class FencedStore:
     def __init__(self, backend: Backend, lease_seconds: float) -> None:
         self._backend = backend
         self._lease_seconds = lease_seconds
-        self._loading_seconds = 0.0
         self._identity: bytes | None = None
         self._lease_seen: tuple[bytes | None, float] = (None, 0.0)
         self._serial: bytes | None = None
@@ -50,9 +47,6 @@ class FencedStore:
             return None
         last = _term(rows[TERM])
         term = Term(max(last.epoch if last else 0, above_epoch) + 1, name, url)
-        [pointer] = await self._backend.get([SNAPSHOT])
-        chunks = decode(pointer, type=layout.Snapshot).chunks if pointer else 0
-        self._loading_seconds = LOADING_SECONDS_PER_CHUNK * chunks
         lease = self._new_lease()
         identity = rows[IDENTITY] or encode(layout.Identity(layout.VERSION, layout.nonce()))
         write = Write(expect=list(rows.items()), put=[_fence(term), (LEASE, lease), (IDENTITY, identity)])
@@ -69,7 +63,6 @@ class FencedStore:
         await self._commit(term, Write(put=[(TERM, ended)], delete=[(LEASE, just_after(LEASE))]))
 
     async def append(self, term: Term, first_index: int, records: Sequence[bytes]) -> None:
-        self._loading_seconds = 0.0
         if not records:
             await self._write(term, Write())
             return
@@ -166,7 +159,7 @@ class FencedStore:
         self._identity = row
 
     def _new_lease(self) -> bytes:
-        return encode(layout.Lease(self._lease_seconds + self._loading_seconds, layout.nonce()))
+        return encode(layout.Lease(self._lease_seconds, layout.nonce()))
 
     async def _commit(self, term: Term, write: Write) -> bool:
         # A restored store may come to use an epoch again, but never an identity.
