@@ -1,9 +1,10 @@
 """Loads a store as the leader of 30,000 workers does, and times the lease as a standby sees it.
 
-2,000 records a second. Every 10 s, 15,000 archive rows, a snapshot of 40 MiB, a trim and a range delete.
-Meanwhile another process takes backups. A small quota makes etcd compact and defragment too.
+2,000 records a second. Every 10 s: 15,000 archive rows, a snapshot of 40 MiB read and written,
+a trim and a range delete. Meanwhile another process takes backups.
+A small quota makes etcd compact and defragment too.
 
-python -m benchmarks.store_busy --store etcd --quota-mib 600 --rows 1000000
+python -m benchmarks.store_busy --store etcd --quota-mib 800 --rows 1000000
 python -m benchmarks.store_busy --store sqlite --turn-ms 200 --readers 20
 """
 
@@ -91,6 +92,8 @@ async def load(config: Config, rows: int, seconds: float, turn_seconds: float, r
 
     async def save(first: int) -> None:
         await fill(store, term, first, first + ROWS_PER_SNAPSHOT)
+        await store.load_snapshot()
+        await store.read(index - RECORDS_PER_SECOND * SNAPSHOT_SECONDS, 5000)
         await store.save_snapshot(term, snapshot)
         await store.trim(term, index - RECORDS_KEPT)
         await store.delete(term, f"decider/{rows // ROWS_PER_CHANGE:012}", "decider0")

@@ -224,3 +224,16 @@ async def test_a_store_that_fills_its_quota_with_history_frees_it_unaided(tmp_pa
 
             assert await eventually(saved)
         assert "defragmenting" in (tmp_path / "a.log").read_text()
+
+
+async def test_history_is_freed_again_when_the_data_alone_nearly_fills_the_quota(tmp_path, connect):
+    async with running(Trio(tmp_path, store_quota_mib=64)) as trio:
+        store = await connect(trio.config)
+        term = await lead(store)
+
+        async def put(key):
+            await store.put(term, {key: bytes(2**20)})
+            return True
+
+        for key in [*map(str, range(52)), *["rewritten"] * 30]:
+            assert await eventually(lambda key=key: put(key), 30)

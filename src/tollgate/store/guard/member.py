@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Coroutine
 from pathlib import Path
@@ -31,7 +32,8 @@ DAMAGED_RETRY_SECONDS = 10.0
 PATIENCE_SECONDS, MOST_PATIENCE_SECONDS = 20.0, 600.0
 # Shares of the quota: above the first the file is rewritten, and below the second writes may resume.
 FULL, ROOM_TO_WRITE = 0.8, 0.9
-SHRINK_RETRY_SECONDS = 900.0
+# A file that stays above the first is rewritten again when it has grown by this share, or after this long.
+REGROWTH, SHRINK_RETRY_SECONDS = 0.05, 900.0
 
 
 class Member:
@@ -157,19 +159,20 @@ class Member:
 
     async def _keep_within_quota(self) -> None:
         """etcd reuses freed pages, but its quota counts the whole file, and its alarm never clears itself."""
-        full_bytes, shrink_at = FULL * self._quota_bytes, time.monotonic()
+        full_bytes, retry_bytes, retry_at = FULL * self._quota_bytes, 0.0, 0.0
         while True:
             await asyncio.sleep(UPKEEP_POLL_SECONDS)
             if not (status := await self.gateway.status_with_quorum()):
                 continue
             # Either the store is stopped already, or the other two keep it going meanwhile.
             my_turn = status.out_of_space or rules.may_pause(self.report, self._survey, full_bytes)
+            worth_a_try = status.size_bytes >= retry_bytes or time.monotonic() >= retry_at
             try:
-                if status.size_bytes >= full_bytes and my_turn and time.monotonic() >= shrink_at:
+                if status.size_bytes >= full_bytes and my_turn and worth_a_try:
                     log.info("defragmenting", size_bytes=status.size_bytes)
-                    shrink_at = time.monotonic() + SHRINK_RETRY_SECONDS
-                    if (status := await self.gateway.shrink(status)).size_bytes < full_bytes:
-                        shrink_at = time.monotonic()
+                    retry_bytes, retry_at = math.inf, time.monotonic() + SHRINK_RETRY_SECONDS
+                    status = await self.gateway.shrink(status)
+                    retry_bytes = status.size_bytes + REGROWTH * self._quota_bytes
                 if status.out_of_space and status.size_bytes < ROOM_TO_WRITE * self._quota_bytes:
                     await self.gateway.clear_alarms()
             except MemberError as error:
