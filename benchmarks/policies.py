@@ -3,22 +3,28 @@
 python benchmarks/policies.py table                 # every target workload, seeds 101-105
 python benchmarks/policies.py table peak --policy wide --policy classic
 python benchmarks/policies.py plot docs/images/wait-against-load.svg
-python benchmarks/policies.py passes                # the longest planning pass with 10,000 queued
+python benchmarks/policies.py passes                # the longest step with 10,000 queued
+python benchmarks/policies.py tenfold --push 15     # 30,000 workers, with a real cluster's delays
 """
 
 import gc
+import itertools
 import statistics
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 import click
 import msgspec
 
 from tollgate.config import Queue
+from tollgate.coordinator.snapshots import snapshot_lines
+from tollgate.core.gate import Gate
 from tollgate.lab.generate import RECIPES, cook
 from tollgate.lab.report import Report
 from tollgate.lab.sim import Delays, Simulation, sim_config
@@ -41,12 +47,18 @@ class Case(NamedTuple):
     files: Path | None = None
 
 
-def play(case: Case) -> Report:
+def workload_of(case: Case) -> Workload:
     source = case.files / str(case.seed) / f"{case.workload}.jsonl.gz" if case.files else case.workload
-    workload = load_workload(source, case.seed)
-    if case.rough:
-        kills = (Fault(at=hour * 3600, kind="kill", target="leader", seconds=600) for hour in range(1, 6))
-        workload = Workload(workload.header, tuple(sorted((*workload.events, *kills), key=lambda e: e.at)))
+    return load_workload(source, case.seed)
+
+
+def with_new_leaders(workload: Workload, *minutes: float) -> Workload:
+    kills = (Fault(at=at * 60, kind="kill", target="leader", seconds=600) for at in minutes)
+    return Workload(workload.header, tuple(sorted((*workload.events, *kills), key=lambda event: event.at)))
+
+
+def play(case: Case) -> Report:
+    workload = with_new_leaders(workload_of(case), *(range(60, 360, 60) if case.rough else ()))
     config = sim_config(workload, Queue(policy=case.policy), squash=case.squash)
     return Simulation(workload, config, delays=ROUGH if case.rough else None).run()
 
@@ -130,28 +142,68 @@ def plot(file, seeds, jobs) -> None:
     figure.savefig(file, metadata={"Date": None})
 
 
-@main.command()
-@click.option("--workers", default=30_000)
-def passes(workers) -> None:
-    """10,000 approvals in six minutes. Times each of the gate's steps for the next two runs."""
-    workload = cook(replace(RECIPES["tenfold"], traffic=((0.1, 100_000),)), "backlog", 101)
-    workload = Workload(msgspec.structs.replace(workload.header, workers=workers), workload.events)
-    simulation = Simulation(workload, sim_config(workload))
-    # The simulator keeps every run, and collecting all that is not the gate's cost.
-    gc.disable()
-    step, times = simulation.gate.step, []
+@contextmanager
+def timed_steps() -> Iterator[list[float]]:
+    """Gathers the processor time of each of the gate's steps, in milliseconds."""
+    step, times = Gate.step, []
 
-    def timed(now):
+    def timed(gate, now):
         began = time.process_time()
-        ready = step(now)
+        ready = step(gate, now)
         times.append(1000 * (time.process_time() - began))
         return ready
 
-    simulation.gate.step = timed
-    simulation.run(until=2.2 * workload.header.run_seconds)
+    # The simulator keeps every run, and collecting all that is not the gate's cost.
+    gc.disable()
+    with patch.object(Gate, "step", timed):
+        yield times
+    gc.enable()
+
+
+@main.command()
+@click.option("--workers", default=30_000)
+@click.option("--seed", default=101)
+def passes(workers, seed) -> None:
+    """10,000 approvals in six minutes, and a new leader an hour later. Times the gate for two runs."""
+    workload = cook(replace(RECIPES["tenfold"], traffic=((0.1, 100_000),)), "backlog", seed)
+    workload = Workload(msgspec.structs.replace(workload.header, workers=workers), workload.events)
+    simulation = Simulation(with_new_leaders(workload, 60), sim_config(workload))
+    with timed_steps() as times:
+        simulation.run(until=2.2 * workload.header.run_seconds)
+        marks = [time.process_time(), *(time.process_time() for _ in snapshot_lines(simulation.gate.state))]
     times.sort()
     slow = sum(each >= 100 for each in times)
     print(f"steps, ms: p99 {times[len(times) * 99 // 100]:.0f}, max {times[-1]:.0f}; {slow} over 100")
+    print(f"a snapshot's longest slice, ms: {1000 * max(b - a for a, b in itertools.pairwise(marks)):.0f}")
+
+
+def play_tenfold(job: tuple[Case, Delays]) -> str:
+    case, delays = job
+    workload = with_new_leaders(workload_of(case), 120)
+    simulation = Simulation(workload, sim_config(workload), delays=delays)
+    with timed_steps() as times:
+        report = simulation.run()
+    changes = len(simulation.ids)
+    cells = [str(case.seed) if report.clean else "**not clean**"]
+    cells += [f"{report.wait_p50:.1f}", f"{report.wait_p99:.1f}", f"{report.runs_per_change:.2f}"]
+    cells += [f"{simulation.merges / changes:.1f}", f"{simulation.gate.state.index / changes:.0f}"]
+    return f"| {' | '.join(cells)} | {sum(times) / 1000:.0f} | {max(times):.0f} |"
+
+
+@main.command()
+@click.option("--seeds", default="101-105", callback=seed_range)
+@click.option("--push", default=7.0, help="The workload's seconds for a push. Reading main takes a third.")
+@click.option("--merge", default=0.02, help="The workload's seconds for a merge.")
+@click.option("--files", type=click.Path(exists=True, path_type=Path))
+@click.option("--jobs", default=5)
+def tenfold(seeds, push, merge, files, jobs) -> None:
+    """With the delays of a cluster that plays it ten times as fast, and a new leader after two hours."""
+    delays = Delays(failover=30, merge=merge, checkout=5, push=push, step=0.5, read=push / 3)
+    print("| seed | p50 | p99 | runs per change | merges | records | planning, s | longest step, ms |")
+    print("| --- " * 8 + "|")
+    with ProcessPoolExecutor(jobs) as pool:
+        for row in pool.map(play_tenfold, [(Case("tenfold", seed, files=files), delays) for seed in seeds]):
+            print(row, flush=True)
 
 
 if __name__ == "__main__":

@@ -117,7 +117,9 @@ async def test_retention_drops_old_records_and_builds_but_no_verdict(site):
 
 
 @pytest.mark.usefixtures("eager_snapshots")
-async def test_the_stored_state_is_the_live_one(site):
+@pytest.mark.parametrize("entries", [1, 2000])
+async def test_the_stored_state_is_the_live_one(site, monkeypatch, entries):
+    monkeypatch.setattr(snapshots, "ENTRIES_PER_LINE", entries)
     leader = await site.elect()
     await three_endings(site)
     await all_archived(site)

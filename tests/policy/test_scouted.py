@@ -5,7 +5,8 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.config import Queue
 from tollgate.core import records as r
 from tollgate.lab.sim import Delays
-from tollgate.lab.workload import Fault, FlakeRate, Withdraw
+from tollgate.lab.workload import Fault, FlakeRate, OutsidePush, Withdraw
+from tollgate.policy.scouted import policy
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.rates import Rates
 
@@ -168,3 +169,48 @@ def test_sets_of_changes_do_not_grow_with_history(monkeypatch):
     assert len(play.policy.evidence.trials) < 400
     play.to_the_end()
     assert play.failed == list(broken)
+
+
+def test_a_pass_that_takes_many_steps_survives_what_happens_between_them(monkeypatch):
+    monkeypatch.setattr(policy, "WORK_PER_STEP", 1)
+    broken = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 500, 37)}
+    traffic = changes(500, 150, broken, project=dict.fromkeys(range(9, 500, 9), 7))
+    for number in (100, 200, 300):
+        traffic[number - 1] = msgspec.structs.replace(traffic[number - 1], edits=traffic[number - 3].edits)
+    gone = [
+        Withdraw(at=(number / 150 + number % 13 / 10) * RUN, id=f"c{number}") for number in range(5, 500, 37)
+    ]
+    delays = Delays(merge=RUN / 5000, push=RUN / 300, step=RUN / 300, read=RUN / 300)
+    play = Play([*traffic, *gone], delays=delays, flake_rate=0.02, run_spread=0.1)
+    report = play.to_the_end()
+    assert play.failed == sorted([*broken, 100, 200, 300])
+    assert report.wait_max < 3.5 * RUN / 60
+
+
+def test_a_crowded_project_does_not_keep_the_mate_in_a_quiet_one_out_of_a_scout():
+    crowd = dict.fromkeys(range(201, 321, 2), 1000)
+    traffic = changes(450, 300, project=crowd | {320: 200})
+    traffic[319] = msgspec.structs.replace(traffic[319], edits=(*traffic[319].edits, (1000, 0, 49)))
+    play = Play(traffic, workers=4000).until(320 / 300 + 0.1)
+    scouts = [play.state.members(build) for build in play.state.live() if build.kind == "scout"]
+    assert sum(200 in members and 320 in members for members in scouts) >= 2
+
+
+def test_archiving_leaves_no_candidate_behind():
+    push = OutsidePush(at=1.5 * RUN, id="p", edits=((999, 0, 0),))
+    play = Play([*changes(400, 150, {100: defect(0.5), 300: defect(0.9, 250)}), push], flake_rate=0.02)
+    play.to_the_end()
+    gate = play.sim.gate
+    while play.state.changes:
+        gate.archived(gate.archivable(30))
+        gate.step(play.sim.now)
+        assert all(
+            play.state.members(build)[-1:] == [build.change]
+            for build in play.state.builds.values()
+            if build.change
+        )
+    # The last builds of bare main are kept, and with them the trunk back to their base.
+    gate.archived(r.Archived(play.sim.now, (), tuple(play.state.builds)))
+    gate.step(play.sim.now)
+    assert list(play.state.candidates) == [play.state.root_id]
+    assert play.state.attempts.keys() <= {play.state.root.tree}
