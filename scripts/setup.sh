@@ -69,4 +69,5 @@ install_test_tools() {
     have chromium || install_from_debian chromium || missing chromium "the browser tests are skipped"
     have gitea || from_conda_forge gitea 'gitea=1.25' || missing "Gitea 1.25" "the Gitea tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
+    have promtool || unpack_from_debian promtool prometheus || missing promtool "the test of the alerts is skipped"
 }
