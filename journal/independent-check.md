@@ -5,7 +5,7 @@
 `tollgate audit` reads the gate's own record, and was written beside the gate. A misreading of a promise that both
 share would pass, and so would a record that is consistent but untrue. So [`verification/`](../verification/README.md)
 was written from the design brief and the manual alone, without reading the core, the coordinator, the policies or the
-audit. It uses the API, git and the standard library. Its README lists the 29 checks, and what it leaves out.
+audit. It uses the API, git and the standard library. Its README lists the 34 checks, and what it leaves out.
 
 ## The method
 
@@ -14,13 +14,14 @@ audit. It uses the API, git and the standard library. Its README lists the 29 ch
 | What ran? | The job hashes its own files, and reports straight to the recorder. | Events and workers' logs come from the code under test. |
 | A job that can't reach the recorder? | It waits, and exits only once its result is recorded. | With best-effort reports, every missing pass could be excused by a partition. The cost: a machine that is cut off from the recorder gives its results late. |
 | When did things happen? | One clock, the recorder's. It also holds the origin, and reads main every 10 ms. | The gate's own times are claims, and the reflog has only seconds. The cost: the origin's machine is never broken. |
-| Is a tree right? | Each commit adds a file of its own, so the checker computes each tree without merging. | `git merge-tree` is what the gate uses. The cost: no renames or merges within a file. |
+| Is a tree right? | Two ways. Each commit adds a file of its own, which needs no merge to check. And each landed tree, failed tree and conflict must be what `git merge-tree` gives. | Own files alone were the first choice, as the gate then merged with git. They can't cover renames or edits within a file, which is where the gate's own merges in memory could differ. |
+| Is a commit pinned? | Some ref under `refs/tollgate/` reaches it. | The first check looked for a ref by its name, which is no promise and has since changed. |
 | Same base, or only an equal tree? | One outside push is an empty commit. No job that began before it may decide anything after it. | Tree hashes can't tell the two apart. |
-| Was there a quorum? | Whoever breaks the store writes down when. | The gate's `status` would be judging itself. |
+| Was there a quorum, or enough workers? | Whoever breaks them writes down when. | The gate's `status` would be judging itself. |
 
 ## Can the checks fail?
 
-- `tests/verification` tells 63 lies about an honest record, at least one for each check. That found a bug in the
+- `tests/verification` tells 80 lies about an honest record, at least one for each check. That found a bug in the
   checker: a pattern read `/v1/pause` as a path with an id, so `admin_pause` saw no pause and passed the first run unseen.
 - On a real gate whose job exited 0 after reporting a failure, `passed`, `content`, `promotes` and `true_passes` failed.
   `tollgate audit` found nothing, as it must: it takes an exit status on trust.
@@ -56,8 +57,24 @@ Runs 5 and 6 followed the last fix, with the same checker, on 20 larger machines
 faults. Run 6 sent approvals for 120 s, and had no one-way partition and no replaced machine.
 
 The outside pushes, the pause and the faults hold main still for much of a run. In run 1, 1,130 of 1,597 landings came
-after the last fault. So run 3 also killed and froze the leader while the backlog landed. No run took away so many
-workers that merging had to pause, so that half of promise 5 was not put to the test.
+after the last fault. So run 3 also killed and froze the leader while the backlog landed.
+
+### With reworked files, hangs, a refusing host and too few workers
+
+These runs used all 34 checks, TLS, etcd and `scouted`, with no `failure_pattern`. Each had a killed and a frozen leader, a loss of
+quorum, power loss on all gate machines, a store member on an old disk, an emptied gate machine, and fewer workers than `min_workers`.
+Run 7 added one-way partitions and a clock jump of an hour on the leader.
+
+| run | commit | seed | method | machines | workers | load | changes | merged | failed | withdrawn | leaders' terms | breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7 | `48567be`, and `b3aa55b` on the replaced machine | 71 | merge | 16 | 3,000 | 6 a second for 300 s, 4 shards of 30 s | 1,833 | 1,651 | 133 | 49 | 9 | `pins`: see below |
+| 8 | `60f6b26` | 72 | merge | 8 | 320 | 5 a second for 120 s, 2 shards of 6 s | 583 | 532 | 35 | 16 | 7 | 0 |
+| 9 | `47460e9` | 73 | squash | 8 | 320 | The same | 644 | 584 | 50 | 10 | 7 | 0 |
+
+- Only runs 8 and 9 had the merges in memory. Between them, 131 reworkings of shared files landed and 27 conflicted, all as git says.
+- The pause for too few workers showed 2.6 s after their loss. It held back 149, 19 and 99 landings whose builds had passed.
+- Run 7 mixed two formats of pins by mistake: the replaced machine got newer code. As leader it ignored the older refs, so they were
+  never deleted. No queued change was without a pin. Runs 8 and 9, each on one version, left none behind.
 
 ## Findings
 
@@ -68,14 +85,18 @@ workers that merging had to pause, so that half of promise 5 was not put to the 
   admission reads the origin's main with each batch's fetch, which cures this and the next finding.
 - **`covers` lags behind an outside push.** A change made on top of a push that the gate had not yet seen listed that
   push's commit, and dropped it later. The first check wanted `covers` never to change, which nothing promises. Its
-  replacement tests every reply, not just the last, but does allow this lag: a commit of main may be listed until
-  `status` has shown that commit. With the fix, that allowance could go.
+  replacement allowed the lag. With the fix that allowance is gone, and a story approves on top of a push at once.
 - **`promote --urgent` during a pause** answered "waiting for the pause to end", and then landed at once. Fixed.
 - **A leader that was silently cut off from the origin** kept its place and showed no pause. In run 1, a cut of 13 s
   stopped acknowledgements for 20 s. Since `b1d1159` such a leader makes way: in run 4, a cut of 32 s
   stopped them for 13 s.
 - **Builds hardly started after a red main** in run 2, as retries shunned nearly every machine. No check saw it, since
   none bounds speed: it showed in the gate's own figures. With the fix, the same seed drained in 503 s, not 599 s.
+- **Blame thrashed in run 7.** For 240 s, eight runs with no fault, only 25 changes ended while 700 waited. Good changes (1083, 1091,
+  1099, 1108, 1109 and others) were each expected to fail in turn, left the chain, passed and came back. The window fell from 348 to
+  27. Just behind them were two pairs and four broken changes, with unnamed failures. The cause was not found. No promise was broken.
+- **A refused check of the host is no pause.** `refused_push` first counted from any refusal, and failed on a verdict that followed
+  a leader's trial push. That push lands nothing, so the check now counts from the first refused landing.
 - **One good change was failed**, in run 3. Three builds of its exact tree each flaked. The promises allow that.
 
 ## Tests that their authors had changed
