@@ -135,8 +135,10 @@ async def test_a_file_that_becomes_a_directory_arrives_whole(network, host):
     assert len(files_of(cache, await network.deliver(cache, commit))) == 2
 
 
+@pytest.mark.parametrize("small_bytes", [1, folder.SMALL_BYTES])
 @pytest.mark.parametrize("part", ["stream", "root"])
-async def test_a_cells_damaged_copy_is_passed_over(network, host, part):
+async def test_a_cells_damaged_copy_is_passed_over(network, host, part, small_bytes, monkeypatch):
+    monkeypatch.setattr(folder, "SMALL_BYTES", small_bytes)
     [ticket] = await network.chain(host.change("a"))
     await network.machine("first").ensure(network.cell_url, ticket)
     [stream], [root] = network.relay._streams.values(), network.relay._trees._packs.values()
@@ -145,6 +147,13 @@ async def test_a_cells_damaged_copy_is_passed_over(network, host, part):
     cache = network.machine("second")
     await cache.ensure(network.cell_url, ticket)
     assert "src/a.txt" in files_of(cache, ticket.tree)
+
+
+async def test_packs_of_another_version_are_refused(network, host, monkeypatch):
+    monkeypatch.setattr(publisher, "VERSION", b"TGP2")
+    monkeypatch.setattr(cache_module, "RETRY_SECONDS", 0)
+    with pytest.raises(FetchFailed, match="newer version"):
+        await network.deliver(network.machine(), host.change("a"))
 
 
 async def test_a_full_disk_fails_the_fetch_and_leaves_the_cache_usable(network, host):

@@ -105,7 +105,7 @@ LISTED = {
         ("a new leader hears the cells first", "if not self._unheard_cells and counts", "if counts"),
     ),
     "cell/hub.py": (
-        "tests/pool",
+        "tests/cell tests/pool",
         (
             "a worker needs its token",
             'self._tokens.require(request.headers.get("Authorization"), "worker")',
@@ -136,7 +136,7 @@ LISTED = {
         ),
     ),
     "worker/node.py": (
-        "tests/pool",
+        "tests/worker/test_node.py tests/pool",
         ("a worker holds one shard", "if self._held is None:", "if True:"),
         ("a Stop is for the held build", " and self._held.build == order.build", ""),
         (
@@ -147,7 +147,7 @@ LISTED = {
         ("a result is kept until the Stop", "self._held if settled and not self._stopped else None", "None"),
     ),
     "worker/shard.py": (
-        "tests/pool",
+        "tests/worker/test_node.py tests/pool",
         ("the checkout has the build's tree", "if tree != assignment.tree:", "if False:"),
         ("a job has a timeout", "asyncio.timeout(seconds)", "asyncio.timeout(None)"),
         ("a checkout has a timeout", "asyncio.timeout(order.prepare_seconds)", "asyncio.timeout(None)"),
@@ -253,5 +253,5 @@ LISTED = {
 
 if __name__ == "__main__":
     teeth.CHECKS = [Check(file, *check) for file, (_, *checks) in LISTED.items() for check in checks]
-    teeth.suites_for = lambda check: [LISTED[check.file][0]]
+    teeth.suites_for = lambda check: LISTED[check.file][0].split()
     teeth.main()

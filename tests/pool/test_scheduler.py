@@ -379,3 +379,113 @@ def test_a_machine_that_dies_once_under_many_builds_is_not_taken_out():
     world.wait(LEASE)
     assert len(world.heard.lost) == 12
     assert not world.roster.quarantined
+
+
+def test_a_build_is_placed_once_and_not_at_all_once_released():
+    world = World(machines=1, each=4)
+    world.dispatch(1)
+    world.dispatch(1)
+    world.dispatch(2, settle=False)
+    world.release(2)
+    assert len(world.starts) == 2
+
+
+def test_a_late_acknowledgement_leaves_the_workers_next_build_alone():
+    world = World(machines=1, each=2)
+    world.dispatch(1, 2)
+    world.finish(1, "passed")
+    world.store()
+    assert world.held_builds() == {2: 2}
+
+
+def test_a_result_names_the_tree_that_the_worker_ran():
+    world = World()
+    world.dispatch(1)
+    name, ending = world.worker(1), Ending(tree="b" * 40, outcome="passed", seconds=1)
+    world.report(name, held=replace(world.reports[name].held, ending=ending))
+    assert [result.tree for result in world.heard.results[1]] == ["b" * 40]
+
+
+def test_a_workers_error_loses_the_build():
+    world = World()
+    world.dispatch(1)
+    name = world.worker(1)
+    world.report(name, held=replace(world.reports[name].held, error="no disk"))
+    assert world.heard.lost == {1: (f"worker {name}: no disk", None)}
+
+
+def unrecorded_offer(**changes):
+    world = World(machines=1, each=2)
+    world.dispatch(1)
+    world.heard.started.clear()
+    world.reports = {name: replace(r, held=replace(r.held, **changes)) for name, r in world.reports.items()}
+    world.lead(2, adopt=[1])
+    return world
+
+
+@pytest.mark.parametrize("other", [{"tree": "b" * 40}, {"job_digest": "another"}])
+def test_an_offer_of_another_tree_or_job_is_not_taken_over(other):
+    world = unrecorded_offer(**other)
+    world.dispatch(1)
+    assert len(world.starts) == 4
+    held = {(report.held.tree, report.held.job_digest) for report in world.reports.values()}
+    assert held == {(TREE, world.config.job_digest)}
+
+
+def test_an_offer_that_is_never_dispatched_again_is_stopped():
+    world = unrecorded_offer()
+    assert world.held_builds() == {1: 2}
+    world.wait(LEASE)
+    assert not world.held_builds()
+
+
+def test_a_worker_that_may_yet_report_its_shard_gets_no_other():
+    world = World(machines=1, each=2)
+    world.dispatch(1)
+    world.reports = {name: replace(report, held=None) for name, report in world.reports.items()}
+    world.lead(2, adopt=[1])
+    world.dispatch(2)
+    assert not world.held_builds()
+
+
+def test_a_worker_that_dies_after_its_result_loses_nothing():
+    world = World()
+    world.dispatch(1)
+    world.end(1, 0)
+    world.scheduler.gone("c1", world.worker(1), silent=False)
+    world.wait(LEASE)
+    assert not world.heard.lost
+
+
+def test_a_leader_that_hears_no_cell_loses_no_build_until_it_does():
+    world = World()
+    world.dispatch(1)
+    world.scheduler.cut("c1")
+    for _ in range(3):
+        world.scheduler.tick(LEASE, blind=True)
+    assert not world.heard.lost
+    world.wait(LEASE)
+    assert list(world.heard.lost) == [1]
+
+
+def test_a_build_that_fails_on_every_shard_is_one_strike():
+    world = World(machines=1, each=4, shards=4)
+    world.dispatch(1)
+    for shard in range(4):
+        world.end(1, shard, "failed")
+    assert world.scheduler._health.doubtful(1) == []
+
+
+def test_a_worker_between_cells_is_offered_nothing():
+    world = World(machines=1, each=2)
+    world.scheduler.gone("c1", "m0-0", silent=False)
+    world.dispatch(1)
+    assert not world.held_builds()
+
+
+def test_quarantines_leave_three_quarters_of_the_machines_and_enough_workers():
+    roster = World(machines=8, each=2).roster
+    assert roster.can_spare("m0", 14) and not roster.can_spare("m0", 15)
+    for name in ("m0", "m1"):
+        roster.set_quarantined(name, "it fails")
+    assert not roster.can_spare("m2", 2)

@@ -1,4 +1,5 @@
 import asyncio
+import fcntl
 import os
 import pwd
 import shutil
@@ -112,6 +113,48 @@ async def test_only_directories_that_changed_are_listed(machine, monkeypatch):
         tree = await machine.build(commit)
     assert [path.name for path in listed if "part" in path.parts] == ["7"]
     machine.require_exactly(tree)
+
+
+async def test_a_mode_changed_in_the_second_of_the_checkout_is_undone(machine):
+    commit = machine.host.change("a")
+    await next_second()
+    await machine.build(commit)
+    (machine.workdir / "src/lines.txt").chmod(0o444)
+    machine.require_exactly(await machine.build(commit))
+
+
+async def test_a_link_in_place_of_a_directory_costs_only_that_directory(machine):
+    commit = machine.host.change("a")
+    await machine.build(commit)
+    (machine.workdir / "src").symlink_to((machine.workdir / "src").rename(machine.workdir.parent / "moved"))
+    with (machine.workdir / "README").open() as kept:
+        machine.require_exactly(await machine.build(commit))
+        assert os.fstat(kept.fileno()).st_nlink == 1
+
+
+def replace_git_checkout(folder, monkeypatch, script):
+    real = shutil.which("git")
+    (folder / "bin").mkdir()
+    (folder / "bin/git").write_text(f'#!/bin/sh\n[ "$2" = checkout ] || exec {real} "$@"\n{script}\n')
+    (folder / "bin/git").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{folder}/bin:{os.environ['PATH']}")
+
+
+async def test_a_git_that_succeeds_without_the_tree_gives_no_checkout(machine, tmp_path, monkeypatch):
+    replace_git_checkout(tmp_path, monkeypatch, "true")
+    with pytest.raises(FetchFailed, match="holds tree"):
+        await machine.build(machine.host.change("a"))
+
+
+async def test_the_lock_lasts_as_long_as_anything_of_git(machine, tmp_path, monkeypatch):
+    linger = f"until [ -e {tmp_path}/done ]; do sleep 0.05; done >/dev/null 2>&1 &"
+    replace_git_checkout(tmp_path, monkeypatch, f'{linger}\nexec {shutil.which("git")} "$@"')
+    try:
+        await machine.build(machine.host.change("a"))
+        with machine.workdir.with_suffix(".lock").open() as lock, pytest.raises(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    finally:
+        (tmp_path / "done").touch()
 
 
 async def test_a_new_worker_process_trusts_no_file(machine):

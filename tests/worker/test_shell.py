@@ -3,7 +3,9 @@
 import asyncio
 import os
 import signal
+import sys
 import tempfile
+import time
 from pathlib import Path
 
 import psutil
@@ -12,6 +14,7 @@ import pytest
 from tests.pool.rig import alive, until
 from tollgate.config import Job
 from tollgate.errors import TollgateError
+from tollgate.worker import shell
 from tollgate.worker.runner import Assignment, Verdict
 from tollgate.worker.shell import ShellRunner
 
@@ -24,10 +27,10 @@ echo $PPID > ../keeper
 """
 
 
-def start(folder, command, user=None, **job):
+def start(folder, command, user=None, lease=60, **job):
     (folder / "checkout").mkdir()
     job = Job(command=command, shards=3, **job)
-    assignment = Assignment(build=7, attempt=1, tree="abc", job=job, shard=2, lease_seconds=60)
+    assignment = Assignment(build=7, attempt=1, tree="abc", job=job, shard=2, lease_seconds=lease)
     output = bytearray()
     return asyncio.create_task(ShellRunner(assignment, None, folder, user).run(output.extend)), output
 
@@ -88,6 +91,43 @@ async def test_a_job_whose_keeper_is_stopped_is_killed_and_has_no_verdict(tmp_pa
     with pytest.raises(asyncio.CancelledError if number == signal.SIGSTOP else TollgateError):
         await job
     assert not survivors(tmp_path)
+
+
+async def test_an_orphan_that_succeeds_does_not_pass_the_job(tmp_path):
+    assert await start(tmp_path, "(sleep 0.05 &); sleep 0.3; exit 1")[0] == Verdict(False)
+
+
+async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path):
+    job, _ = start(tmp_path, BROOD + "sleep 600", lease=1)
+    await keeper_of(tmp_path)
+    await asyncio.sleep(1.5)
+    assert len(survivors(tmp_path)) == 2
+    time.sleep(2)  # noqa: ASYNC251
+    with pytest.raises(TollgateError, match="froze"):
+        await asyncio.wait_for(job, 10)
+    assert not survivors(tmp_path)
+
+
+@pytest.mark.parametrize("keeper_too", [False, True])
+async def test_a_dead_workers_job_is_gone_before_the_next_checkout(tmp_path, monkeypatch, keeper_too):
+    script = (
+        "import asyncio, pathlib, sys; from tests.worker.test_shell import start\n"
+        "async def main(): await start(pathlib.Path(sys.argv[1]), sys.argv[2])[0]\n"
+        "asyncio.run(main())"
+    )
+    command = [sys.executable, "-c", script, tmp_path, BROOD + "sleep 600"]
+    with psutil.Popen(command, cwd=Path(__file__).parents[2]) as worker:
+        keeper = psutil.Process(await keeper_of(tmp_path))
+        worker.suspend()
+        if keeper_too:
+            keeper.kill()
+        worker.kill()
+    if keeper_too:
+        assert survivors(tmp_path)
+        monkeypatch.setattr(shell, "check_out", lambda *_: asyncio.sleep(0))
+        assignment = Assignment(build=8, attempt=1, tree="abc", job=Job(command="true"), shard=0)
+        await ShellRunner(assignment, None, tmp_path, None).prepare()
+    await until(lambda: not survivors(tmp_path), 10)
 
 
 async def test_a_keeper_serves_the_next_job_with_nothing_of_the_last(tmp_path, monkeypatch):

@@ -1,0 +1,64 @@
+import contextlib
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from tests.pool.rig import until
+from tollgate.cell.hub import Hub
+from tollgate.config import Security
+from tollgate.local.ports import reserve_url
+from tollgate.net import client_session, serve
+from tollgate.pool.protocol import Report
+from tollgate.tokens import Tokens
+
+
+@pytest.fixture
+async def cell(tmp_path):
+    for right in ("worker", "cluster"):
+        (tmp_path / right).write_text(f"the-{right}-token")
+    tokens, url, app = Tokens(tmp_path), reserve_url(), web.Application()
+    hub = Hub(tokens, lease_seconds=600)
+    app.router.add_get("/worker", hub.serve_worker)
+    app.router.add_get("/cluster", hub.serve_leader)
+    async with serve(app, url, Security()), client_session() as session, contextlib.AsyncExitStack() as stack:
+
+        async def dial(right, **query):
+            socket = session.ws_connect(f"{url}/{right}", params=query, headers=tokens.header(right))
+            return await stack.enter_async_context(socket)
+
+        yield hub, dial
+
+
+async def report(socket, worker):
+    await socket.send_bytes(msgspec.msgpack.encode([Report(worker=worker, machine="m", boot="1", serial=1)]))
+
+
+async def closed(socket):
+    while (await socket.receive(timeout=10)).type == web.WSMsgType.BINARY:
+        pass
+
+
+async def test_a_worker_that_reports_under_another_name_is_dropped(cell):
+    hub, dial = cell
+    socket = await dial("worker", worker="a", boot="1")
+    await report(socket, "b")
+    await closed(socket)
+    assert not list(hub.reports())
+
+
+async def test_a_worker_that_dials_again_outlasts_its_old_link(cell):
+    hub, dial = cell
+    old = await dial("worker", worker="a", boot="1")
+    new = await dial("worker", worker="a", boot="1")
+    await closed(old)
+    await report(new, "a")
+    await until(lambda: list(hub.reports()), 10)
+
+
+async def test_a_leader_goes_with_its_token(cell, tmp_path):
+    hub, dial = cell
+    await dial("cluster", epoch=1, url="http://127.0.0.1:1")
+    await until(lambda: hub.led, 10)
+    (tmp_path / "cluster").write_text("a-longer-token-in-its-place")
+    await until(lambda: hub.drop_revoked() or not hub.led, 10)
