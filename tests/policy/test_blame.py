@@ -2,6 +2,7 @@ import pytest
 
 from tollgate.config import Queue
 from tollgate.core.model import ShardResult
+from tollgate.policy.scouted import causes
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.pools import design
@@ -45,6 +46,15 @@ def test_the_change_common_to_the_failed_pools_is_blamed():
     lab = Lab()
     lab.fail((3, 4, 5), (5, 6, 7), (0, 5, 8))
     assert lab.likely() == {5: 1.0}
+
+
+def test_a_dropped_change_deep_in_their_base_still_explains_the_scouts_that_fail_late(monkeypatch):
+    monkeypatch.setattr(causes, "MAX_OWNERS", 3)
+    lab = Lab()
+    lab.evidence.ended(0, merged=False)
+    lab.fail((0, 1, 2, 3, 4, 5), (0, 1, 2, 3, 4, 6), (0, 1, 2, 7, 8, 9), (0, 1, 2, 6, 8, 9))
+    lab.start(1, 2)
+    assert lab.likely().keys() == {0}
 
 
 def test_builds_that_run_on_past_a_failure_show_it_was_a_flake():

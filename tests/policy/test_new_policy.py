@@ -40,6 +40,12 @@ def test_a_new_leader_cancels_no_more_than_the_old_one_would_have():
     assert cancelled_chain_builds(play, 2) <= cancelled_chain_builds(calm, 2) + 20
 
 
+def test_a_new_leader_that_finds_a_push_under_way_goes_on():
+    kills = [Fault(at=(2 + n / 7) * RUN, kind="kill", target="leader", seconds=1) for n in range(5)]
+    play = Play([*changes(300, 100), *kills], delays=Delays(failover=1, push=RUN / 20, read=RUN / 50))
+    assert play.to_the_end().merged == 300
+
+
 def test_a_promotion_loses_neither_suspects_nor_conflicts():
     play = long_queue().until(2)
     while play.state.landing:

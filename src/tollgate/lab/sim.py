@@ -259,6 +259,8 @@ class Simulation:
     def _read_main(self) -> None:
         if self._down["git"]:
             self.gate.origin_failed("it is down")
+        elif self.gate.state.landing:
+            self._at(self.now + self._delays.push, partial(self._tell, self._read_main))
         else:
             self.gate.main_read(self.now, self.git.main, self.git.main_tree.hash)
             self._rest_until = self.now

@@ -21,7 +21,8 @@ UNTESTED_MAIN, TESTED_MAIN = 0.1, 1e-5
 CLEAR = 3.0
 # Times closer than this share of a run can't be told apart.
 GRAIN = 0.005
-# Only the latest so many are weighed. The builds ahead of the others soon clear them, or fail too.
+# Only the latest so many of the queued are weighed. The builds ahead of the others soon clear them, or fail
+# too. Those that were dropped have no builds left to do that, so they are all weighed.
 MAX_OWNERS = 200
 MAIN = -1
 
@@ -114,8 +115,8 @@ class CauseFinder:
         earliest = failure.seconds * math.exp(-self._spread)
         watch, kept, pending = failure.watch, [], []
         failure.owners &= ~self.evidence.merged
-        if failure.owners.bit_count() > MAX_OWNERS:
-            failure.owners = highest(failure.owners, MAX_OWNERS)
+        if (queued := failure.owners & self.evidence.queued).bit_count() > MAX_OWNERS:
+            failure.owners ^= queued ^ highest(queued, MAX_OWNERS)
         watch.extend(self.evidence.trials_since(failure))
         due = []
         while watch and now - watch[0].started >= earliest:
