@@ -27,6 +27,11 @@ def log_to_stderr(level: int = logging.INFO) -> None:
     )
 
 
+def _log_stray_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """The loop's own handler would print lines that are not JSON."""
+    structlog.get_logger().warning(context["message"], exc_info=context.get("exception"))
+
+
 def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
     """Runs `main` until it ends. SIGTERM and SIGINT cancel it."""
     log_to_stderr()
@@ -35,6 +40,7 @@ def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
     async def until_signalled() -> None:
+        asyncio.get_running_loop().set_exception_handler(_log_stray_error)
         task = asyncio.create_task(main)
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)

@@ -10,6 +10,7 @@ from tollgate.audit.origin import Commit, Origin
 
 REWOUND = "someone rewound main"
 RESTORED = "the records were lost in a restore"
+MANY_MERGES = 200
 GONE = "the approved commit is no longer on the origin or on record"
 
 
@@ -81,6 +82,8 @@ class GitChecks:
                 known.append((merge, commit, approved))
             else:
                 self._skip(GONE)
+        if len(known) > MANY_MERGES:
+            self._origin.index(self._evidence.main)
         plain = self._origin.merge_each([(commit.parents[0], approved[0]) for _, commit, approved in known])
         stacked = self._stacked()
         for (merge, commit, approved), tree in zip(known, plain, strict=True):

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from tollgate.audit.shell import Git
+from tollgate.errors import TollgateError
 
 _TRAILER = "%(trailers:key={},valueonly,unfold,separator=%x2C)"
 _FORMAT = "--format=" + "%x00".join(
@@ -42,11 +43,21 @@ class Origin:
     def holds(self, tip: str, commit: str) -> bool:
         return self._git.attempt("merge-base", "--is-ancestor", commit, tip).returncode == 0
 
+    def index(self, tip: str) -> None:
+        """Each merge walks all that landed since its change forked. This makes those walks far cheaper."""
+        self._git.attempt("commit-graph", "write", "--stdin-commits", feed=_lines([tip]))
+
     def merge_each(self, pairs: Sequence[tuple[str, str]]) -> list[str | None]:
         """The tree that each merge gives, or None for a conflict."""
         feed = _lines(f"{ours} {theirs}" for ours, theirs in pairs)
         options = ("--stdin", "--name-only", "--no-messages", "--allow-unrelated-histories")
-        output = self._git.run("merge-tree", *options, feed=feed) if pairs else b""
+        try:
+            output = self._git.run("merge-tree", *options, feed=feed) if pairs else b""
+        except TollgateError as error:
+            # Git aborts on some tangles of renames. What it can't merge is a conflict.
+            if "merge-ort.c:" not in str(error):
+                raise
+            return [None] if len(pairs) == 1 else [self.merge_each([pair])[0] for pair in pairs]
         # Each answer is: 1 if clean, the tree, the conflicted paths, and an empty field.
         answers = [answer.split(b"\0") for answer in output.split(b"\0\0")[:-1]]
         return [answer[1].decode() if answer[0] == b"1" else None for answer in answers]
