@@ -69,5 +69,5 @@ A kill keeps the page cache, so the loss of unsynced writes is argued, not teste
 no state on disk that safety depends on. It syncs the directories that it creates. An etcd follower syncs its log before
 it answers, and a log that a power loss has shortened is only a milder case of an old disk.
 
-Only etcd 3.4 was at hand. etcd's issue 13766 and pull request 14685 describe inconsistency after a crash in early 3.5
+The guard was written against etcd 3.4, and ran on 3.5 unchanged. etcd's issue 13766 and pull request 14685 describe inconsistency after a crash in early 3.5
 releases, and the guard does defragment, so it refuses 3.5.0 to 3.5.5.
