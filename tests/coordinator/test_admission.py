@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.coordinator.rig import Trap, until
+from tollgate.coordinator import admission
 from tollgate.errors import Conflict, TollgateError, Unavailable
 from tollgate.views import ApprovalRequest
 
@@ -193,3 +194,15 @@ async def test_an_approval_is_compared_with_main_as_it_is_now(site):
 
         assert isinstance(refusal, Conflict)
         assert change.covers == (child,)
+
+
+async def test_only_approvals_that_overlap_wait_for_company(site, monkeypatch):
+    await site.elect()
+    site.farm.held = True
+    await at_once(site, *(request(site.host.change(name)) for name in "AB"))
+    monkeypatch.setattr(admission, "BATCH_SECONDS", 3600)
+    for name in "CDE":
+        await site.approve(site.host.change(name))
+    await at_once(site, *(request(site.host.change(name)) for name in "FG"))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(site.current.desk.approve(request(site.host.change("H"))), 1)

@@ -23,11 +23,10 @@ from tollgate.tasks import race
 from tollgate.views import ApprovalRequest
 
 BATCH = 500
-# A batch costs about as much as one approval. So once they overlap, batches begin this far apart.
+# A batch costs about as much as one approval. So while several are in hand, batches begin this far apart.
 BATCH_SECONDS = 0.45
-# But a batch this large has paid its way.
-WORTHWHILE = 50
-RUSH_SECONDS = 2.0
+# With this many in hand, they are large enough without that.
+CROWD = 50
 MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
 
@@ -85,14 +84,11 @@ class Admission:
         self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
-        self._rush_ends = 0.0
 
     async def submit(self, request: ApprovalRequest) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it."""
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        if self._unanswered:
-            self._rush_ends = time.monotonic() + RUSH_SECONDS
         self._unanswered.add(applicant := _Applicant(request))
         self._to_fetch.join([applicant])
         try:
@@ -119,7 +115,7 @@ class Admission:
                 for applicant in batch:
                     applicant.obstacle = error
             self._to_admit.join(batch)
-            if began < self._rush_ends and len(batch) < WORTHWHILE:
+            if 1 < len(self._unanswered) < CROWD:
                 await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
 
     async def _prefetch(self, batch: list[_Applicant]) -> None:
