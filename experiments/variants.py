@@ -123,6 +123,7 @@ VARIANTS: dict[str, Callable[[], list]] = {
     "two-and-two-pools": settings(scouts, NAMED=(2, 2), UNNAMED=(2, 2)),
     "three-and-three-pools": settings(scouts, NAMED=(3, 3), UNNAMED=(3, 3)),
     "no-company": no_company,
+    "more-mates": settings(scouts, MAX_MATES=48),
     "company-on-main": settings(chain, SOLID=2.0),
     "stop-at-first-failure": stop_at_first_failure,
     "author-priors": author_priors,

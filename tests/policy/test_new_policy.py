@@ -41,8 +41,9 @@ def test_a_new_leader_cancels_no_more_than_the_old_one_would_have():
 
 
 def test_a_new_leader_that_finds_a_push_under_way_goes_on():
-    kills = [Fault(at=(2 + n / 7) * RUN, kind="kill", target="leader", seconds=1) for n in range(5)]
-    play = Play([*changes(300, 100), *kills], delays=Delays(failover=1, push=RUN / 20, read=RUN / 50))
+    kill = Fault(at=1.22 * RUN, kind="kill", target="leader", seconds=1)
+    play = Play([*changes(300, 100), kill], delays=Delays(failover=1, push=RUN / 20, read=RUN / 50))
+    assert play.until(1.23).state.landing
     assert play.to_the_end().merged == 300
 
 
