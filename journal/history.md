@@ -21,3 +21,6 @@ prefix, so retention is one range delete that can't reach them.
 `python benchmarks/history.py`: see [performance](../docs/performance.md). Its first run, on a machine at a load of about 45, gave a
 look-up of 7.8 ms on the new gate and 13.7 ms with a million changes. The difference is not the size: the new gate's one
 change is still in memory, and an archived one costs a read of the store besides the fenced write that confirms the answer.
+
+Three later runs, on four cores of a busy machine, gave 2.9 and 4.3 ms, 2.3 and 4.8 ms, and 4.3 and 5.3 ms. So one of
+them missed the factor of two. By then the confirmation on etcd went through its log, which slows both sides alike.
