@@ -12,6 +12,7 @@ And under `squash`, a coordinator with an empty disk needs every landed commit a
 | Where is the outcome? | Search main's trailers; keep a chain of fences; copy the last landing into each new fence | Copy it. One commit answers, however many leaders died in between, and nothing grows. |
 | Where is the squash history? | Rebuild it from trailers; a ref of its own; the fence's parent | The fence's parent. Trailers name commits that the host may have collected. As a parent it is pushed and read with the fence, and can't disagree with it. |
 | Can we push to a protected main? | `--dry-run`; a push that changes nothing; a push that is bound to fail | Neither of the first two reaches the host's hooks. The third holds two refs whose names clash. It is tried on scratch refs first, to see that the host really is atomic. |
+| Which pins does the origin have after a push in doubt? | Keep both possibilities; read them again | Read them again, whenever the fence is not the one that this leader last saw. Only a fenced push drops or gathers pins. |
 
 After a rewind, the history is walked back to the last landing that main still has. Otherwise a change that was taken off main would be "already in main" for good.
 

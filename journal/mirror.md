@@ -24,10 +24,12 @@ old tree first. Git runs it at the end of each fetch, and the host at each push.
 | --- | --- |
 | Mark the origin as a promisor, so that git skips the check | Brings lazy fetching, and turns off the check of links. Not tried. |
 | Speak to the remote helper directly | One path for HTTP and another for SSH. Not tried. |
-| **Stop the fetch once its pack is in place** | With `fetch.fsckObjects`, git has by then checked every object and link. It also refuses a path through `.git`, which no worker could check out. |
+| **Stop the fetch once its pack is in place** | The pack lands in a quarantine, where `index-pack --strict` checks every object and link. That also refuses a path through `.git`, which no worker could check out. |
 | **Copy our own landing across, instead of fetching it** | The next read finds nothing new. It mattered because a landing waits for a read that is under way. |
 
-The host's walk remains, and is most of a landing.
+At first `fetch.fsckObjects` did that check. It let a bad `.gitmodules` through: see [git-documents.md](git-documents.md).
+
+The host's walk remains, and is most of a landing: see [pins.md](pins.md).
 
 ## Merges got slower as the queue landed
 
