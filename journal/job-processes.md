@@ -14,12 +14,26 @@ Only the last was built. The others were ruled out by what they can't do.
 | Kill the process group | Misses anything that called `setsid`, and needs a live worker. |
 | `PR_SET_PDEATHSIG` | Reaches only the shell, and does nothing for a frozen worker. |
 | A cgroup or a PID namespace | Needs privileges or delegation that many CI machines and containers lack. |
-| A keeper process | Chosen. It costs one bare Python interpreter for each running shard. |
+| A keeper process | Chosen. It costs one bare Python interpreter for each worker. |
 
-The keeper is a subreaper, so orphans become its children. It kills them all when a pipe from the worker closes,
-or stays silent for a lease. Its exit status tells a failed job from an interrupted one, so a job that was cut short
+The keeper is a subreaper, so orphans become its children. It kills them all when a socket to the worker closes,
+or stays silent for a lease. Its answer tells a failed job from an interrupted one, so a job that was cut short
 is lost and never failed.
 
 If the keeper itself is killed, the worker finds the job's processes by a variable in their environment. If both
 are killed, that search happens before the worker's next checkout, and the job runs on until then. A process that
 also clears its environment escapes it.
+
+## One keeper for many jobs
+
+A storm of 1,184 real jobs missed its 5 s. Git was the suspect, but about half of a shard's CPU time went to starting and ending the
+keeper's interpreter. So a keeper now waits for the next job, once it has no child left. One that dies or does not answer is replaced.
+
+| 100 shards of 400 files, three alternating runs | a keeper for each shard | reused |
+| --- | --- | --- |
+| From a ready checkout to the job's first output | 21-22 ms | 1.8-1.9 ms |
+| From the cancellation to no process left | 10-11 ms | 1.3-1.8 ms |
+| CPU time of a shard, with its checkout | 50-52 ms | 23-25 ms |
+
+In the storm on 32 cores, the workers were free in 0.13-0.14 s, against 0.63-1.05 s. Forking the worker instead was not built: it has threads, and
+holds the token.

@@ -38,3 +38,8 @@ The chain of 300 is merged and published in 1.3-1.6 s. With 250 caches in three 
 - `git diff-tree --stdin` passes over a pair that it can't read, and exits 0. That would have published half a tree. The publisher counts the answers.
 - A small pack that rotted on a machine failed every later join, before any checkout could notice and empty the cache.
 - A stopped process that held the machine's lock would have stalled its neighbours. The holder now shows signs of life, and loses the lock after 5 s without.
+
+## Counting the bytes
+
+[The counts](../docs/workers.md#traffic) bore the design out, but cover no failover. There, each shard with a dead leader's ticket downloaded its tree again,
+since the cache noted only streams. It now notes those trees too. The storm's 97 kB that no cache holds were not traced.
