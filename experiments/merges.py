@@ -43,7 +43,9 @@ async def replay(folder: Path, origin: Path, simulation: Simulation, commits: di
                 merger.save(result)
     await merger.close()
     milliseconds = 1000 * (sum(os.times()[:4]) - before) / len(merged)
-    print(f"{len(merged)} merges, {merger.by_git / len(merged):.0%} by git, {milliseconds:.2f} ms of CPU each")
+    print(
+        f"{len(merged)} merges, {merger.by_git / len(merged):.0%} by git, {milliseconds:.2f} ms of CPU each"
+    )
     return [each.tree for each in merged.values()]
 
 

@@ -62,8 +62,8 @@ missing() {
 
 install_test_tools() {
     mkdir -p .tools/bin
-    have "${TOLLGATE_ETCD:-etcd}" || unpack_from_debian etcd etcd-server || from_conda_forge etcd 'etcd>=3.4' || {
-        echo "Can't install etcd here. Put etcd 3.4 or later on PATH." >&2
+    have "${TOLLGATE_ETCD:-etcd}" || unpack_from_debian etcd etcd-server || from_conda_forge etcd 'etcd>=3.4.20' || {
+        echo "Can't install etcd here. Put etcd 3.4.20 or later on PATH." >&2
         return 1
     }
     have chromium || install_from_debian chromium || missing chromium "the browser tests are skipped"

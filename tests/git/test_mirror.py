@@ -87,11 +87,7 @@ async def test_landed_commits_are_in_main(host, leader):
     landed, other = host.change("a"), host.change("b")
     main = await leader.land(landed)
     assert await leader.mirror.covers(main, other) == (other,)
-    assert [await leader.mirror.is_ancestor(each, main.history) for each in (landed, other, "1" * 40)] == [
-        True,
-        False,
-        False,
-    ]
+    assert await leader.mirror.covers(main, landed) == ()
     assert isinstance((await inspect(leader, landed))[0], Conflict)
 
 

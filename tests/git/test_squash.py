@@ -48,10 +48,7 @@ async def test_a_change_that_a_rewind_took_off_main_can_land_again(host, leader)
     await leader.land(dropped)
     host.set_main(before.commit)
     main = await leader.origin.read_main()
-    assert [await leader.mirror.is_ancestor(commit, main.history) for commit in (kept, dropped)] == [
-        True,
-        False,
-    ]
+    assert [await leader.mirror.covers(main, commit) for commit in (kept, dropped)] == [(), (dropped,)]
     await leader.land(dropped)
     assert host.git("show", "main:src/dropped.txt") == "dropped"
 

@@ -81,6 +81,10 @@ class Desk:
         if refusal:
             raise refusal
 
+    async def _confirm(self) -> None:
+        async with self._confirmed():
+            pass
+
     @contextlib.asynccontextmanager
     async def _promptly(self, otherwise: str) -> AsyncIterator[None]:
         try:
@@ -117,6 +121,11 @@ class Desk:
             return self._view(change), created
 
     async def change(self, id: int) -> ChangeView:
+        if id not in self._state.changes and id < self._state.next_change:
+            # An archived change is final, so it may be read while the term is being confirmed.
+            archived, _ = await asyncio.gather(self._archive.changes([id]), self._confirm())
+            if archived and id not in self._state.changes:
+                return self._view(archived[0])
         async with self._confirmed():
             return self._view(await self._change(id))
 

@@ -12,12 +12,12 @@ from tollgate.coordinator.snapshots import load_state
 from tollgate.coordinator.takeover import EpochTooLow
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.store.interface import StoreUnavailable, Term
+from tollgate.store.lease import keep_lease
 from tollgate.tasks import race
 
 log = structlog.get_logger()
 
 WATCH_SECONDS = 0.2
-RENEWALS_PER_LEASE = 4
 # A fetch ends with a walk of the whole tree, so a large repository is fetched less often.
 MIRROR_SECONDS, LONGEST_MIRROR_SECONDS, MIRROR_REST_FACTOR = 2.0, 10.0, 15
 RESIGN_SECONDS = 1.0
@@ -71,9 +71,9 @@ class Election:
 
     async def _lead(self, term: Term) -> None:
         log.info("leading", epoch=term.epoch)
-        rest = self._premises.config.cluster.lease_seconds
+        rest = lease_seconds = self._premises.config.cluster.lease_seconds
         try:
-            await race(self._renew(term), self._serve(term))
+            await race(keep_lease(self._store, term, lease_seconds), self._serve(term))
         except EpochTooLow as error:
             log.warning("the store is older than the origin", error=str(error))
             self._above_epoch, rest = error.epoch, 0
@@ -93,12 +93,6 @@ class Election:
                     await self._store.resign(term)
         # After a fault of its own, it lets another try first.
         await asyncio.sleep(rest)
-
-    async def _renew(self, term: Term) -> None:
-        while True:
-            await asyncio.sleep(self._premises.config.cluster.lease_seconds / RENEWALS_PER_LEASE)
-            with contextlib.suppress(StoreUnavailable):
-                await self._store.renew(term)
 
     async def _serve(self, term: Term) -> None:
         leader = Leader(self._premises, term, await load_state(self._store))

@@ -98,7 +98,6 @@ class Leader:
         self.pool.set_drained(set(state.drained))
         self.publisher = Publisher(mirror, premises.folder, premises.tokens, term.epoch)
         self._origin = origin = Origin(mirror)
-        mirror.upkeep.in_use["pins"] = lambda: [group.commit for group in origin.pins.groups.values()]
         self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
         self._takeover = Takeover(store, term, engine, origin, last_epoch)
         self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover)

@@ -18,7 +18,7 @@ from tollgate.git import history
 from tollgate.git.command import GitFailed, environment, git, lock_files
 from tollgate.git.inspection import Inspected, Span, covered, describe, spans
 from tollgate.git.intake import Intake
-from tollgate.git.remote import PACKING, OriginDown, Remote
+from tollgate.git.remote import DURABLE_REFS, PACKING, OriginDown, Remote
 from tollgate.git.upkeep import Upkeep
 
 FENCE = "refs/tollgate/fence"
@@ -123,19 +123,6 @@ class Mirror:
             for commit in commits
         ]
 
-    async def is_ancestor(self, ancestor: str, commit: str) -> bool:
-        """A commit is its own ancestor. One that is not here is nobody's, as all of main is here."""
-        if not self.has(ancestor):
-            return False
-        try:
-            await git(self.git_dir, "merge-base", "--is-ancestor", ancestor, commit)
-        except GitFailed as error:
-            if error.exit_status != 1:
-                await self.repair()
-                raise
-            return False
-        return True
-
     async def covers(self, main: Main, commit: str) -> tuple[str, ...]:
         """The commits between main and `commit`, newest first. Empty if main contains it."""
         await self.require([commit])
@@ -192,8 +179,8 @@ class Mirror:
             command = ("pack-objects", *options, "--local", "--quiet", "--non-empty", "--delta-base-offset")
             stdin, target = "\n".join([*wanted, ""]).encode(), f"{self._fetched}/objects/pack/pack"
             await git(self.git_dir, *command, target, stdin=stdin, env=environment(PACKING))
-        for name, oid in refs.items():
-            self._from_origin.set_ref(name, oid)
+            updates = "".join(f"update {name} {oid}\n" for name, oid in refs.items()).encode()
+            await git(self._fetched, "update-ref", "--stdin", stdin=updates, env=environment(DURABLE_REFS))
 
     async def _current_main(self) -> Main:
         commit, fence = self.ref(self.branch), self.ref(FENCE)

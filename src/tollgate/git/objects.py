@@ -35,10 +35,6 @@ class Objects:
             found = repository.references.get(name)
             return str(found.target) if found else None
 
-    def set_ref(self, name: str, oid: str) -> None:
-        with self._repository() as repository:
-            repository.references.create(name, oid, force=True)
-
     def commit(self, oid: str) -> pygit2.Commit:
         with self._repository() as repository:
             return repository[oid].peel(pygit2.Commit)

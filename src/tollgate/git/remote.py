@@ -17,7 +17,10 @@ SECONDS_A_REF = 0.5
 # Not "origin": a URL under that name in the account's own configuration would come before ours.
 _NAME = "tollgate-origin"
 
+# A ref that a power loss leaves empty would cost a new copy of the whole origin.
+DURABLE_REFS = {"core.fsync": "reference"}
 _SETTINGS = {
+    **DURABLE_REFS,
     # One pack a fetch, which appears whole or not at all. So a commit that is here has all its files.
     "fetch.unpackLimit": "1",
     "transfer.unpackLimit": "1",
