@@ -64,3 +64,5 @@ not at hand to confirm it. `wide` agrees with the model: 87 against 81-102.
 - Pairs in different projects are caught by scouts only if the earlier one is already in the solid prefix. The rest
   are found by the chain, one after another. They set the worst seeds, and they slow the draining of a backlog.
 - While main is red nothing is scouted, so the backlog needs two runs after the fix.
+
+What ten times the load changed is in [scouted-at-scale.md](scouted-at-scale.md).
