@@ -214,3 +214,11 @@ def test_archiving_leaves_no_candidate_behind():
     gate.step(play.sim.now)
     assert list(play.state.candidates) == [play.state.root_id]
     assert play.state.attempts.keys() <= {play.state.root.tree}
+
+
+def test_no_scout_outlives_the_queue():
+    leaving = [Withdraw(at=0.3 * RUN, id=f"c{number}") for number in range(1, 201)]
+    play = Play([*changes(200, 1000), *leaving]).until(0.29)
+    assert any(build.kind == "scout" and build.live for build in play.builds)
+    play.until(0.31)
+    assert not [build for build in play.builds if build.kind == "scout" and build.live]

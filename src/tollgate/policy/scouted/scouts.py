@@ -52,6 +52,9 @@ class Scouts:
         return 0 if all_open else min(BLOCK, planner.capacity // 4)
 
     def send(self, planner: Planner, chain: Chain, blame: Blame, run_seconds: float) -> None:
+        if not planner.state.queue:
+            for scout in (build for build in planner.state.live() if build.kind == "scout"):
+                planner.cancel(scout, "the queue is empty")
         self._resend(planner, chain, run_seconds)
         self._probe(planner, chain, blame)
         state, waiting = planner.state, chain.unscouted
