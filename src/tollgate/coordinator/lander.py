@@ -91,7 +91,8 @@ class Lander:
             await self._land(self._to_push)
         else:
             await self._read()
-            if not self._due.is_set():
+            # A landing that this read has let go drops the ended pins too, and must not wait for that.
+            if not (self._due.is_set() or self._state.landing):
                 await self._sweep()
                 await self._unpin_ended()
 
