@@ -16,7 +16,8 @@ async def day(site: Site) -> None:
     site.farm.held = True
     changes = [await site.approve(commit) for commit in commits]
     await site.ask(lambda desk: desk.withdraw(changes[1].id))
-    await until(lambda: site.pins == 3)
+    # By id: an old leader's late push may give a change a second pin.
+    await until(lambda: set(host.pins()) == {change.id for change in changes} - {changes[1].id})
     site.farm.held = False
 
     verdicts = [await site.verdict(change.id) for change in changes]
