@@ -157,9 +157,8 @@ def bad_requests(client: Client) -> None:
     client.approve(other[:12], expect=(400,))
     client.approve(f"{client.random.getrandbits(160):040x}", expect=(400,))
     client.approve(client.origin.main(), f"{client.name}/main", expect=(409,))
-    for right in ("none", "worker", "viewer"):
-        body = {"commit": other, "key": other}
-        client.gate.settle("POST", "/v1/changes", body, right=right, expect=DENIED)
+    for right, expect in (("none", (401,)), ("worker", DENIED), ("viewer", DENIED)):
+        client.gate.settle("POST", "/v1/changes", {"commit": other, "key": other}, right=right, expect=expect)
     client.gate.settle("GET", "/v1/machines", right="worker", expect=DENIED)
     client.gate.settle("POST", "/v1/pause", {}, right="approver", expect=DENIED)
     client.gate.settle("PUT", "/v1/machines/any/drain", right="approver", expect=DENIED)

@@ -333,7 +333,7 @@ class Site:
     async def check(self) -> None:
         """The queue is empty, nothing is left held or pinned, and the audit finds no breach."""
         state = self.current.leader.engine.state
-        await until(lambda: not (state.queue or self.farm.running or self.pins))
+        await until(lambda: not (state.queue or self.farm.running or self.host.refs(PINS)))
         await self.paused()
         main = self.host.main
         _, findings = audit(Evidence(await self.events(), Git(self.host.path), main, main))

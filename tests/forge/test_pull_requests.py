@@ -180,7 +180,7 @@ def test_a_suspect_is_warned_before_its_verdict(new_team):
     slow.review()
     slow.queued()
     broken.review()
-    broken.shows("Likely to fail: position 2")
+    assert broken.shows("Likely to fail: position 2")["status"] == "pending"
     assert "Not all required status checks" in broken.press_merge()
     broken.is_told("**Likely to fail.**")
     team.gate.release()

@@ -200,6 +200,14 @@ async def test_a_full_disk_blames_no_commit_and_leaves_nothing_behind(host, lead
     assert (await leader.land(commit)).commit == host.main
 
 
+async def test_a_full_disk_keeps_no_part_of_mains_pack(host, leader):
+    host.set_main(host.commit(host.first, {"large": os.urandom(2**20).hex()}))
+    with full_disk(), pytest.raises(OriginDown):
+        await leader.origin.read_main()
+    assert not list(leader.folder.rglob("tmp*"))
+    assert (await leader.origin.read_main()).commit == host.main
+
+
 async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
     main = await leader.land(host.change("a"))
     host.path.rename(host.path.with_name("away"))
