@@ -1,0 +1,120 @@
+"""Tangled histories under real leaders. Every candidate's merge is compared with plain git's."""
+
+import contextlib
+import random
+import subprocess
+
+import pytest
+
+from tests.coordinator.rig import Site, until
+from tests.git.rig import LINES, run_git
+from tollgate.coordinator import assembler
+from tollgate.coordinator.assembler import Assembler
+from tollgate.errors import Conflict
+from tollgate.git import upkeep
+
+APPROVALS = 24
+
+
+def by_git(git_dir, history: str, commits: list[str]) -> str | None:
+    tree = None
+    for commit in commits:
+        done = subprocess.run(["git", "-C", git_dir, "merge-tree", history, commit], capture_output=True)
+        assert done.returncode in (0, 1), done.stderr
+        if done.returncode:
+            return None
+        tree = done.stdout.decode().strip()
+        history = run_git(git_dir, "commit-tree", "-mm", "-p", history, "-p", commit, tree)
+    return tree
+
+
+@pytest.fixture
+def compared(monkeypatch):
+    """For each merge of a candidate that could land: its tree, and git's."""
+    pairs, merge = [], Assembler._merge
+
+    async def comparing(self, onto, candidate):
+        state = self._state
+        if candidate.void or candidate.broken or not self.main:
+            return await merge(self, onto, candidate)
+        commits = [state.changes[each.change].commit for each in state.lineage(candidate, state.root.depth)]
+        expected = by_git(self._mirror.git_dir, self.main.history, commits[::-1])
+        merged = await merge(self, onto, candidate)
+        pairs.append((merged and merged.tree, expected))
+        return merged
+
+    monkeypatch.setattr(Assembler, "_merge", comparing)
+    return pairs
+
+
+def toggle(site: Site, chance: random.Random, parent: str, name: str) -> str:
+    """Often undoes its parent's edit, which a merge from too old a base would lose."""
+    host, files = site.host, {f"src/{name}": name}
+    changed = host.git("diff-tree", "-r", "--name-only", "--no-commit-id", parent).split()
+    undoable = [path for path in changed if path.startswith("src/c")]
+    if undoable and chance.random() < 0.6:
+        files[undoable[0]] = None
+    if chance.random() < 0.4:
+        lines = host.git("show", f"{parent}:src/lines.txt").splitlines()
+        line = chance.randrange(0, len(lines), 3)
+        lines[line] = chance.choice((name, LINES.splitlines()[line]))
+        files["src/lines.txt"] = "\n".join([*lines, ""])
+    if chance.random() < 0.05:
+        files[f"broken-{name}"] = name
+    return host.commit(parent, files)
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+@pytest.mark.parametrize("method", ["merge", "squash"])
+@pytest.mark.parametrize("seed", range(2))
+async def test_every_merge_is_gits_with_shared_commits_rewinds_and_sweeps(
+    site, compared, monkeypatch, method, seed
+):
+    monkeypatch.setattr(upkeep, "TIDY_SECONDS", 0.5)
+    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
+    monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda self: 0 if self._sweep_before else 1)
+    monkeypatch.setattr(assembler, "FEW_MERGES", 1)
+    chance, host = random.Random(f"{seed} {method}"), site.host
+    site.configure("queue", policy="scouted")
+    site.configure("repo", merge_method=method)
+    site.farm.lingers = lambda: chance.random() < 0.95
+    await site.elect()
+    commits, changes = [host.first], []
+    for number in range(APPROVALS):
+        commit = chance.choice((host.first, host.main, *commits[-4:]))
+        for part in range(chance.choice((1, 2))):
+            commits.append(commit := toggle(site, chance, commit, f"c{number}-{part}"))
+        if chance.random() < 0.1 and (tree := by_git(host.path, commit, [host.main])):
+            commit = host.git("commit-tree", "-mm", "-p", commit, "-p", host.main, tree)
+            host.git("update-ref", f"refs/heads/merge-{number}", commit)
+        with contextlib.suppress(Conflict):
+            changes.append(await site.approve(commit))
+            id, luck = chance.choice(changes[-3:]).id, chance.random()
+            if luck < 0.1:
+                await site.ask(lambda desk, id=id: desk.withdraw(id))
+            elif luck < 0.2:
+                await site.ask(lambda desk, id=id: desk.promote(id, urgent=False))
+            elif luck < 0.3:
+                await site.current.kill()
+                await site.elect()
+            elif luck < 0.4:
+                # A landing may hold main's lock.
+                with contextlib.suppress(AssertionError):
+                    host.set_main(chance.choice(host.git("rev-list", "--first-parent", "-3", "main").split()))
+    for change in changes:
+        await site.verdict(change.id)
+    assert len(compared) > APPROVALS / 2
+    assert [pair for pair in compared if pair[0] != pair[1]] == []
+    assert not await site.events("voided")
+    assert "lost" not in {event["state"] for event in await site.events("build_ended")}
+
+
+async def test_a_change_undoes_a_commit_that_it_shares_with_one_ahead(site, compared):
+    await site.elect()
+    site.farm.held, shared = True, site.host.change("draft")
+    await site.approve(site.host.change("A", shared))
+    await site.approve(site.host.commit(shared, {"src/draft.txt": None}))
+    await until(lambda: len(compared) == 2)
+    site.farm.held = False
+    await site.check()
+    assert site.host.git("ls-tree", "--name-only", "main:src").split() == ["A.txt", "lines.txt"]
