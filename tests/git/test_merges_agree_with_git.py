@@ -119,3 +119,41 @@ async def test_git_is_asked_once_about_a_file_that_both_sides_edited(host, leade
         both = host.git("commit-tree", "-mm", "-p", ours, "-p", theirs, by_git(host, ours, theirs))
         assert merged.tree == by_git(host, both, other)
     assert leader.merger.by_git == 1
+
+
+async def test_a_change_that_forks_from_two_commits_of_main_revives_neither(host, leader):
+    left, right = host.change("left"), host.change("right")
+    both, change = (
+        host.git("commit-tree", f"-m{name}", "-p", left, "-p", right, by_git(host, left, right))
+        for name in ("main", "change")
+    )
+    host.git("update-ref", "refs/heads/change", change)
+    host.set_main(main := host.commit(both, {"src/left.txt": None, "src/right.txt": None}))
+    assert (await leader.merged(main, change, main)).tree == host.tree(host.first)
+
+
+async def test_a_directory_that_was_replaced_whole_is_merged_as_it_now_is(host, leader):
+    onto, landing = leader.merger.start_from(host.first), [host.change(name) for name in "ab"]
+    for commit in landing:
+        onto = await leader.merger.merge(onto, commit, host.first)
+    main = await leader.land(*landing)
+    ours, theirs = (host.change(name, main.commit) for name in "cd")
+    for commit in (ours, theirs):
+        onto = await leader.merger.merge(onto, commit, main.history)
+    assert onto.tree == by_git(host, ours, theirs)
+
+
+async def test_a_file_with_an_old_mode_is_not_lost(host, leader):
+    blob = host.git("rev-parse", "main:README")
+    tree = host.git("mktree", stdin=f"{host.git('ls-tree', 'main')}\n100664 blob {blob}\told\n")
+    host.set_main(main := host.git("commit-tree", "-mm", "-p", host.first, tree))
+    await leader.mirror.refresh()
+    change = host.change("a")
+    assert (await leader.merged(main, change, main)).tree == by_git(host, main, change)
+
+
+async def test_a_void_future_may_hold_a_commit_that_no_queued_change_shares(host, leader):
+    shared = host.commit(host.first, {"README": "draft\n"})
+    withdrawn, undo = host.change("a", shared), host.commit(shared, {"README": "hello\n"})
+    onto = await leader.merged(host.first, withdrawn, host.first)
+    assert (await leader.merger.merge(onto, undo, stacked=False)).tree == by_git(host, withdrawn, undo)

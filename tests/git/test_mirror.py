@@ -5,10 +5,10 @@ import shutil
 
 import pytest
 
-from tests.git.rig import damage, full_disk, run_git
+from tests.git.rig import LINES, damage, full_disk, run_git
 from tollgate.errors import Conflict, TollgateError
 from tollgate.git import upkeep
-from tollgate.git.command import GitFailed, summarize
+from tollgate.git.command import GitFailed, summarize, write_loose
 from tollgate.git.inspection import Inspected
 from tollgate.git.remote import OriginDown
 from tollgate.local.ports import reserve_ports
@@ -216,9 +216,48 @@ async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
     assert isinstance((await leader.mirror.inspect([main.commit], main))[0], Conflict)
 
 
-async def test_merges_that_nobody_holds_are_swept_and_the_others_stay_whole(host, leader, monkeypatch):
+@pytest.fixture
+def eager_sweeps(monkeypatch):
     monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
     monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda _: 1)
+
+
+@pytest.mark.usefixtures("eager_sweeps")
+async def test_a_sweep_spares_what_was_written_after_its_announcement(host, leader):
+    await leader.mirror.tidy()
+    await asyncio.sleep(0.05)
+    dropped = (await leader.merged(host.change("a"), host.change("b"))).tree
+    await leader.mirror.tidy()
+    assert leader.mirror.has(dropped, "tree")
+
+
+@pytest.mark.usefixtures("eager_sweeps")
+async def test_a_merged_file_that_was_swept_is_merged_again(host, leader):
+    ours, theirs = (
+        host.commit(host.first, {"src/lines.txt": LINES.replace(line, "edited")})
+        for line in ("line 3", "line 9")
+    )
+    onto = await leader.merged(host.first, ours, host.first)
+    dropped = (await leader.merged(onto, theirs, host.first)).tree
+    await asyncio.sleep(0.05)
+    for _ in range(2):
+        await leader.mirror.tidy()
+    assert not leader.mirror.has(dropped, "tree")
+    await leader.mirror.git("rev-list", "--objects", (await leader.merged(onto, theirs, host.first)).tree)
+
+
+async def test_a_sweep_is_announced_once_the_merges_fill_their_room(leader, monkeypatch):
+    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", 2**16)
+    await leader.mirror.tidy()
+    assert not leader.mirror.upkeep.sweeps
+    for number in range(2000):
+        write_loose(leader.mirror.git_dir, "blob", str(number))
+    await leader.mirror.tidy()
+    assert leader.mirror.upkeep.sweeps == 1
+
+
+@pytest.mark.usefixtures("eager_sweeps")
+async def test_merges_that_nobody_holds_are_swept_and_the_others_stay_whole(host, leader):
     a, b, c = (host.commit(host.first, {f"src/{name}/f": name, "README": "new"}) for name in "abc")
     first = await leader.merged(host.first, host.change("first"), host.first)
     held = await leader.merged(await leader.merged(first, a, host.first), b, host.first)

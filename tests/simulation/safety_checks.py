@@ -121,6 +121,9 @@ LISTED = {
         ("an archived parent that failed stays needed", 'parent and parent.state != "merged"', "False"),
         ("a pin names the parents", "self._with_needs([", "list(["),
     ],
+    "coordinator/assembler.py": [
+        ("a shared commit makes git search", "stacked=stacked", "stacked=False"),
+    ],
     "coordinator/lander.py": [
         (
             "a push with no answer is looked into",
@@ -156,6 +159,38 @@ LISTED = {
         ),
         ("a later epoch's fence is never replaced", "seen.fence.mark.epoch > mark.epoch", "False"),
         ("a landing needs its base", "if main.commit != base:", "if False:"),
+        ("a pin with no answer stays known", "find them.\n                self.pins.apply(edits)", ""),
+    ],
+    "git/forks.py": [
+        ("a stacked change has no known base", "stacked or len(own)", "len(own)"),
+        (
+            "a base is in that main",
+            "self._landed.get(parent, serial + 1) <= serial",
+            "parent in self._landed",
+        ),
+        ("a rewind forgets what had landed", "if rewound or not", "if not"),
+        ("two forks give no base", "len(forks) == 1", "forks"),
+    ],
+    "git/trivial_merge.py": [
+        ("a merged directory is sorted", "if not in_order:", "if False:"),
+        ("an emptied directory goes to git", "not entries or ", ""),
+        ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
+        ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
+    ],
+    "git/merger.py": [
+        ("a future without main may hold any commit", "stacked or not main", "stacked"),
+        ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
+        ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
+    ],
+    "git/upkeep.py": [
+        ("a sweep spares what is newer", " and path.stat().st_mtime < before", ""),
+    ],
+    "git/mirror.py": [
+        ("what was pushed outlasts a sweep", 'upkeep.in_use["pushed"] = self._pushed.values', "pass"),
+        ("a failed fetch leaves no pack", "self.upkeep.remove_partial_packs()", "pass"),
+    ],
+    "git/intake.py": [
+        ("approved objects are checked", '"--strict", ', ""),
     ],
 }
 
