@@ -97,6 +97,17 @@ async def test_a_lost_merge_is_an_error_and_not_a_conflict(host, leader):
         )
 
 
+@pytest.mark.parametrize("path", ["new", "src/lines.txt"])
+async def test_a_lost_tree_is_not_merged_as_an_empty_one(host, leader, path):
+    onto = await leader.merged(host.change("a"), host.change("b"))
+    await leader.merger.close()
+    # The mirror's reader now has it in memory, and git has not.
+    leader.mirror.objects.read_tree(bytes.fromhex(onto.tree))
+    (leader.mirror.git_dir / "objects" / onto.tree[:2] / onto.tree[2:]).unlink()
+    with pytest.raises(GitFailed, match="lost the tree"):
+        await leader.merger.merge(onto, host.commit(host.first, {path: "text"}))
+
+
 @pytest.mark.parametrize("method", ["merge", "squash"])
 async def test_a_change_written_on_a_landing_merges_behind_the_old_chain(host, leaders, method):
     leader = await leaders.next(merge_method=method)

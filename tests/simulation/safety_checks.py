@@ -179,6 +179,7 @@ LISTED = {
     ],
     "git/merger.py": [
         ("a future without main may hold any commit", "stacked or not main", "stacked"),
+        ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
         ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
     ],

@@ -114,6 +114,9 @@ class Merger:
         # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
         stand_in = self._objects.write_speculative(onto.tree, [base] if base else heads)
         result = await self._git.merge(stand_in, commit)
+        # Git 2.39 takes a missing root tree for an empty one, and the merge would delete every file.
+        for side in (onto.tree, theirs.hex()):
+            await self._mirror.require_tree(side)
         self._check(onto)
         if isinstance(result, Conflicted):
             return result

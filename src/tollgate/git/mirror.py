@@ -107,6 +107,12 @@ class Mirror:
         for problem in (await self.fetch(commit for commit in commits if not self.has(commit))).values():
             raise OriginDown(str(problem))
 
+    async def require_tree(self, tree: str) -> None:
+        """Looks on the disk, as `objects` may remember what is gone. Nothing in `work` is packed."""
+        if not (self.git_dir / "objects" / tree[:2] / tree[2:]).exists() and not self._from_origin.kind(tree):
+            await self.repair()
+            raise GitFailed(f"the mirror has lost the tree {tree}")
+
     async def spans(self, commits: Sequence[str], main: Main) -> dict[str, Span | TollgateError]:
         """What lies between main and each, or why it can't be approved."""
         problems = await self.fetch(commits)
