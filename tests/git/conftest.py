@@ -1,6 +1,7 @@
 import pytest
 
 from tests.git.rig import Host, open_leaders
+from tollgate.git import upkeep
 
 
 @pytest.fixture
@@ -17,3 +18,9 @@ async def leaders(tmp_path, host):
 @pytest.fixture
 async def leader(leaders):
     return await leaders.next()
+
+
+@pytest.fixture
+def eager_sweeps(monkeypatch):
+    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
+    monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda _: 1)

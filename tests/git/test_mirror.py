@@ -216,12 +216,6 @@ async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
     assert isinstance((await leader.mirror.inspect([main.commit], main))[0], Conflict)
 
 
-@pytest.fixture
-def eager_sweeps(monkeypatch):
-    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
-    monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda _: 1)
-
-
 @pytest.mark.usefixtures("eager_sweeps")
 async def test_a_sweep_spares_what_was_written_after_its_announcement(host, leader):
     await leader.mirror.tidy()

@@ -7,7 +7,6 @@ import pytest
 
 from tests.git.rig import approval, run_git
 from tollgate.git import pins as pins_module
-from tollgate.git import upkeep
 from tollgate.git.mirror import PINS
 from tollgate.git.origin import Fenced, OriginDown, PushRefused
 
@@ -169,12 +168,13 @@ async def test_reading_its_own_pins_fetches_nothing(host, leader):
     run_git(leader.folder / "fetched.git", "fsck", "--strict")
 
 
-async def test_a_group_is_edited_after_the_mirror_has_swept_its_merges(host, leaders, leader, monkeypatch):
-    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
+@pytest.mark.usefixtures("eager_sweeps")
+async def test_a_group_is_edited_after_the_mirror_has_swept_its_merges(host, leaders, leader):
     changes = approvals(host, 3)
     names = await leader.origin.pin(1, 5, changes)
     for _ in range(4):
         await asyncio.sleep(0.02)
         await leader.mirror.tidy()
+    assert leader.mirror.upkeep.sweeps
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])
