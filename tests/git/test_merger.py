@@ -91,10 +91,9 @@ async def test_a_known_merge_base_gives_the_tree_that_a_search_gives(host, leade
 
 
 async def test_a_lost_merge_is_an_error_and_not_a_conflict(host, leader):
+    onto = Merged(host.tree(host.first), ("1" * 40,), host.first, leader.mirror.generation)
     with pytest.raises(GitFailed):
-        await leader.merger.merge(
-            Merged("1" * 40, ("1" * 40,), "1" * 40, leader.mirror.generation), host.change("a")
-        )
+        await leader.merger.merge(onto, host.change("a"))
 
 
 @pytest.mark.parametrize("path", ["new", "src/lines.txt"])

@@ -183,6 +183,9 @@ LISTED = {
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
         ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
     ],
+    "git/merge_processes.py": [
+        ("a lost commit is no conflict", " and _UNREADABLE not in said", ""),
+    ],
     "git/upkeep.py": [
         ("a sweep spares what is newer", " and path.stat().st_mtime < before", ""),
     ],

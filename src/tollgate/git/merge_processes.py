@@ -20,6 +20,8 @@ MERGES_PER_PROCESS = 5000
 LANES = 4
 # Git aborts on some tangles of renames, and would again at every retry.
 _NEVER_MERGES = re.compile(r"unrelated histories|merge-ort\.c:\d+: ")
+# Git also calls histories unrelated when a commit between them is missing.
+_UNREADABLE = "Could not read"
 
 
 class Conflicted(Struct, frozen=True):
@@ -65,7 +67,8 @@ class MergeProcesses:
             if process:
                 # Its next answer would be to the wrong question.
                 await process.stop()
-            if isinstance(error, GitFailed) and _NEVER_MERGES.search(str(error)):
+            said = str(error) if isinstance(error, GitFailed) else ""
+            if _NEVER_MERGES.search(said) and _UNREADABLE not in said:
                 return Conflicted(())
             if isinstance(error, OSError):
                 raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
