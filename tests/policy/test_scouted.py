@@ -209,7 +209,9 @@ def test_archiving_leaves_no_candidate_behind():
             for build in play.state.builds.values()
             if build.change
         )
-    # The last builds of bare main are kept, and with them the trunk back to their base.
+    # The last builds of bare main are kept, but not all that has landed since.
+    assert any(build.kind == "main" for build in play.state.builds.values())
+    assert len(play.state.candidates) < 20
     gate.archived(r.Archived(play.sim.now, (), tuple(play.state.builds)))
     gate.step(play.sim.now)
     assert list(play.state.candidates) == [play.state.root_id]

@@ -275,22 +275,29 @@ def _evict(state: State, record: r.Archived) -> None:
 
 
 def _trim_trunk(state: State) -> None:
-    """Drops the candidates that landed before the base of every build in the state."""
-    oldest_base = min([build.base_depth for build in state.builds.values()], default=state.root.depth)
-    candidate = state.root
-    while parent := state.candidates.get(candidate.parent or 0):
-        if parent.depth < oldest_base:
-            del state.candidates[parent.id]
-        candidate = parent
+    """Cuts it above the oldest base. A build of bare main may stay for good, and needs only its candidate."""
+    bases = [build.base_depth for build in state.builds.values() if build.kind != "main"]
+    first, oldest_base = state.root, min(bases, default=state.root.depth)
+    while first.depth > oldest_base and first.parent is not None:
+        first = state.candidates[first.parent]
+    above = _detach(state, first)
+    while landed := above:
+        above = _detach(state, landed)
+        _prune(state, landed)
 
 
 def _prune(state: State, candidate: Candidate | None) -> None:
     """Drops a void candidate that nothing stands on, and so on towards the root."""
     while candidate and candidate.void and not candidate.branches and not state.builds_of(candidate):
         del state.candidates[candidate.id]
-        parent = state.candidates.get(candidate.parent or 0)
-        if parent:
-            parent.branches -= 1
-            if parent.children.get(candidate.change or 0) == candidate.id:
-                del parent.children[candidate.change or 0]
-        candidate = parent
+        candidate = _detach(state, candidate)
+
+
+def _detach(state: State, candidate: Candidate) -> Candidate | None:
+    """Returns the parent that it had."""
+    if parent := state.candidates.get(candidate.parent or 0):
+        parent.branches -= 1
+        if parent.children.get(candidate.change or 0) == candidate.id:
+            del parent.children[candidate.change or 0]
+    candidate.parent = None
+    return parent
