@@ -59,7 +59,7 @@ The 11 are the stalls and exceptions above. The later runs use the same seeds, a
 ## Removing each safety check
 
 `python -m tests.simulation.teeth` removes one check at a time from a copy of the source, and names the first test that fails.
-Of 93 checks, 12 went unnoticed at first (†). Each got a test, and was then removed again with only the relevant tests run.
+Of the first 93 checks, 12 went unnoticed at first (†). Each got a test, and was then removed again with only the relevant tests run.
 None goes unnoticed now. The list is every `require` in `core/rules.py` plus checks picked by reading, so it is not exhaustive. The checks of the store,
 the pool and the worker are not in it.
 
@@ -161,9 +161,50 @@ broken main or test system: its referee can't tell an outage from a flake.
 | `coordinator/takeover.py` | an old store is noticed † | `test_a_restored_store_catches_up_and_merges_nothing_again` |
 | `coordinator/takeover.py` | a pin's merged parents are not waited for | `test_an_approval_known_only_by_its_pin_does_not_wait_for_a_parent_in_the_archive` |
 | `coordinator/takeover.py` | a restore skips used build ids † | `test_a_restored_store_catches_up_and_merges_nothing_again` |
-| `coordinator/snapshots.py` | a snapshot is not ahead of the record † | `test_no_row_snapshot_or_deleted_pin_gets_ahead_of_the_record` |
 | `coordinator/snapshots.py` | a row tells only of a stored ending † | `test_no_row_snapshot_or_deleted_pin_gets_ahead_of_the_record` |
 | `coordinator/snapshots.py` | a gap in the record is refused | `test_a_gap_in_the_record_stops_a_new_leader` |
 | `git/origin.py` | a push needs the fence as it was | `test_a_woken_old_leader_changes_nothing` |
 | `git/origin.py` | a later epoch's fence is never replaced | `test_a_woken_old_leader_changes_nothing` |
 | `git/origin.py` | a landing needs its base | `test_an_outside_push_is_never_overwritten` |
+
+### Merges in memory, sweeps and grouped pins
+
+A review added 19 of their checks to the list. Of the first 16, seven went unnoticed: two forks, a draft's id, a tree with an old mode, a void
+future, and three of the sweep. Each now has a test that fails without it. One of the seven had a test already, which almost never swept.
+
+`tests/coordinator/test_merges.py` compares every candidate that could land with plain git, under shared commits, merges of main, rewinds,
+failovers and a sweep every second. 66 runs gave no disagreement. Reading found three faults, and a test then showed each:
+
+| fault | now |
+| --- | --- |
+| Git 2.39 takes a missing root tree for an empty one. A merge onto a lost tree came out clean, with every old file deleted, or as a conflict. | Both trees are looked for on the disk after each of git's merges. |
+| Git calls histories unrelated when a commit is missing, which failed the change for a conflict. | It is an error, and the merge is made again. |
+| The last builds of bare main stay for good, and kept a candidate for every landing since: 359 after 400 changes. | They keep only their own: 4. |
+
+The first two need a damaged mirror, or a merge that waits through a whole sweep.
+
+## Tests that changed with the code they test
+
+Each was read by someone other than its author.
+
+| change | as strict as before? | done |
+| --- | --- | --- |
+| The leaders' rig counts pins from tag messages | No: a ref with no pins could have been left behind. | The last check again requires that no ref is left. |
+| A gathering counts as `push unpin` | Yes. The layout with single pins still stops at a deletion. | Nothing |
+| `test_landing.py` (both), `test_over_http.py` | Yes. They compare ids in place of ref names, or follow a new signature. | Nothing |
+| The full-disk test | No: approvals now arrive in quarantine, so nothing tested the clean-up after a fetch of main. | A second test does. |
+| `safety_checks.py` drops "a snapshot is not ahead of the record" | Yes. A snapshot is now made from stored records alone, and its test stays. | Nothing |
+| The sweep test, in place of dropping all old merges | Stricter, but it fakes the size that starts a sweep, as the old one nearly did. | A test fills the room. |
+| `covers` in place of `is_ancestor` | Yes. The case of an unknown commit went with the function. | Nothing |
+| The lost-merge test | No: it passed on an error from using one id as tree and as commit. | It loses only the commit, and found the second fault above. |
+| The Gitea suspect test | It gained the merge button, and lost the status. | It requires `pending`. |
+| The alerts test, a guard's and SQLite's set-up, the checkout tests | Yes. They were moved or extended. | Nothing |
+| Outside check: `refused_push` counts from the first refused landing | Yes. The check is new, and a refused trial push lands nothing, so no verdict can depend on it. | Nothing |
+| Outside check: `content` skips `lib/` | Yes. That folder is new, and `plain_merge` compares the whole tree. | Nothing |
+| Outside check: `justified` asks git | Yes. A timeout needs a job that hung on that tree, and `timeouts` checks the rest. Only git's `~` suffix is ignored. | Nothing |
+| Outside check: `pins` asks whether any ref of the gate reaches the commit | Stricter in time, as it watches throughout. Looser in that a child's pin covers for its parent's. That is what the promise needs, and the leaders' tests check ids. | Nothing |
+| Outside check: a wrong token may get 401 or 403 | No | It must get 401. |
+
+**A frozen leader's test failed 3 times in 90** with grouped pins, on one crowded core. The old leader's late push gave a queued change a
+second pin, which is harmless and goes when the change ends. The test waited for exactly three pins, so it was wrong. It now waits for the
+ids of exactly the three queued changes, and passed 90 of 90.
