@@ -1,5 +1,6 @@
 """The coordinator process."""
 
+import asyncio
 import contextlib
 import gc
 from pathlib import Path
@@ -13,7 +14,11 @@ from tollgate.git.merger import Merger
 from tollgate.git.mirror import Mirror
 from tollgate.net import client_session, serve
 from tollgate.store.connect import open_store
+from tollgate.tasks import race
 from tollgate.tokens import Tokens
+
+COLLECT_SECONDS = 600.0
+NEVER = 2**30
 
 
 async def run_coordinator(config: Config, name: str, folder: Path) -> None:
@@ -33,5 +38,13 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         await mirror.open()
         stack.push_async_callback(mirror.close)
         stack.push_async_callback(merger.close)
-        gc.freeze()
-        await election.run()
+        await race(election.run(), _collect_seldom())
+
+
+async def _collect_seldom() -> None:
+    """With thousands queued, a full collection stops the loop for 0.4 s, and finds next to nothing."""
+    gc.freeze()
+    gc.set_threshold(*gc.get_threshold()[:2], NEVER)
+    while True:
+        await asyncio.sleep(COLLECT_SECONDS)
+        gc.collect()
