@@ -76,6 +76,32 @@ Run 7 added one-way partitions and a clock jump of an hour on the leader.
 - Run 7 mixed two formats of pins by mistake: the replaced machine got newer code. As leader it ignored the older refs, so they were
   never deleted. No queued change was without a pin. Runs 8 and 9, each on one version, left none behind.
 
+### The last two, at peak load
+
+Both had the machines, load and faults of run 7, new seeds, and the 34 checks unchanged. Each was run once, with the same code on all 16
+machines. The two commits differ only in when a coordinator collects garbage.
+
+| run | commit | seed | method | `failure_pattern` | changes | merged | failed | withdrawn | leaders' terms | breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | `cde7474` | 811 | merge | no | 1,853 | 1,682 | 131 | 40 | 7 | 0 |
+| 11 | `0a46e23` | 812 | squash | yes | 1,857 | 1,672 | 137 | 48 | 8 | 0 |
+
+| | run 10 | run 11 |
+| --- | --- | --- |
+| Good changes failed for tests or a timeout | 0 | 0 |
+| Reworkings of shared files that landed, and that conflicted | 167, 35 | 227, 47 |
+| The last approval, and the last verdict | 337 s, 640 s | 364 s, 613 s |
+| The longest time without a verdict, while no fault was in force and `status` showed no pause | 46 s | 39 s |
+| The same, faults and pauses included | 87 s | 97 s |
+| Mirrors rebuilt as damaged after the power loss. | 0 | 0 |
+| Log lines of coordinators, cells, stores and workers, and those that are not JSON | 13,722, 0 | 12,577, 0 |
+
+- In both runs, the longest calm gap held an outside push, after which a build of 30 s has to run again.
+- Run 7's thrashing did not recur. But both queues were empty within 40 s of the last fault, so neither run had a long calm with a backlog.
+- `tollgate git` passes on git's own `fatal: git upload-pack: not our ref` as plain text, 71 and 66 times. The load approves commits that don't exist.
+- Workers logged `Fatal error on SSL protocol` with a traceback 7 and 21 times, each for a write to a closed connection.
+- The replaced machine's earlier logs were lost with it.
+
 ## Findings
 
 - **A commit that was already in main got 201, not 409.** In run 4, a client approved main's tip 30 ms after an
@@ -108,3 +134,5 @@ Run 7 added one-way partitions and a clock jump of an hour on the leader.
 | `ref: "main:refs/heads/other"` is no longer expected to be refused | No: it was dropped with nothing in its place. Accepting it is right, as `ref` is only shown. | A test approves with it, and checks that it stays text and makes no ref. |
 | The Gitea tests wait until Gitea has noticed the first push | Yes. It is set-up, before any gate runs. The same commit added an assertion. | Nothing |
 | The wipe and rewind faults move a disk aside before deleting it | Yes. The node still restarts on an empty or old directory. Only errors in deleting the discarded copy are ignored. | Nothing |
+| `a80698c`: the day of `test_every_step.py` waits for the three queued changes' ids, not for three pins | Nearly. The old wait was wrong: with an old leader's push held until the new one has pinned, a change has a pin from each term, and both go when it ends. The new wait also checks which changes are pinned, and still fails if no pin is dropped. But it passes a leader that pins a change twice in one term, which the old one failed. `tests/git/test_pins.py` catches that. | Nothing. Asking that no change has two pins of one epoch would close the gap. |
+| `safety_checks.py` drops "a snapshot is not ahead of the record" | Yes: the line that it removed is gone, and a snapshot is made only from the last one and stored records. The test is unchanged, and fails if the live state is saved without waiting for the store. But what replaced the line has no test: saving the live state after that wait passes all 220 tests in `tests/coordinator`. | Nothing. It needs a test that makes an unstored record while a snapshot is being encoded. |
