@@ -44,7 +44,7 @@ model's. Runs per change do not (its figure is 1.3-1.4), so this may not be the 
 ## Early against late, on a real cluster
 
 This compares `c4d7985`, the first commit with every feature, with `6719472`, two commits before the baseline. It was
-run before the search above had ended. **The baseline itself has not been timed against a later commit.** The two ran
+run before the search above had ended. The two ran
 alternately, on an idle 32-core machine (AMD EPYC, etcd 3.4.23), three times each. Every run is shown.
 
 The storm (`python benchmarks/storm.py storm`: 500,000 files, etcd, 3,000 workers, `classic`). Real seconds.
@@ -106,5 +106,57 @@ To repeat the second: `tollgate workload peak full.jsonl --seed 4107`, keep the 
 | Acknowledgement p99, s | 0.28, 0.27, 0.26 | 0.29, 0.25, 0.29 |
 | Last pass to main p99, s | 0.22, 0.22, 0.26 | 0.23, 0.22, 0.23 |
 
-No difference shows. The speed work came before the baseline, and only fixes came after it. One of them adds a read of the origin to
+No difference shows. Only fixes lie between these two commits. One of them adds a read of the origin to
 each batch of approvals, at no cost that this small workload can show.
+
+## The baseline against `d181cad`
+
+The two ran alternately on an idle 32-core machine (AMD EPYC, etcd 3.4.23, git 2.39.5), three times each. Every run is shown.
+All twelve ended with 0 violations, 0 leaked workers, 0 lost builds and no change wrongly failed.
+
+The storm (`python benchmarks/storm.py storm`: 500,000 files, etcd, 3,000 workers, `classic`). Real seconds.
+
+| | baseline, runs 1, 2, 3 | `d181cad`, runs 1, 2, 3 |
+| --- | --- | --- |
+| 297 builds stopped, 1,188 workers free | 0.096, 0.077, 0.079 | 0.068, 0.074, 0.075 |
+| 297 replacements running | 1.43, 1.51, 1.59 | 0.51, 0.52, 0.59 |
+| merges for them | 297 each | 297 each |
+| 300 approvals at once, all acknowledged | 1.91, 1.95, 1.59 | 1.98, 2.51, 1.85 |
+| acknowledgement p99, 90 approvals around the storm | 0.57, 1.72, 0.48 | 0.67, 0.66, 0.68 |
+| last pass to main, p50 | 1.13, 1.00, 1.01 | 1.17, 1.29, 1.00 |
+| last pass to main, p99 | 1.54, 1.47, 1.55 | 1.27, 1.37, 1.09 |
+| first 1,200 shards running, from empty caches | 10.5, 8.5, 7.7 | 9.4, 7.8, 8.5 |
+| leader and its children, mean cores | 0.29, 0.29, 0.28 | 0.19, 0.20, 0.19 |
+| the same, busiest 5 s | 1.21, 1.15, 1.21 | 0.78, 0.78, 0.74 |
+| the same, MiB at most | 121, 161, 193 | 133, 140, 157 |
+| all three coordinators, mean cores | 0.45, 0.47, 0.43 | 0.29, 0.30, 0.29 |
+
+The first 60 minutes of `peak`, seed 6101 (346 changes, 500,000 files, etcd, 3,000 workers, `scouted`, `--speed 60`).
+The third run of `d181cad` came a few minutes after the others, on another idle machine of the same kind.
+
+| | baseline, runs 1, 2, 3 | `d181cad`, runs 1, 2, 3 |
+| --- | --- | --- |
+| wait p50, minutes | 64.2, 64.4, 62.9 | 62.5, 61.0, 62.1 |
+| wait p99, minutes | 77.1, 73.4, 71.2 | 70.6, 69.3, 71.2 |
+| runs per change | 2.21, 2.15, 2.19 | 2.10, 2.18, 2.10 |
+| acknowledgement p50, s | 0.31, 0.31, 0.30 | 0.44, 0.41, 0.48 |
+| acknowledgement p99, s | 0.56, 0.56, 0.58 | 0.83, 0.76, 0.86 |
+| last pass to main p50, s | 0.80, 0.68, 0.62 | 0.53, 0.49, 0.52 |
+| last pass to main p99, s | 2.77, 1.16, 0.93 | 0.98, 1.00, 1.27 |
+| largest storm, builds stopped | 135, 136, 136 | 124, 134, 136 |
+| their workers free, s | 0.069, 0.045, 0.053 | 0.040, 0.060, 0.048 |
+| their replacements running, s | 0.96, 0.94, 1.89 | 0.63, 3.27, 2.57 |
+| leader and its children, mean cores | 0.62, 0.65, 0.64 | 0.37, 0.33, 0.35 |
+| the same, busiest 5 s | 1.36, 1.67, 1.35 | 0.89, 0.76, 0.80 |
+| the same, MiB at most | 254, 266, 269 | 220, 193, 269 |
+| all three coordinators, mean cores | 0.90, 0.91, 0.89 | 0.51, 0.45, 0.49 |
+
+To repeat it: `tollgate workload peak full.jsonl --seed 6101`, set the header's `components` to 25000, keep the header and the
+lines with `at` under 3600 as `cut.jsonl`, then `tollgate bench cut.jsonl --speed 60 --store etcd --json`.
+
+- The storm's replacements run about three times sooner. The leader uses a third less CPU in the storm, and 45% less on `peak`.
+- Acknowledgements are slower on `peak` in every run, by about 0.25 s at p99, and still under 1 s. In the storm, the median of the
+  runs is worse too, for the 300 at once and for the 90 around them.
+- Last pass to main still misses 1 s in every storm. On `peak`, `d181cad` met it narrowly twice and missed it once.
+- On `peak`, the largest storm's replacements took longer in two runs of three. That figure counts any build planned within 5 s,
+  so it includes the policy's own delay. The cause was not looked for.

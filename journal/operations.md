@@ -15,8 +15,9 @@ With 10 changes queued, a read of the API took 2 to 24 ms and a command about 60
 
 The guess was that queue length would show in `status` and the dashboard. It barely does, since both ask for a page.
 What grows is the acknowledgement, which pushes a pin. While the queue filled, the leader used 12% of a core and was
-waiting for `git push` at every sample. This was left alone: it stayed under a second at 10,000 queued, and fewer refs
-would mean another format for the pins that a restore reads.
+waiting for `git push` at every sample. Each queued change then had a ref of its own, which git listed on every push.
+Pins now [share refs](pins.md). With 10,000 queued, an approval went from 808 ms to 212, and filling that queue from 174 s to 15.
+The first figures were taken at a load average of 50 to 70 and the second at 14, so not all of the gain is the change's.
 
 ## One local cluster for `up`, the tests and the bench
 
