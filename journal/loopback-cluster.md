@@ -21,7 +21,7 @@ gives each scout more neighbours to merge.
 
 `tenfold` hit the same wall: 20 merges a change, and a third of the changes ended by minute 190. It was already behind while
 builds started within a second or two, so faster merges alone would not be enough. A profile there put a fifth to a third of the
-leader's time in writing two loose commits for each merge. Writing the second only when it is needed was not tried.
+leader's time in writing two loose commits for each merge. [merges.md](merges.md) has what was done about it.
 
 ## A second failure did not abandon the first one's merges
 

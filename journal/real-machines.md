@@ -8,7 +8,7 @@ with etcd and TLS. Every finished run had 0 violations: these were losses of tim
 | 1 | 16 | Power losses, partitions (one-way too), a replaced machine, a clock jump | Stopped at minute 384 with 1,150 of 2,010 still queued. |
 | 2 | 16 | The same | Finished, with a p99 of 248 minutes and 1,357 builds lost. For two real minutes only about 380 workers were live. |
 | 3 | 16 | None | p99 71. Acknowledgement p99 1.10 s. |
-| 4, 5 | 256 | None, then those of `peak-faults` | See [performance](../docs/performance.md). |
+| 4, 5 | 256 | None, then those of `peak-faults` | On 40,000 files: p99 76 and 87. [Performance](../docs/performance.md) has later runs. |
 
 ## Run 1: merges are not free
 
@@ -49,3 +49,27 @@ whether they reach both, and resigns only for one that does.
 The first version waited for git to report an error. The independent check then cut a leader off silently, and for the 13 s of the
 cut nothing happened, since git's timeout is 60 s. A talk with the origin that lasts 5 s now counts as trouble too. With a 30 s cut,
 the leader made way 11 to 14 s after it began.
+
+## The collector, which no simulation ran
+
+With 10,000 queued, the simulator's longest planning step was 51 ms. A real leader on `tenfold` reported 452 ms. The benchmark turns
+Python's garbage collector off, and a callback on a real leader showed why that mattered: each full collection took 0.3 to 0.4 s, and
+freed under 700 objects. Without the collector's share, no step there took over 45 ms of processor time.
+
+| option | outcome |
+| --- | --- |
+| No collector | An ended term and failed requests are cycles, and would never be freed. |
+| **Young collections as usual, and a full one every ten minutes** | The longest step was 80 ms with 10,434 queued. The pause is still there, but rare. |
+
+While that backlog drained, 31 steps took 100 to 156 ms, in blame and in `measure_exposure`, which is one stage however many builds there
+are. That was left.
+
+## `tenfold`, run by run
+
+Each was at 10 times, on 12 cores of one machine. [Performance](../docs/performance.md#ten-times-the-pool) has the later ones.
+
+| code | result | what it showed |
+| --- | --- | --- |
+| Before any of this | Stopped at minute 117, with 1,130 of 6,790 ended. The leader took 2.8 cores. | Three pairs in unrelated projects came in the first 50 minutes, and each cost a run. I took that for a collapse, and stopped too soon to know. |
+| Merges in memory ([merges.md](merges.md)), grouped pins ([pins.md](pins.md)) | Finished: p99 108 minutes, 0.87 core, acknowledgement p99 5.4 s | The sweep deleted pins' tags. One scout outlived the queue, and its 4 workers counted as leaked. Both are fixed. |
+| Cheaper pushes, planning in stages ([scouted-at-scale.md](scouted-at-scale.md)) | Finished: p99 100 minutes, 0.52 core, acknowledgement p99 1.2 s | |

@@ -20,6 +20,8 @@ The real run's acknowledgements, which are one or two pushes, took 31 s at p50. 
 with a push of its own to delete the failed change's pin, before the next landing. That is between the last two rows. It also explains
 why the gate was behind while builds started promptly. The run's records were not kept, so this is a fit and not a proof.
 
+A later run of the old code also met three pairs in unrelated projects, each of which cost a run ([real-machines.md](real-machines.md)).
+
 My first guess was merges. Slow merges do hurt: scouts then go without company, and pairs are left for the chain to find, one
 after another. But that shows as builds that wait, which the real run did not have at first.
 
