@@ -17,7 +17,8 @@ async def day(site: Site) -> None:
     changes = [await site.approve(commit) for commit in commits]
     await site.ask(lambda desk: desk.withdraw(changes[1].id))
     # By id: an old leader's late push may give a change a second pin.
-    await until(lambda: set(host.pins()) == {change.id for change in changes} - {changes[1].id})
+    queued = {change.id for change in changes} - {changes[1].id}
+    await until(lambda: set(host.pins()) == queued and len(pins := host.pins_by_term()) == len(set(pins)))
     site.farm.held = False
 
     verdicts = [await site.verdict(change.id) for change in changes]

@@ -116,6 +116,22 @@ async def test_retention_drops_old_records_and_builds_but_no_verdict(site):
     assert stories[1].builds[0].ahead == [merged.id]
 
 
+async def test_a_snapshot_holds_nothing_that_is_not_stored(site, monkeypatch):
+    leader = (await site.elect(Trap("before store paused", alone=True))).leader
+    await site.ask(lambda desk: desk.changes())
+    engine, stored, saving = leader.engine, leader.engine.stored, asyncio.current_task()
+
+    async def pause_once_stored():
+        await stored()
+        if asyncio.current_task() is saving:
+            engine.gate.requests.pause(engine.now(), "never stored")
+
+    monkeypatch.setattr(engine, "stored", pause_once_stored)
+    await leader._snapshots.save()
+    assert engine.state.paused and await site.store.load_snapshot()
+    assert (await snapshots.load_state(site.store)).paused is None
+
+
 @pytest.mark.usefixtures("eager_snapshots")
 @pytest.mark.parametrize("entries", [1, 2000])
 async def test_the_stored_state_is_the_live_one(site, monkeypatch, entries):

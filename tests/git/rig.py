@@ -82,8 +82,12 @@ class Host:
 
     def pins(self) -> list[int]:
         """The id in each pin."""
+        return [id for id, _ in self.pins_by_term()]
+
+    def pins_by_term(self) -> list[tuple[int, int]]:
         messages = self.git("for-each-ref", "--format=%(contents)", "refs/tollgate/pins").split("\n")
-        return sorted(pin["approval"]["id"] for each in messages if each for pin in json.loads(each)["pins"])
+        pins = (pin for each in messages if each for pin in json.loads(each)["pins"])
+        return sorted((pin["approval"]["id"], pin["epoch"]) for pin in pins)
 
     def forget_branches(self) -> None:
         topics = self.refs("refs/heads/topic-*")

@@ -149,6 +149,11 @@ LISTED = {
     ],
     "coordinator/snapshots.py": [
         ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
+        (
+            "a snapshot is not ahead of the record",
+            "await load_state(self._store, through=engine.stored_index)",
+            "engine.state",
+        ),
         ("a gap in the record is refused", "index != state.index + 1", "False"),
     ],
     "git/origin.py": [
