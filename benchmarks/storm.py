@@ -29,7 +29,7 @@ from tollgate.local.manifest import Shape
 # For each scenario: the changes that fail, and the share of a run after which they do.
 FAILURES = {
     "storm": {3: 0.75},
-    "double": {3: 0.75, 2: 0.77},
+    "double": {3: 0.75, 2: 0.753},
     "leader-kill": {3: 0.75},
     "shell": {3: 0.75},
     "cold": {},

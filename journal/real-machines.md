@@ -73,3 +73,6 @@ Each was at 10 times, on 12 cores of one machine. [Performance](../docs/performa
 | Before any of this | Stopped at minute 117, with 1,130 of 6,790 ended. The leader took 2.8 cores. | Three pairs in unrelated projects came in the first 50 minutes, and each cost a run. I took that for a collapse, and stopped too soon to know. |
 | Merges in memory ([merges.md](merges.md)), grouped pins ([pins.md](pins.md)) | Finished: p99 108 minutes, 0.87 core, acknowledgement p99 5.4 s | The sweep deleted pins' tags. One scout outlived the queue, and its 4 workers counted as leaked. Both are fixed. |
 | Cheaper pushes, planning in stages ([scouted-at-scale.md](scouted-at-scale.md)) | Finished: p99 100 minutes, 0.52 core, acknowledgement p99 1.2 s | |
+
+Of the three runs there, the first two came before the change to the collector, and before the review's fixes to lost objects and to
+pruning. So did the runs on 257 machines.
