@@ -76,30 +76,39 @@ Run 7 added one-way partitions and a clock jump of an hour on the leader.
 - Run 7 mixed two formats of pins by mistake: the replaced machine got newer code. As leader it ignored the older refs, so they were
   never deleted. No queued change was without a pin. Runs 8 and 9, each on one version, left none behind.
 
-### The last two, at peak load
+### The last three, at peak load
 
-Both had the machines, load and faults of run 7, new seeds, and the 34 checks unchanged. Each was run once, with the same code on all 16
-machines. The two commits differ only in when a coordinator collects garbage.
+All had the machines, load and faults of run 7, new seeds, and the 34 checks unchanged. Each was run once, with the same code on all 16
+machines. The two commits differ only in when a coordinator collects garbage. Run 12 was added so that both methods ran on the later one.
 
 | run | commit | seed | method | `failure_pattern` | changes | merged | failed | withdrawn | leaders' terms | breaches |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 10 | `cde7474` | 811 | merge | no | 1,853 | 1,682 | 131 | 40 | 7 | 0 |
 | 11 | `0a46e23` | 812 | squash | yes | 1,857 | 1,672 | 137 | 48 | 8 | 0 |
+| 12 | `0a46e23` | 937 | merge | no | 1,783 | 1,608 | 141 | 34 | 7 | 0 |
 
-| | run 10 | run 11 |
-| --- | --- | --- |
-| Good changes failed for tests or a timeout | 0 | 0 |
-| Reworkings of shared files that landed, and that conflicted | 167, 35 | 227, 47 |
-| The last approval, and the last verdict | 337 s, 640 s | 364 s, 613 s |
-| The longest time without a verdict, while no fault was in force and `status` showed no pause | 46 s | 39 s |
-| The same, faults and pauses included | 87 s | 97 s |
-| Mirrors rebuilt as damaged after the power loss. | 0 | 0 |
-| Log lines of coordinators, cells, stores and workers, and those that are not JSON | 13,722, 0 | 12,577, 0 |
+| | run 10 | run 11 | run 12 |
+| --- | --- | --- | --- |
+| Good changes failed for tests or a timeout | 0 | 0 | 0 |
+| Reworkings of shared files that landed, and that conflicted | 167, 35 | 227, 47 | 177, 37 |
+| The last approval, and the last verdict | 337 s, 640 s | 364 s, 613 s | 355 s, 567 s |
+| The longest time without a verdict, while no fault was in force and `status` showed no pause | 46 s | 39 s | 80 s |
+| The same, faults and pauses included | 87 s | 97 s | 190 s |
+| Mirrors rebuilt as damaged after the power loss. | 0 | 0 | 0 |
+| Log lines of coordinators, cells, stores and workers, and those that are not JSON | 13,722, 0 | 12,577, 0 | 12,395, 0 |
 
-- In both runs, the longest calm gap held an outside push, after which a build of 30 s has to run again.
-- Run 7's thrashing did not recur. But both queues were empty within 40 s of the last fault, so neither run had a long calm with a backlog.
-- `tollgate git` passes on git's own `fatal: git upload-pack: not our ref` as plain text, 71 and 66 times. The load approves commits that don't exist.
-- Workers logged `Fatal error on SSL protocol` with a traceback 7 and 21 times, each for a write to a closed connection.
+- In runs 10 and 11, the longest calm gap held an outside push, after which a build of 30 s has to run again.
+- In run 12, both gaps began at 359 s, with the change that hangs at the head of 968. Its build timed out after 50 s. The repeat was lost
+  when the workers were stopped, which ended the calm at 440 s. A third build began once they were back, and failed the change at 549 s.
+  The other 967 ended in the next 18 s, through a frozen leader. So one hanging change can hold the queue for two timeouts, while the pool
+  idles: at 431 s, 4 of 3,000 workers were busy.
+- Run 12's verdicts are timed by each change's `ended_at`, and withdrawals don't count. Measured that way, with its faults' times taken
+  from the schedule, run 10's gaps are 36 s and 92 s, and its last verdict is at 634 s. So the columns compare only to about 10 s.
+- Run 12's last two faults tested nothing. A worker machine lost power after the last verdict, and a gate machine was cut off after the
+  record had ended.
+- Run 7's thrashing did not recur. But every queue was empty by 40 s after the last fault, so no run had a long calm with a backlog.
+- `tollgate git` passes on git's own `fatal: git upload-pack: not our ref` as plain text, 71, 66 and 60 times. The load approves commits that don't exist.
+- Workers logged `Fatal error on SSL protocol` with a traceback 7, 21 and 11 times, each for a write to a closed connection.
 - The replaced machine's earlier logs were lost with it.
 
 ## Findings
