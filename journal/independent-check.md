@@ -143,5 +143,5 @@ machines. The two commits differ only in when a coordinator collects garbage. Ru
 | `ref: "main:refs/heads/other"` is no longer expected to be refused | No: it was dropped with nothing in its place. Accepting it is right, as `ref` is only shown. | A test approves with it, and checks that it stays text and makes no ref. |
 | The Gitea tests wait until Gitea has noticed the first push | Yes. It is set-up, before any gate runs. The same commit added an assertion. | Nothing |
 | The wipe and rewind faults move a disk aside before deleting it | Yes. The node still restarts on an empty or old directory. Only errors in deleting the discarded copy are ignored. | Nothing |
-| `a80698c`: the day of `test_every_step.py` waits for the three queued changes' ids, not for three pins | Nearly. The old wait was wrong: with an old leader's push held until the new one has pinned, a change has a pin from each term, and both go when it ends. The new wait also checks which changes are pinned, and still fails if no pin is dropped. But it passes a leader that pins a change twice in one term, which the old one failed. `tests/git/test_pins.py` catches that. | Nothing. Asking that no change has two pins of one epoch would close the gap. |
-| `safety_checks.py` drops "a snapshot is not ahead of the record" | Yes: the line that it removed is gone, and a snapshot is made only from the last one and stored records. The test is unchanged, and fails if the live state is saved without waiting for the store. But what replaced the line has no test: saving the live state after that wait passes all 220 tests in `tests/coordinator`. | Nothing. It needs a test that makes an unstored record while a snapshot is being encoded. |
+| `a80698c`: the day of `test_every_step.py` waits for the three queued changes' ids, not for three pins | Nearly. The old wait was wrong: with an old leader's push held until the new one has pinned, a change has a pin from each term, and both go when it ends. The new wait also checks which changes are pinned, and still fails if no pin is dropped. But it passes a leader that pins a change twice in one term, which the old one failed. `tests/git/test_pins.py` catches that. | The wait now also asks that no change has two pins of one epoch. |
+| `safety_checks.py` drops "a snapshot is not ahead of the record" | Yes: the line that it removed is gone, and a snapshot is made only from the last one and stored records. The test is unchanged, and fails if the live state is saved without waiting for the store. But what replaced the line has no test: saving the live state after that wait passes all 220 tests in `tests/coordinator`. | `test_a_snapshot_holds_nothing_that_is_not_stored` fails on that change, and the removal is back in the list. |
