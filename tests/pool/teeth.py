@@ -252,6 +252,10 @@ LISTED = {
 }
 
 if __name__ == "__main__":
-    teeth.CHECKS = [Check(file, *check) for file, (_, *checks) in LISTED.items() for check in checks]
-    teeth.suites_for = lambda check: LISTED[check.file][0].split()
-    teeth.main()
+    teeth.main(
+        obj={
+            Check(file, *check): suites.split()
+            for file, (suites, *checks) in LISTED.items()
+            for check in checks
+        }
+    )

@@ -1,6 +1,7 @@
 """Removes each safety check in turn from a copy of the source, and prints the tests that notice.
 
 `python -m tests.simulation.teeth` exits 1 if a removal goes unnoticed, or if a check can't be found.
+Other lists call `main(obj=...)` with their checks, and for each the tests that answer for it.
 """
 
 import os
@@ -25,10 +26,6 @@ SUITES = {
 SCRATCH = shutil.ignore_patterns("__pycache__", "scratch")
 
 
-def suites_for(check: Check) -> list[str]:
-    return SUITES[check.file.partition("/")[0]]
-
-
 def first_failure(copy: Path, suite: str) -> str | None:
     command = [sys.executable, "-m", "pytest", suite, "-xq", "--tb=no", f"--basetemp={copy / 'scratch'}"]
     env = os.environ | {"PYTHONPATH": str(copy / "src"), "COLUMNS": "300"}
@@ -41,12 +38,12 @@ def first_failure(copy: Path, suite: str) -> str | None:
     return f"`{failure[1]}`" if failure else None
 
 
-def remove(original: Path, check: Check) -> list[str | None]:
+def remove(original: Path, check: Check, suites: list[str]) -> list[str | None]:
     with tempfile.TemporaryDirectory() as folder:
         copy = Path(shutil.copytree(original, Path(folder, "copy"), ignore=SCRATCH))
         path = copy / "src/tollgate" / check.file
         path.write_text(path.read_text().replace(check.code, check.without))
-        return [first_failure(copy, suite) for suite in suites_for(check)]
+        return [first_failure(copy, suite) for suite in suites]
 
 
 @click.command()
@@ -54,8 +51,9 @@ def remove(original: Path, check: Check) -> list[str | None]:
     "--only", default="", help="Only the checks whose file or name matches this regular expression."
 )
 @click.option("--jobs", default=os.cpu_count(), help="Copies to test at once.")
-def main(only: str, jobs: int) -> None:
-    checks = [check for check in CHECKS if re.search(only, f"{check.file} {check.name}")]
+@click.pass_obj
+def main(suites: dict[Check, list[str]], only: str, jobs: int) -> None:
+    checks = [check for check in suites if re.search(only, f"{check.file} {check.name}")]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(jobs) as threads:
         original, unnoticed = Path(folder), 0
         for part in ("src", "tests"):
@@ -64,11 +62,11 @@ def main(only: str, jobs: int) -> None:
         for check in checks:
             if (original / "src/tollgate" / check.file).read_text().count(check.code) != 1:
                 raise click.ClickException(f"{check.file} does not have `{check.code}` exactly once")
-        for suite in {suite for check in checks for suite in suites_for(check)}:
+        for suite in {suite for check in checks for suite in suites[check]}:
             if failure := first_failure(original, suite):
                 raise click.ClickException(f"{suite} fails with nothing removed: {failure}")
         for check, found in zip(
-            checks, threads.map(lambda each: remove(original, each), checks), strict=True
+            checks, threads.map(lambda each: remove(original, each, suites[each]), checks), strict=True
         ):
             unnoticed += not any(found)
             print(
@@ -79,4 +77,4 @@ def main(only: str, jobs: int) -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(obj={check: SUITES[check.file.partition("/")[0]] for check in CHECKS})

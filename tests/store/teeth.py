@@ -153,6 +153,6 @@ LISTED = {
 }
 
 if __name__ == "__main__":
-    teeth.CHECKS = [Check(file, *check) for file, checks in LISTED.items() for check in checks]
-    teeth.SUITES["store"] = ["tests/store"]
-    teeth.main()
+    teeth.main(
+        obj={Check(file, *check): ["tests/store"] for file, checks in LISTED.items() for check in checks}
+    )
