@@ -3,13 +3,12 @@
 import asyncio
 import hashlib
 import os
-import struct
 from collections.abc import Iterable
 from pathlib import Path
 
 from aiohttp import StreamReader
 
-from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join
+from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join, object_ids
 from tollgate.packs.ticket import FetchFailed
 
 # A pack below this size is held in memory, and joined with others.
@@ -17,8 +16,6 @@ SMALL_BYTES = 2**20
 JOINED_BYTES = 4 * SMALL_BYTES
 # Every reader opens every index, so small packs must not pile up.
 MOST_SMALL_PACKS = 24
-# In an index, the last entry of the fan-out table counts the objects, and their ids follow.
-_COUNT_AT = 8 + 255 * 4
 
 
 class FolderDamaged(FetchFailed):
@@ -127,11 +124,6 @@ class PackFolder:
             for path in joined:
                 path.with_suffix(".idx").unlink()
                 path.unlink()
-
-
-def object_ids(idx: bytes) -> tuple[bytes, ...]:
-    [count] = struct.unpack_from("!I", idx, _COUNT_AT)
-    return struct.unpack_from("20s" * count, idx, _COUNT_AT + 4)
 
 
 def _sealed(path: Path) -> bool:

@@ -34,6 +34,12 @@ def check(content: bytes) -> bytes:
     return content
 
 
+def object_ids(idx: bytes) -> tuple[bytes, ...]:
+    # The last entry of the fan-out table counts the objects.
+    count = _INDEX_HEADER.unpack_from(idx)[-1]
+    return struct.unpack_from("20s" * count, idx, _INDEX_HEADER.size)
+
+
 def join(packs: Sequence[Pack]) -> Pack:
     """One pack with the objects of all, which must total under 2 GiB.
 
