@@ -15,6 +15,8 @@ def apply(state: State, record: r.Record) -> None:
     match record:
         case r.ShardEnded():
             state.builds[record.build].results.append(record.result)
+        case r.SymptomSeen():
+            state.builds[record.build].symptoms.append(record.symptom)
         case r.Extended():
             _extend(state, record)
         case r.Assembled():

@@ -14,7 +14,7 @@ from tollgate.core import records as r
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Effect
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build, Candidate, Seat, ShardResult
+from tollgate.core.model import Build, Candidate, Seat, ShardResult, Symptom
 from tollgate.core.planner import Planner
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
@@ -192,6 +192,12 @@ class Gate:
         if build.state == "waiting" and len({seat.worker for seat in seats}) == len(seats) == build.shards:
             self._at(now).write(r.Started(now, build_id, tuple(seats)))
         return build.seats == tuple(seats)
+
+    def symptom_seen(self, now: float, build_id: int, symptom: Symptom) -> None:
+        """May be late or repeated."""
+        build = self.state.builds.get(build_id)
+        if build is not None and build.state == "running" and symptom not in build.symptoms:
+            self._at(now).write(r.SymptomSeen(now, build_id, symptom))
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
         build = self.state.builds.get(build_id)

@@ -98,6 +98,16 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     excerpt: str = ""
 
 
+class Symptom(Struct, frozen=True, gc=False):
+    """A sign of trouble in a shard that is still running. It is a hint: only the shard's result decides."""
+
+    shard: int
+    # How long the job had run, by the worker's monotonic clock.
+    seconds: float
+    # The test that the job reported as failed. None if the job has instead been silent for unusually long.
+    test: str | None
+
+
 class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     id: int
     kind: BuildKind
@@ -123,6 +133,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # By shard.
     seats: tuple[Seat, ...] = ()
     results: list[ShardResult] = field(default_factory=list)
+    symptoms: list[Symptom] = field(default_factory=list)
     ended_at: float | None = None
     ended_index: int = 0
     reason: Reason | None = None

@@ -6,7 +6,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from tollgate.core.model import Approval, BuildKind, Landing, Reason, Seat, ShardResult
+from tollgate.core.model import Approval, BuildKind, Landing, Reason, Seat, ShardResult, Symptom
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
 FORMAT = 1
@@ -143,6 +143,11 @@ class Started(Fact, frozen=True):
     seats: tuple[Seat, ...]
 
 
+class SymptomSeen(Fact, frozen=True):
+    build: int
+    symptom: Symptom
+
+
 class ShardEnded(Fact, frozen=True):
     build: int
     result: ShardResult
@@ -223,6 +228,7 @@ Record = (
     | Voided
     | Planned
     | Started
+    | SymptomSeen
     | ShardEnded
     | BuildEnded
     | LandingIntended
