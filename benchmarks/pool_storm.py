@@ -80,6 +80,9 @@ class Leader:
         self.seats[build] = tuple(seats)
         return True
 
+    def symptom_seen(self, build, symptom):
+        pass
+
     def shard_ended(self, build, result):
         sys.exit(f"a job ended, and none should: {result}")
 

@@ -10,7 +10,9 @@ class Recorder:
     def __init__(self):
         self.sizes = []
         self.started = {}
+        self.only = {}
         self.results = defaultdict(list)
+        self.symptoms = defaultdict(list)
         self.lost = {}
         self.refused = set()
         self.quorum = asyncio.Event()
@@ -26,8 +28,15 @@ class Recorder:
         self.started[build] = tuple(seats)
         return True
 
+    def symptom_seen(self, build, symptom):
+        assert build in self.started
+        self.symptoms[build].append(symptom)
+
+    def seat(self, build, shard):
+        return self.started[build][self.only[build].index(shard) if build in self.only else shard]
+
     def shard_ended(self, build, result):
-        assert self.started[build][result.shard].worker == result.worker
+        assert self.seat(build, result.shard).worker == result.worker
         self.results[build].append(result)
 
     def build_lost(self, build, why, machine):
@@ -55,6 +64,7 @@ class Recorder:
             base_depth=0,
             job="",
             shards=len(seats),
+            only=self.only.get(build, ()),
             planned_at=0,
             state="running" if seats else "waiting",
             seats=seats,

@@ -63,7 +63,7 @@ LISTED = {
             " and _fresh(held) == self._held(request, held.shard, held.epoch)",
             "",
         ),
-        ("an inherited offer is whole", "if sorted(holders) == list(range(len(self._jobs))):", "if holders:"),
+        ("an inherited offer is whole", "if sorted(holders) == list(request.shards):", "if holders:"),
         ("an unclaimed offer is stopped", "while self._inherited and now >= self._lease:", "while False:"),
         ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen:", "if False:"),

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.pool.listener import Recorder
 from tollgate.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
+from tollgate.core.model import Symptom
 from tollgate.pool.health import FIRST_QUARANTINE_SECONDS
 from tollgate.pool.protocol import Ending, Report, Start
 from tollgate.pool.scheduler import Scheduler
@@ -69,7 +70,7 @@ class World:
         self.settle()
 
     def worker(self, build, shard=0):
-        return self.heard.started[build][shard].worker
+        return self.heard.seat(build, shard).worker
 
     def end(self, build, shard, outcome="passed"):
         name = self.worker(build, shard)
@@ -489,3 +490,27 @@ def test_quarantines_leave_three_quarters_of_the_machines_and_enough_workers():
     for name in ("m0", "m1"):
         roster.set_quarantined(name, "it fails")
     assert not roster.can_spare("m2", 2)
+
+
+def test_symptoms_are_passed_on_once_though_reports_are_lost_and_again_to_a_new_leader():
+    world = World()
+    world.dispatch(1)
+    name, symptoms = world.worker(1), (Symptom(0, 1, "a"), Symptom(0, 2, "b"), Symptom(0, 3, None))
+    for count in (2, 2, 3):
+        world.report(name, held=replace(world.reports[name].held, symptoms=symptoms[:count]))
+    assert world.heard.symptoms.pop(1) == list(symptoms)
+    world.lead(2, adopt=[1])
+    assert world.heard.symptoms[1] == list(symptoms)
+
+
+def test_a_build_of_some_shards_holds_only_their_workers_and_keeps_their_numbers():
+    world = World(shards=4)
+    world.heard.only[1] = (1, 3)
+    world.scheduler.dispatch(Dispatch(1, TREE, 2, 1, 0, only=(1, 3)), None)
+    world.settle()
+    assert sorted((start.held.shard, start.job_shard) for start in world.starts) == [(1, 1), (3, 3)]
+    world.end(1, 3)
+    world.lead(2, adopt=[1])
+    world.end(1, 1)
+    assert [result.shard for result in world.heard.results[1]] == [3, 1]
+    assert not world.heard.lost

@@ -29,15 +29,15 @@ def requirements(file: str) -> Iterator[Check]:
 LISTED = {
     "core/rules.py": [
         ("a result needs a running build", 'build.state == "running"', "bool(build.seats)"),
-        ("a result names a real shard", "0 <= result.shard < build.shards", "result.shard < build.shards"),
+        ("a result names a real shard", "result.shard in build.shard_numbers", "True"),
         (
             "a result comes from the shard's worker",
-            "build.seats[result.shard].worker == result.worker",
+            "build.seat(result.shard).worker == result.worker",
             "True",
         ),
         ("a result is for the build's tree", "result.tree == state.candidates[build.candidate].tree", "True"),
         ("a shard reports once", "earlier.shard != result.shard", "True"),
-        ("a pass needs every shard", "len(build.results) == build.shards", "build.results"),
+        ("a pass needs every shard", "not build.unfinished", "build.results"),
         ("a pass has no failed shard", " and build.failure is None", ""),
         ("a child needs its parents ahead", "if not change.needs:", "if True:"),
         ("a failure under a failing main blames nobody", "build.started_index >= state.blame_from", "True"),
@@ -76,7 +76,7 @@ LISTED = {
         ("a move of main is noticed", "if commit != state.main:", "if not state.main:"),
         ("main is not judged during a push", "if state.landing is not None:", "if False:"),
         ("changed jobs void builds", "if not self._is_configured():", "if not state.job:"),
-        ("a shard has its own worker", "len({seat.worker for seat in seats}) == len(seats)", "len(seats)"),
+        ("a shard has its own worker", "len(workers) == len(seats)", "len(seats)"),
         ("the first placement wins", 'build.state == "waiting" and len(', "len("),
         ("an ended build does not start", "not build.live or not build.attempt", "not build.attempt"),
         ("an ended build is not lost", "if build is None or not build.live:", "if build is None:"),
@@ -96,6 +96,7 @@ LISTED = {
         ("an ending voids what stood on it", 'if ending != "merged":', "if False:"),
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
+        ("a pass of some shards clears nothing", " and not build.only", ""),
         ("a new main is untested", "state.blame_from = False, 0", "state.blame_from = True, 0"),
     ],
     "core/ledger.py": [

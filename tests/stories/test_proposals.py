@@ -2,7 +2,9 @@
 
 import pytest
 
+from tests.stories.story import Story
 from tollgate.core import rules
+from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
 from tollgate.core.rules import Refused
 
 
@@ -265,3 +267,41 @@ def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_r
         gate.wait(30)
         gate.loses(names)
     assert f"change {gate.ids['A']} keep taking workers down" in gate.paused
+
+
+def test_only_a_scout_may_leave_out_shards_and_only_real_ones(gate):
+    with pytest.raises(Refused, match="only a scout"):
+        start(gate, "A", only=(1,))
+    with pytest.raises(Refused, match="no such shard"):
+        start(gate, "A", "scout", only=(2,))
+
+
+def test_a_scout_of_one_shard_holds_one_worker_and_its_pass_clears_nothing():
+    story = Story(Idle)
+    story.approve("A")
+    world, core, seat = story.world, story.world.gate, story.workers.seats[0]
+    state, free = world.state, story.planner.free_workers
+    before = (state.control_index, state.last_pass_index, state.trend.run_seconds)
+    build = story.planner.start(candidate(story, "A"), "scout", 0, "proposed", only=(1,))
+    core.assembled(world.now, build.candidate, "its tree")
+    assert story.planner.free_workers == free - 1
+    assert core.build_started(world.now, build.id, (seat,))
+    for shard in (0, 1):
+        assert build.state == "running"
+        result = ShardResult(shard=shard, worker=seat.worker, tree="its tree", outcome="passed", seconds=1)
+        core.shard_ended(world.now + 1, build.id, result)
+    assert (build.state, story.planner.free_workers) == ("passed", free)
+    assert (state.control_index, state.last_pass_index, state.trend.run_seconds) == before
+
+
+def test_symptoms_are_kept_once_and_within_a_bound_and_decide_nothing(gate):
+    build = start(gate, "A")
+    for number in [0, 0, *range(100)]:
+        for shard in (0, 7):
+            gate.world.gate.symptom_seen(gate.world.now, build.id, Symptom(shard, 1, f"test {number}"))
+    gate.settle()
+    gate.fail_over()
+    kept = gate.world.state.builds[build.id]
+    assert kept.symptoms == [Symptom(0, 1, f"test {number}") for number in range(MAX_SYMPTOMS)]
+    gate.passes("A")
+    assert kept.state == "passed"

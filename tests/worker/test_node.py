@@ -6,6 +6,7 @@ import pytest
 
 from tests.pool.rig import until
 from tollgate.config import Job
+from tollgate.core.model import MAX_SYMPTOMS
 from tollgate.pool.protocol import Held, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.node import Node
@@ -20,12 +21,14 @@ async def node(tmp_path, monkeypatch):
 
         async def run(self, log):
             node.ran.append(self.assignment.build)
+            for test in node.failing:
+                self.report_failure(test)
             await asyncio.Event().wait()
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Waiting)
     monkeypatch.setattr(shard.Shard, "_fetch", lambda self: asyncio.sleep(0))
     node = Node("w", shard.Host("m", tmp_path, None, None, None, None), ["no cell"])
-    node.ran = []
+    node.ran, node.failing = [], []
     return node
 
 
@@ -48,3 +51,12 @@ async def test_no_job_runs_on_another_tree(node):
     node.obey(start(1, "another"))
     assert "not another" in await until(lambda: node.report().held.error, 10)
     assert not node.ran
+
+
+async def test_the_first_failed_tests_are_reported_while_the_job_runs(node):
+    node.failing = [f"test {number // 2}" for number in range(20_000)]
+    node.obey(start(1))
+    symptoms = await until(lambda: node.report().held.symptoms, 10)
+    assert [each.test for each in symptoms] == [f"test {number}" for number in range(MAX_SYMPTOMS - 1)]
+    assert node.report().held.ending is None
+    assert node.report().serial < 3 * MAX_SYMPTOMS

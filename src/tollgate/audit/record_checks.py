@@ -25,6 +25,12 @@ def replay(events: Sequence[Event], findings: Findings) -> History:
     return history
 
 
+def _shards(build: Build) -> Sequence[int]:
+    """Only a scout may leave some out."""
+    only: list[int] = build.planned.get("only", []) if build.planned["kind"] == "scout" else []
+    return only or range(build.planned["shards"])
+
+
 class _Checker:
     def __init__(self, history: History, findings: Findings) -> None:
         self._history = history
@@ -100,13 +106,14 @@ class _Checker:
             return
         results = self._own_results(build)
         passed = {result["shard"] for result in results if result["outcome"] == "passed"}
-        missing = set(range(build.planned["shards"])) - passed
+        missing = set(_shards(build)) - passed
         missing |= {result["shard"] for result in results if result["outcome"] != "passed"}
         self._require("shards", not missing, f"build {id} passed without its shards {sorted(missing)}")
 
     def _own_results(self, build: Build) -> list[Event]:
         """Those that came from the shard's own seat, for the build's own tree."""
-        seats = dict(enumerate(seat["worker"] for seat in build.started["seats"])) if build.started else {}
+        workers = [seat["worker"] for seat in build.started["seats"]] if build.started else []
+        seats = dict(zip(_shards(build), workers, strict=False))
         return [
             result
             for result in (event["result"] for event in build.results)

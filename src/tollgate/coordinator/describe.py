@@ -117,10 +117,10 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         names = [""] * build.shards
     shards = [
         ShardView(shard=shard, job=names[shard], worker=seat.worker, machine=seat.machine)
-        for shard, seat in enumerate(build.seats)
+        for shard, seat in zip(build.shard_numbers, build.seats, strict=False)
     ]
     for result in build.results:
-        shard = shards[result.shard]
+        shard = shards[build.shard_numbers.index(result.shard)]
         shard.outcome, shard.seconds = result.outcome, result.seconds
         shard.test, shard.excerpt = result.test, result.excerpt
     return BuildView(

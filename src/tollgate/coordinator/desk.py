@@ -223,11 +223,12 @@ class Desk:
     async def log(self, id: int, shard: int, offset: int) -> LogChunk:
         async with self._confirmed():
             build = (await self._build(id)).build
-            if shard >= build.shards:
-                raise NotFound(f"build {id} has shards 0 to {build.shards - 1}")
+            if shard not in build.shard_numbers:
+                has = ", ".join(map(str, build.only)) or f"0 to {build.shards - 1}"
+                raise NotFound(f"build {id} has shards {has}")
         if not build.seats:
             return LogChunk("", offset, done=not build.live)
-        return await self._pool.read_log(id, shard, build.seats[shard].worker, offset)
+        return await self._pool.read_log(id, shard, build.seat(shard).worker, offset)
 
     async def machines(self) -> list[MachineSummary]:
         async with self._confirmed():

@@ -25,7 +25,7 @@ from tollgate.coordinator.snapshots import Snapshots
 from tollgate.coordinator.takeover import Takeover
 from tollgate.core import effects
 from tollgate.core.gate import Gate
-from tollgate.core.model import Seat, ShardResult
+from tollgate.core.model import Seat, ShardResult, Symptom
 from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
 from tollgate.errors import Unavailable
@@ -72,6 +72,10 @@ class _PoolReports:
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         self._engine.stir()
         return self._gate.build_started(self._engine.now(), build, seats)
+
+    def symptom_seen(self, build: int, symptom: Symptom) -> None:
+        self._engine.stir()
+        self._gate.symptom_seen(self._engine.now(), build, symptom)
 
     def shard_ended(self, build: int, result: ShardResult) -> None:
         self._engine.stir()

@@ -226,6 +226,7 @@ def _plan(state: State, record: r.Planned) -> None:
         base_depth=state.root.depth,
         job=record.job,
         shards=record.shards,
+        only=record.only,
         fail_fast=record.fail_fast,
         priority=record.priority,
         why=record.why,
@@ -250,7 +251,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     state.live_builds.discard(build.id)
     state.trend.add_build(build, record.at)
-    if build.state == "passed":
+    if build.state == "passed" and not build.only:
         state.control_index = max(state.control_index, build.started_index)
         state.last_pass_index = state.index
     if build.kind == "main" and build.candidate == state.root_id:

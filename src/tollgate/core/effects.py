@@ -21,6 +21,8 @@ class Dispatch(Struct, frozen=True):
     priority: int
     # Machines on which an earlier try hung or was lost.
     avoid: tuple[str, ...] = ()
+    # The numbers of those shards, if the build leaves some out.
+    only: tuple[int, ...] = ()
 
 
 class Release(Struct, frozen=True):

@@ -14,7 +14,7 @@ from tollgate.core import records as r
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Effect
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build, Candidate, Seat, ShardResult, Symptom
+from tollgate.core.model import MAX_SYMPTOMS, Build, Candidate, Seat, ShardResult, Symptom
 from tollgate.core.planner import Planner
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
@@ -189,14 +189,18 @@ class Gate:
         build = self.state.builds.get(build_id)
         if build is None or not build.live or not build.attempt:
             return False
-        if build.state == "waiting" and len({seat.worker for seat in seats}) == len(seats) == build.shards:
+        workers = {seat.worker for seat in seats}
+        if build.state == "waiting" and len(workers) == len(seats) == len(build.shard_numbers):
             self._at(now).write(r.Started(now, build_id, tuple(seats)))
         return build.seats == tuple(seats)
 
     def symptom_seen(self, now: float, build_id: int, symptom: Symptom) -> None:
         """May be late or repeated."""
         build = self.state.builds.get(build_id)
-        if build is not None and build.state == "running" and symptom not in build.symptoms:
+        if build is None or build.state != "running" or symptom.shard not in build.shard_numbers:
+            return
+        known = [each for each in build.symptoms if each.shard == symptom.shard]
+        if symptom not in known and len(known) < MAX_SYMPTOMS:
             self._at(now).write(r.SymptomSeen(now, build_id, symptom))
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
@@ -209,7 +213,7 @@ class Gate:
         failure = build.failure
         if rules.has_passed(build):
             self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
-        elif failure and (build.fail_fast or len(build.results) == build.shards):
+        elif failure and (build.fail_fast or not build.unfinished):
             self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
 
     def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:

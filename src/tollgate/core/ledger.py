@@ -21,11 +21,20 @@ class Ledger:
         self.now = 0.0
         self.records: list[r.Record] = []
         self.effects: list[Effect] = []
+        # How many workers the live builds hold or wait for.
+        self.workers_wanted = sum(build.unfinished for build in state.live())
         self._delayed: list[tuple[float, int]] = []
 
     def write(self, record: r.Record) -> None:
         apply(self.state, record)
         self.records.append(record)
+        match record:
+            case r.Planned():
+                self.workers_wanted += self.state.builds[record.build].unfinished
+            case r.ShardEnded():
+                self.workers_wanted -= 1
+            case r.BuildEnded():
+                self.workers_wanted -= self.state.builds[record.build].unfinished
 
     def cancel(self, build: Build, why: str) -> None:
         self.end(r.BuildEnded(self.now, build.id, "cancelled", note=why))
@@ -75,6 +84,7 @@ class Ledger:
         machines = (other.lost_machine or hung_machine(other) for other in self.state.builds_of(candidate))
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
+        workers = len(build.shard_numbers)
         self.effects.append(
-            Dispatch(build.id, candidate.tree, build.shards, build.attempt, build.priority, avoid)
+            Dispatch(build.id, candidate.tree, workers, build.attempt, build.priority, avoid, build.only)
         )

@@ -54,7 +54,7 @@ def _answer_is_coming(state: State, failed: Build) -> bool:
         failed.started_index < build.started_index < failed.ended_index and not build.failure
         for id in state.queue[1:NEXT_IN_LINE]
         for build in state.builds_of(state.changes[id])
-        if build.live
+        if build.live and not build.only
     )
 
 

@@ -9,6 +9,7 @@ Each candidate is merged once, and a build is one attempt to test one candidate.
 root down the tree. Whatever hangs off the path that it took is void.
 """
 
+from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct, field
@@ -18,6 +19,9 @@ BuildKind = Literal["chain", "scout", "main"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout"]
 Outcome = Literal["passed", "failed", "timeout"]
+
+# The most symptoms that are kept of one shard.
+MAX_SYMPTOMS = 20
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -117,7 +121,10 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     base: str
     base_depth: int
     job: str
+    # How many the job definitions have.
     shards: int
+    # The shards that it runs, in order, if it is a scout that leaves some out.
+    only: tuple[int, ...] = ()
     # Whether its first failed shard stops the others.
     fail_fast: bool = True
     # A lower one is served first.
@@ -130,7 +137,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     started_at: float | None = None
     # The index of the record that started it: an order that no clock can upset.
     started_index: int = 0
-    # By shard.
+    # One for each of `shard_numbers`.
     seats: tuple[Seat, ...] = ()
     results: list[ShardResult] = field(default_factory=list)
     symptoms: list[Symptom] = field(default_factory=list)
@@ -145,6 +152,19 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def live(self) -> bool:
         return self.state in ("waiting", "running")
+
+    @property
+    def shard_numbers(self) -> Sequence[int]:
+        """The shards that it runs. Each holds one worker."""
+        return self.only or range(self.shards)
+
+    @property
+    def unfinished(self) -> int:
+        """How many of its shards have no result."""
+        return len(self.shard_numbers) - len(self.results)
+
+    def seat(self, shard: int) -> Seat:
+        return self.seats[self.shard_numbers.index(shard)]
 
     @property
     def failure(self) -> ShardResult | None:

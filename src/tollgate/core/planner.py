@@ -1,6 +1,6 @@
 """All that a policy can do. Each verb is checked by `rules`, and raises `Refused` if it is not allowed."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from tollgate.config import Config
 from tollgate.core import records as r
@@ -46,9 +46,14 @@ class Planner:
         return self._brakes.workers // self.shards
 
     @property
+    def free_workers(self) -> int:
+        """The workers that no live build holds or waits for. It is negative if builds must wait."""
+        return self._brakes.workers - self._ledger.workers_wanted
+
+    @property
     def room(self) -> int:
-        """How many more builds would start without waiting for workers."""
-        return self.capacity - len(self.state.live_builds)
+        """How many more whole builds would start without waiting for workers."""
+        return self.free_workers // self.shards
 
     def failures(self, candidate: Candidate) -> list[Build]:
         """The failed builds that could reject the candidate's change, oldest first."""
@@ -70,14 +75,36 @@ class Planner:
             self._ledger.effects.append(Assemble(candidate.id))
 
     def start(
-        self, candidate: Candidate, kind: BuildKind, priority: int, why: str, *, fail_fast: bool = True
+        self,
+        candidate: Candidate,
+        kind: BuildKind,
+        priority: int,
+        why: str,
+        *,
+        fail_fast: bool = True,
+        only: Collection[int] = (),
     ) -> Build:
-        """A lower `priority` gets workers first. On a broken candidate the build fails at once."""
-        state, id = self.state, self.state.next_build
-        rules.check_start(state, candidate, kind)
+        """A lower `priority` gets workers first. On a broken candidate the build fails at once.
+
+        A scout may run `only` some shards. It holds that many workers, and its pass clears nothing else.
+        """
+        state, id, only = self.state, self.state.next_build, tuple(sorted(set(only)))
+        rules.check_start(state, candidate, kind, only, self.shards)
+        if len(only) == self.shards:
+            only = ()
         self._ledger.write(
             r.Planned(
-                self.now, id, kind, candidate.id, state.main, state.job, self.shards, fail_fast, priority, why
+                self.now,
+                id,
+                kind,
+                candidate.id,
+                state.main,
+                state.job,
+                self.shards,
+                fail_fast,
+                priority,
+                why,
+                only,
             )
         )
         build = state.builds[id]

@@ -136,6 +136,7 @@ class Planned(Fact, frozen=True):
     fail_fast: bool
     priority: int
     why: str
+    only: tuple[int, ...] = ()
 
 
 class Started(Fact, frozen=True):

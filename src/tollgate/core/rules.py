@@ -31,24 +31,28 @@ def lacks_parent(state: State, parent: Candidate, change: Change) -> bool:
     return not {ahead.change for ahead in state.lineage(parent, state.root.depth)}.issuperset(change.needs)
 
 
-def check_start(state: State, candidate: Candidate, kind: BuildKind) -> None:
+def check_start(
+    state: State, candidate: Candidate, kind: BuildKind, only: Sequence[int], shards: int
+) -> None:
     require(not candidate.void, "a void candidate can't be built")
     require((kind == "main") == (candidate is state.root), "only a build of bare main has the kind `main`")
+    require(kind == "scout" or not only, "only a scout may leave out shards")
+    require(all(0 <= shard < shards for shard in only), "the jobs have no such shard")
 
 
 def result_counts(state: State, build: Build, result: ShardResult) -> bool:
     """Whether this is the first word from the worker that was given that shard, on that very tree."""
     return (
         build.state == "running"
-        and 0 <= result.shard < build.shards
-        and build.seats[result.shard].worker == result.worker
+        and result.shard in build.shard_numbers
+        and build.seat(result.shard).worker == result.worker
         and result.tree == state.candidates[build.candidate].tree
         and all(earlier.shard != result.shard for earlier in build.results)
     )
 
 
 def has_passed(build: Build) -> bool:
-    return len(build.results) == build.shards and build.failure is None
+    return not build.unfinished and build.failure is None
 
 
 def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tuple[Step, ...]:
@@ -87,7 +91,7 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
 
 def hung_machine(build: Build) -> str | None:
     failure = build.failure
-    return build.seats[failure.shard].machine if failure and failure.outcome == "timeout" else None
+    return build.seat(failure.shard).machine if failure and failure.outcome == "timeout" else None
 
 
 def check_rejection(state: State, build: Build, machines: int) -> None:

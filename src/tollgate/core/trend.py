@@ -34,10 +34,10 @@ class Trend(Struct):
         if build.started_at is None:
             return
         seconds = max(0.0, at - build.started_at)
-        held = seconds * build.shards
+        held = seconds * len(build.seats)
         wasted = held if build.state in ("cancelled", "lost") else 0.0
         self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted))
-        if build.state == "passed":
+        if build.state == "passed" and not build.only:
             usual = self.run_seconds or seconds
             self.run_seconds = usual + RUN_TIME_WEIGHT * (seconds - usual)
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
-from tollgate.core.model import Seat, ShardResult
+from tollgate.core.model import Seat, ShardResult, Symptom
 
 
 class PoolListener(Protocol):
@@ -12,6 +12,9 @@ class PoolListener(Protocol):
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         """May be repeated. False: this placement is not the build's, so stop it on those seats."""
+
+    def symptom_seen(self, build: int, symptom: Symptom) -> None:
+        """May be late or repeated. It comes after `build_started`, and before its shard's result."""
 
     def shard_ended(self, build: int, result: ShardResult) -> None:
         """May be late or repeated. Report `build_started` first."""

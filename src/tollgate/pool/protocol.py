@@ -10,7 +10,7 @@ closer to what it wants. So a message may be lost or repeated: the next report p
 from msgspec import Raw, Struct
 
 from tollgate.config import Job, Name
-from tollgate.core.model import Outcome
+from tollgate.core.model import Outcome, Symptom
 from tollgate.packs.ticket import Ticket
 
 WORKER_PATH = "/v1/worker"
@@ -47,6 +47,8 @@ class Held(Message, frozen=True, kw_only=True):
     job_digest: str
     # Of the leader that ordered it.
     epoch: int
+    # All so far, oldest first.
+    symptoms: tuple[Symptom, ...] = ()
     ending: Ending | None = None
     # Why the worker could not run it.
     error: str | None = None

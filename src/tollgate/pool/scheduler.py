@@ -5,7 +5,8 @@ Until then a worker that fails only sends it back to the queue. After that, it m
 """
 
 import heapq
-from collections.abc import Callable, Iterable
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import structlog
@@ -33,11 +34,16 @@ class Request:
     dispatch: Dispatch
     ticket: Ticket
 
+    @property
+    def shards(self) -> Sequence[int]:
+        return self.dispatch.only or range(self.dispatch.shards)
+
 
 @dataclass(slots=True, eq=False)
 class Placement:
     build: int
-    seats: tuple[Seat, ...]
+    # By shard.
+    seats: dict[int, Seat]
     # None if an earlier leader started it.
     request: Request | None
     started: bool = False
@@ -46,6 +52,12 @@ class Placement:
     # Shards by index: those not yet seen on their worker, and those whose result was passed on.
     unseen: set[int] = field(default_factory=set)
     ended: set[int] = field(default_factory=set)
+    # By shard: how many of its symptoms were passed on.
+    symptoms: Counter[int] = field(default_factory=Counter)
+
+    @property
+    def workers(self) -> list[str]:
+        return [seat.worker for seat in self.seats.values()]
 
 
 class Scheduler:
@@ -88,7 +100,8 @@ class Scheduler:
             if build.state != "running":
                 self._inherited[build.id] = set()
                 continue
-            placement = Placement(build.id, build.seats, None, started=True)
+            seats = dict(zip(build.shard_numbers, build.seats, strict=True))
+            placement = Placement(build.id, seats, None, started=True)
             placement.ended = {result.shard for result in build.results}
             placement.spoiled = build.failure is not None
             self._seat(placement, self._lease)
@@ -122,7 +135,7 @@ class Scheduler:
             request = self._queued.get(build)
             if request is None or request.dispatch.priority != priority:
                 heapq.heappop(self._order)
-            elif workers := self.roster.take(len(self._jobs), self._shunned(request.dispatch)):
+            elif workers := self.roster.take(len(request.shards), self._shunned(request.dispatch)):
                 # Where a retry must use the same machines, each shard still moves to another of them.
                 workers.sort(key=lambda worker: (worker.report.machine, worker.name))
                 turn = (request.dispatch.attempt - 1) % len(workers)
@@ -187,28 +200,31 @@ class Scheduler:
             held = worker.report.held
             if worker.cell and held and _fresh(held) == self._held(request, held.shard, held.epoch):
                 holders[held.shard] = worker
-        if sorted(holders) == list(range(len(self._jobs))):
+        if sorted(holders) == list(request.shards):
             self._offer(request, [holders[shard] for shard in sorted(holders)])
         self._reconcile_all(names)
 
     def _offer(self, request: Request, workers: list[Worker]) -> None:
         del self._queued[request.dispatch.build]
-        seats = tuple(Seat(worker.name, worker.report.machine) for worker in workers)
+        seats = {
+            shard: Seat(worker.name, worker.report.machine)
+            for shard, worker in zip(request.shards, workers, strict=True)
+        }
         self._seat(Placement(request.dispatch.build, seats, request), self._lease * ACCEPT_SHARE)
 
     def _seat(self, placement: Placement, seconds: float) -> None:
         self._placements[placement.build] = placement
-        placement.unseen = set(range(len(placement.seats))) - placement.ended
+        placement.unseen = placement.seats.keys() - placement.ended
         for shard in placement.unseen:
             self._wanted[placement.seats[shard].worker] = (placement, shard)
         if placement.unseen:
             self._unseen_until[placement] = self._now + seconds
-        self._reconcile_all(seat.worker for seat in placement.seats)
+        self._reconcile_all(placement.workers)
 
     def _unseat(self, placement: Placement) -> None:
         del self._placements[placement.build]
         self._unseen_until.pop(placement, None)
-        for shard in range(len(placement.seats)):
+        for shard in placement.seats:
             self._vacate(placement, shard)
 
     def _vacate(self, placement: Placement, shard: int) -> None:
@@ -285,9 +301,9 @@ class Scheduler:
             self._pass_on(placement, shard, held)
         elif not placement.unseen:
             placement.started = True
-            if self._listener.build_started(placement.build, placement.seats):
+            if self._listener.build_started(placement.build, tuple(placement.seats.values())):
                 # Some shards may have ended already.
-                self._reconcile_all(seat.worker for seat in placement.seats)
+                self._reconcile_all(placement.workers)
             else:
                 self.release(placement.build)
 
@@ -295,6 +311,9 @@ class Scheduler:
         if shard in placement.ended or placement.lost:
             return
         seat = placement.seats[shard]
+        for symptom in held.symptoms[placement.symptoms[shard] :]:
+            placement.symptoms[shard] += 1
+            self._listener.symptom_seen(placement.build, symptom)
         if held.error is not None:
             self._blame(placement, seat.machine, held.error)
             self._lose(placement, f"worker {seat.worker}: {held.error}", None)
@@ -303,7 +322,7 @@ class Scheduler:
             if ending.outcome != "passed":
                 self._blame(placement, seat.machine, f"build {placement.build} failed")
             elif len(placement.ended) == len(placement.seats) and not placement.spoiled:
-                self._health.passed({seat.machine for seat in placement.seats})
+                self._health.passed({seat.machine for seat in placement.seats.values()})
             self.unacknowledged.append((placement, shard))
             result = ShardResult(
                 shard=shard,

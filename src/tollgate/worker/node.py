@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import structlog
 from msgspec.structs import replace
 
+from tollgate.core.model import Symptom
 from tollgate.pool.link import describe
 from tollgate.pool.protocol import Held, Report, Start, Stop
 from tollgate.worker.history import History
@@ -90,12 +91,19 @@ class Node:
         self._uplink.send(self.report())
 
     async def _serve(self, order: Start) -> None:
-        shard = Shard(order, self._host, self._name, self._uplink)
+        held = order.held
+
+        def report_symptoms(symptoms: tuple[Symptom, ...]) -> None:
+            nonlocal held
+            self._hold(held := replace(held, symptoms=symptoms))
+
+        shard = Shard(order, self._host, self._name, self._uplink, report_symptoms)
         shipment = asyncio.create_task(shard.ship_log())
         self._shipments.add(shipment)
         shipment.add_done_callback(self._shipments.discard)
         try:
-            self._held = replace(order.held, ending=await shard.run())
+            ending = await shard.run()
+            self._held = replace(held, ending=ending)
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
         except Exception as error:
@@ -103,7 +111,7 @@ class Node:
             if not self._stopped:
                 await asyncio.sleep(self._rest_seconds)
             self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
-            self._held = replace(order.held, error=describe(error)[:ERROR_CHARACTERS])
+            self._held = replace(held, error=describe(error)[:ERROR_CHARACTERS])
         finally:
             shard.log.close()
             if not shipment.done():

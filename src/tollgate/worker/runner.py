@@ -45,6 +45,8 @@ class Runner(ABC):
         self.cache = cache
         self.dir = dir
         self.job_user = job_user
+        # Call it during `run` with the name of each test as it fails. It is cheap, and only a hint.
+        self.report_failure: Callable[[str], None] = lambda test: None
 
     @abstractmethod
     async def prepare(self) -> str:

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
-from tollgate.core.model import Outcome
+from tollgate.core.model import Outcome, Symptom
 from tollgate.errors import TollgateError
 from tollgate.packs.cache import ObjectCache
 from tollgate.packs.ticket import FetchFailed
@@ -19,11 +20,11 @@ from tollgate.tokens import Tokens
 from tollgate.worker.history import History
 from tollgate.worker.joblog import JobLog
 from tollgate.worker.runner import Assignment, Runner, runner_named
+from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.uplink import Uplink
 
 FETCH_RETRY_SECONDS = 0.3
 UPLOAD_SECONDS = 30.0
-TEST_NAME_CHARACTERS = 300
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,12 +40,22 @@ class Host:
 
 
 class Shard:
-    def __init__(self, order: Start, host: Host, worker: str, uplink: Uplink) -> None:
+    def __init__(
+        self,
+        order: Start,
+        host: Host,
+        worker: str,
+        uplink: Uplink,
+        report: Callable[[tuple[Symptom, ...]], None],
+    ) -> None:
         self.log = JobLog(order.log_bytes)
         self._order = order
         self._host = host
         self._worker = worker
         self._uplink = uplink
+        self._report = report
+        self._symptoms = Symptoms(order.held.shard)
+        self._ended = False
         self._history = History(host.dir / worker, worker)
 
     async def run(self) -> Ending:
@@ -54,6 +65,7 @@ class Shard:
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
         self._history.note("start", **facts)
         began, logged = time.monotonic(), "error"
+        runner.report_failure = lambda test: self._note_symptom(time.monotonic() - began, test)
         try:
             outcome, test = await self._run_job(runner)
             logged = outcome
@@ -62,15 +74,20 @@ class Shard:
             raise
         finally:
             seconds = time.monotonic() - began
+            self._ended = True
             self.log.close()
             self._history.note("end", **facts, outcome=logged, seconds=seconds)
         return Ending(
             tree=held.tree,
             outcome=outcome,
             seconds=seconds,
-            test=test[:TEST_NAME_CHARACTERS] if test else None,
+            test=short_name(test),
             excerpt="" if outcome == "passed" else self.log.excerpt(),
         )
+
+    def _note_symptom(self, seconds: float, test: str | None) -> None:
+        if not self._ended and self._symptoms.add(seconds, test):
+            self._report(self._symptoms.seen)
 
     async def ship_log(self) -> None:
         """Each cell that the worker attaches to gets the log from its start."""
