@@ -2,7 +2,7 @@ import zlib
 
 import pytest
 
-from tollgate.lab.truth import Truth
+from tollgate.lab.truth import Fate, Truth
 from tollgate.lab.workload import Approve, Defect, FlakeRate, Header, Workload
 
 
@@ -19,13 +19,13 @@ def test_a_defect_needs_its_partners_and_none_of_its_cures():
 def test_a_defect_stops_its_own_shard_at_its_time():
     world = truth(Defect(test="t", at=0.5))
     fates = world.build_fates(world.firing({"a"}), "tree", 1, 0)
-    assert fates.pop(zlib.crc32(b"t") % 4) == (False, 1050, "t")
-    assert fates == [(True, 2100, None)] * 3
+    assert fates.pop(zlib.crc32(b"t") % 4) == Fate(False, 1050, "t")
+    assert fates == [Fate(True, 2100, None)] * 3
 
 
 def test_a_blind_job_names_no_test():
     world = truth(Defect(test="t", at=1), shards=1, test_names=False)
-    assert world.shard_fate({"a"}, "tree", 1, 0, 0) == (False, 2100, None)
+    assert world.shard_fate({"a"}, "tree", 1, 0, 0) == Fate(False, 2100, None)
 
 
 def test_flakes_follow_the_rate_in_force_and_strike_one_shard():

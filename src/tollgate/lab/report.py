@@ -10,6 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from tollgate.core.model import ChangeState, Reason
+from tollgate.lab.floor import floor_percentiles
 from tollgate.lab.truth import Truth
 from tollgate.lab.workload import Approve, Workload
 
@@ -42,6 +43,8 @@ class Report(msgspec.Struct, kw_only=True):
     wait_p95: float
     wait_p99: float
     wait_max: float
+    floor_p50: float
+    floor_p99: float
     verdicts_per_hour: float
     runs_per_change: float
     wrongly_failed: float
@@ -67,6 +70,7 @@ class Report(msgspec.Struct, kw_only=True):
         for row in (
             ("changes", ended + (f", {self.unfinished} unfinished" if self.unfinished else "")),
             ("wait, minutes", waits),
+            ("floor, minutes", f"p50 {self.floor_p50:.1f}, p99 {self.floor_p99:.1f}"),
             ("verdicts an hour", f"{self.verdicts_per_hour:.1f}"),
             ("runs per change", f"{self.runs_per_change:.2f}"),
             ("wrongly failed", f"{self.wrongly_failed:.2%}"),
@@ -106,6 +110,7 @@ def make_report(
     hours = (max(end.at for _, end in verdicts) - approvals[0].at) / 3600 if verdicts else 0.0
     wrong = sum(_wrongly_failed(approval, endings, truth) for approval, _ in verdicts)
     commits = Counter(end.merged_as or a.id for a, end in verdicts if end.state == "merged")
+    floor_p50, floor_p99 = floor_percentiles(workload)
     return Report(
         workload=header.workload,
         seed=header.seed,
@@ -119,6 +124,8 @@ def make_report(
         wait_p95=round(percentile(waits, 0.95), 2),
         wait_p99=round(percentile(waits, 0.99), 2),
         wait_max=round(percentile(waits, 1), 2),
+        floor_p50=floor_p50,
+        floor_p99=floor_p99,
         verdicts_per_hour=_ratio(len(verdicts), hours),
         runs_per_change=_ratio(worker_seconds, len(approvals) * header.shards * header.run_seconds),
         wrongly_failed=_ratio(wrong, len(verdicts)),

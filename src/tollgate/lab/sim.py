@@ -20,7 +20,7 @@ from tollgate.core import records as r
 from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain, Release
 from tollgate.core.gate import Gate
 from tollgate.core.main_health import likely_fix
-from tollgate.core.model import Approval, Candidate, Landing, Seat
+from tollgate.core.model import Approval, Candidate, Landing, Seat, Symptom
 from tollgate.core.requests import LandingUnderWay
 from tollgate.core.state import State
 from tollgate.lab.report import Report, make_report
@@ -28,7 +28,7 @@ from tollgate.lab.sim_git import ModelGit
 from tollgate.lab.sim_pool import ModelPool, Run
 from tollgate.lab.sim_referee import Referee
 from tollgate.lab.truth import Truth
-from tollgate.lab.workload import Approve, Event, Fault, OutsidePush, Withdraw, Workload, file_path
+from tollgate.lab.workload import Approve, Event, Fault, OutsidePush, Sickness, Withdraw, Workload, file_path
 from tollgate.policy.base import MakePolicy
 from tollgate.policy.registry import POLICIES
 
@@ -75,7 +75,7 @@ class Simulation:
         self.workload, self.config, self._delays = workload, config, delays or Delays()
         self._make_policy = make_policy or POLICIES[config.queue.policy]
         self.git = ModelGit(workload)
-        self.pool = ModelPool(Truth(workload), self.git)
+        self.pool = ModelPool(Truth(workload), self.git, config.jobs[0].timeout_seconds)
         carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
         self.referee = Referee(self.git, self.pool, carry)
         self.now = 0.0
@@ -170,6 +170,9 @@ class Simulation:
             gate.build_started(self.now, run.order.build, run.seats)
             for result in run.results:
                 checkout = self._delays.checkout * self._random.expovariate(1)
+                for symptom in run.symptoms:
+                    if symptom.shard == result.shard:
+                        self._at(self.now + checkout + symptom.seconds, partial(self._show, run, symptom))
                 self._at(self.now + checkout + result.seconds, partial(self._end_shard, run, result.shard))
         if started or any(not isinstance(effect, Release | Dispatch) for effect in ready.effects):
             self._wake_at = self.now
@@ -268,6 +271,10 @@ class Simulation:
     def _report_pool(self) -> None:
         self.gate.pool_changed(*self.pool.size)
 
+    def _show(self, run: Run, symptom: Symptom) -> None:
+        if symptom.shard in run.holding:
+            self._tell(lambda: self.gate.symptom_seen(self.now, run.order.build, symptom))
+
     def _end_shard(self, run: Run, shard: int) -> None:
         if self.pool.finish(run, shard, self.now):
             self._tell(lambda: self.gate.shard_ended(self.now, run.order.build, run.results[shard]))
@@ -330,6 +337,8 @@ class Simulation:
                 self._take_down("store", fault.victims(REPLICAS), back_at)
             case "git":
                 self._take_down("git", 1, back_at)
+            case "machine" if fault.sickness:
+                self._sicken(fault, fault.sickness, back_at)
             case "machine" | "worker":
                 self._lose_workers(fault, back_at)
 
@@ -349,6 +358,13 @@ class Simulation:
             actions, self._for_origin = [partial(self._tell, self._read_main), *self._for_origin], []
         for action in actions:
             action()
+
+    def _sicken(self, fault: Fault, sickness: Sickness, back_at: float) -> None:
+        machines = sorted({seat.machine for seat in self.pool.seats})
+        for machine in self._random.sample(machines, fault.victims(len(machines))):
+            ills = self.pool.sick.setdefault(machine, [])
+            ills.append(sickness)
+            self._at(back_at, partial(ills.remove, sickness))
 
     def _lose_workers(self, fault: Fault, back_at: float) -> None:
         def unit(seat: Seat) -> str:

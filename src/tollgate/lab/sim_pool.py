@@ -4,11 +4,12 @@ import heapq
 from dataclasses import dataclass, field
 
 from tollgate.core.effects import Dispatch
-from tollgate.core.model import Seat, ShardResult
+from tollgate.core.model import Seat, ShardResult, Symptom
 from tollgate.lab.sim_git import ModelGit
 from tollgate.lab.truth import Truth
+from tollgate.lab.workload import Sickness
 
-MACHINES = 30
+MACHINES, WORKERS_PER_MACHINE = 30, 10
 
 
 @dataclass(slots=True)
@@ -18,17 +19,19 @@ class Run:
     started: float
     # How each shard will end, if it is left to.
     results: list[ShardResult]
+    symptoms: list[Symptom]
     # The shards that still hold their worker, and the outcomes of those that ran to their end.
     holding: set[int]
     outcomes: list[str] = field(default_factory=list)
 
 
 class ModelPool:
-    def __init__(self, truth: Truth, git: ModelGit) -> None:
-        self._truth, self._git = truth, git
+    def __init__(self, truth: Truth, git: ModelGit, timeout: float) -> None:
+        self._truth, self._git, self._timeout = truth, git, timeout
+        self.sick: dict[str, list[Sickness]] = {}
         self._defects = [(git.bit(owned.owner), owned) for owned in truth.defects]
         header = truth.header
-        machines = min(MACHINES, header.workers)
+        machines = max(min(MACHINES, header.workers), header.workers // WORKERS_PER_MACHINE)
         self.seats = [Seat(f"w{number}", f"m{number % machines}") for number in range(header.workers)]
         self._free: dict[str, list[Seat]] = {seat.machine: [] for seat in self.seats}
         for seat in self.seats:
@@ -76,18 +79,21 @@ class ModelPool:
         self._idle -= order.shards
         tree = self._git.trees[order.tree]
         firing = [owned for bit, owned in self._defects if tree.commits & bit and owned.fires_in(tree)]
+        sickness = {shard: self.sick.get(seat.machine, ()) for shard, seat in enumerate(seats)}
+        fates = list(enumerate(self._truth.build_fates(firing, order.tree, order.attempt, now, sickness)))
+        symptoms = [Symptom(shard, at, test) for shard, fate in fates for at, test in fate.named]
         results = [
             ShardResult(
                 shard=shard,
                 worker=seats[shard].worker,
                 tree=order.tree,
-                outcome="passed" if fate.passed else "failed",
-                seconds=fate.seconds,
-                test=fate.test,
+                outcome="timeout" if fate.seconds > self._timeout else "passed" if fate.passed else "failed",
+                seconds=min(fate.seconds, self._timeout),
+                test=fate.test if fate.seconds <= self._timeout or fate.named else None,
             )
-            for shard, fate in enumerate(self._truth.build_fates(firing, order.tree, order.attempt, now))
+            for shard, fate in fates
         ]
-        run = Run(order, tuple(seats), now, results, set(range(order.shards)))
+        run = Run(order, tuple(seats), now, results, symptoms, set(range(order.shards)))
         self.runs[order.build] = self.running[order.build] = run
         return run
 

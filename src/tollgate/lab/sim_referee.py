@@ -62,6 +62,6 @@ class Referee:
         elif reason == "conflict":
             just = bool(git.conflicts(git.main_tree, name))
         else:
-            just = run is not None and run.order.tree == tree.hash and "failed" in run.outcomes
+            just = run is not None and run.order.tree == tree.hash and bool(set(run.outcomes) - {"passed"})
         self._require(just, f"{name} was failed by build {build}, which did not fail on exactly main")
         self._end(name, Ending(state="failed", at=now, reason=reason, deciding_tree=tree))

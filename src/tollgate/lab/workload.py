@@ -40,6 +40,12 @@ class Header(Line, frozen=True, kw_only=True, omit_defaults=False):
     components: Count = 2000
     files: Count = 20
     slots: Count = 50
+    jitter: Share = 0.0
+    order: Literal["fixed", "shuffled"] = "fixed"
+    sharding: Literal["fixed", "moving"] = "fixed"
+    keep_going: bool = False
+    stragglers: Share = 0.0
+    rerun_minutes: Annotated[float, Meta(gt=0, le=1e6)] | None = None
 
     def __post_init__(self) -> None:
         if self.workers < self.shards:
@@ -55,6 +61,8 @@ class Defect(Line, frozen=True, kw_only=True):
     at: Share
     with_: tuple[Id, ...] = field(default=(), name="with")
     unless: tuple[Id, ...] = ()
+    kind: Literal["test", "build", "hang"] = "test"
+    chance: Share = 1.0
 
 
 class Approve(Line, frozen=True, kw_only=True):
@@ -79,7 +87,8 @@ class OutsidePush(Line, frozen=True, kw_only=True):
     reverts: Id | None = None
 
 
-FaultKind = Literal["kill", "pause", "cut", "wipe", "rewind"]
+Sickness = Literal["slow", "sour"]
+FaultKind = Literal["kill", "pause", "cut", "wipe", "rewind", Sickness]
 FaultTarget = Literal["leader", "standby", "store", "cell", "machine", "worker", "git"]
 
 
@@ -91,6 +100,15 @@ class Fault(Line, frozen=True, kw_only=True):
     seconds: Time | None = field(default=None, name="for")
     count: Count = 1
     share: Share | None = None
+
+    def __post_init__(self) -> None:
+        if self.sickness and self.target != "machine":
+            raise ValueError(f"only a machine can be {self.kind}")
+
+    @property
+    def sickness(self) -> Sickness | None:
+        """Set if it spoils the jobs that start on a machine, and leaves the machine up."""
+        return self.kind if self.kind == "slow" or self.kind == "sour" else None
 
     def victims(self, population: int) -> int:
         """How many of `population` it strikes."""
