@@ -167,8 +167,8 @@ class Simulation:
             self._carry_out(effect)
         started = self.pool.place(self.now)
         for run in started:
-            gate.build_started(self.now, run.order.build, run.seats)
-            for result in run.results:
+            gate.build_started(self.now, run.order.build, tuple(run.seats.values()))
+            for result in run.results.values():
                 checkout = self._delays.checkout * self._random.expovariate(1)
                 for symptom in run.symptoms:
                     if symptom.shard == result.shard:

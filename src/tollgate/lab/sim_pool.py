@@ -15,10 +15,10 @@ MACHINES, WORKERS_PER_MACHINE = 30, 10
 @dataclass(slots=True)
 class Run:
     order: Dispatch
-    seats: tuple[Seat, ...]
+    seats: dict[int, Seat]
     started: float
     # How each shard will end, if it is left to.
-    results: list[ShardResult]
+    results: dict[int, ShardResult]
     symptoms: list[Symptom]
     # The shards that still hold their worker, and the outcomes of those that ran to their end.
     holding: set[int]
@@ -63,8 +63,13 @@ class ModelPool:
     def place(self, now: float) -> list[Run]:
         """Starts the waiting builds for which there is room."""
         started = []
-        while self._order and self._idle >= self._truth.header.shards:
-            if order := self._waiting.pop(heapq.heappop(self._order)[1], None):
+        while self._order:
+            order = self._waiting.get(self._order[0][1])
+            if order and order.shards > self._idle:
+                break
+            heapq.heappop(self._order)
+            if order:
+                del self._waiting[order.build]
                 started.append(self._start(order, now))
         return started
 
@@ -79,21 +84,23 @@ class ModelPool:
         self._idle -= order.shards
         tree = self._git.trees[order.tree]
         firing = [owned for bit, owned in self._defects if tree.commits & bit and owned.fires_in(tree)]
-        sickness = {shard: self.sick.get(seat.machine, ()) for shard, seat in enumerate(seats)}
-        fates = list(enumerate(self._truth.build_fates(firing, order.tree, order.attempt, now, sickness)))
+        seat_of = dict(zip(order.only or range(order.shards), seats, strict=True))
+        sickness = {shard: self.sick.get(seat.machine, ()) for shard, seat in seat_of.items()}
+        every = self._truth.build_fates(firing, order.tree, order.attempt, now, sickness)
+        fates = [(shard, every[shard]) for shard in seat_of]
         symptoms = [Symptom(shard, at, test) for shard, fate in fates for at, test in fate.named]
-        results = [
-            ShardResult(
+        results = {
+            shard: ShardResult(
                 shard=shard,
-                worker=seats[shard].worker,
+                worker=seat_of[shard].worker,
                 tree=order.tree,
                 outcome="timeout" if fate.seconds > self._timeout else "passed" if fate.passed else "failed",
                 seconds=min(fate.seconds, self._timeout),
                 test=fate.test if fate.seconds <= self._timeout or fate.named else None,
             )
             for shard, fate in fates
-        ]
-        run = Run(order, tuple(seats), now, results, symptoms, set(range(order.shards)))
+        }
+        run = Run(order, seat_of, now, results, symptoms, set(seat_of))
         self.runs[order.build] = self.running[order.build] = run
         return run
 

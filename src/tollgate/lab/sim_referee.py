@@ -45,7 +45,12 @@ class Referee:
         for name in names:
             self._require(not git.conflicts(tree, name), f"{name} landed over a conflict")
             tree = git.merge(tree, name)
-        passed = run and run.order.tree == tree.hash and run.outcomes == ["passed"] * run.order.shards
+        passed = (
+            run
+            and run.order.tree == tree.hash
+            and run.outcomes == ["passed"] * run.order.shards
+            and not run.order.only
+        )
         self._require(passed and step.tree == tree.hash, f"the tree of {names[-1]} landed without a pass")
         self._require(len(names) <= self._max_carry, f"{names[-1]} carried too many")
         commit = git.advance(tree)
