@@ -1,6 +1,10 @@
+import hashlib
+
+import msgspec
 import pytest
 
 from tollgate.errors import TollgateError
+from tollgate.lab.floor import floor_percentiles
 from tollgate.lab.generate import RECIPES, generate
 from tollgate.lab.workload import Fault, load_workload, parse_workload, save_workload
 
@@ -21,6 +25,7 @@ FIRST = '{"at": 5, "approve": "c1", "edits": [[1, 0, 0]]}'
         ('{"at": 6, "approve": "c2", "edits": [[1, 0, 0]], "afetr": "c1"}', "afetr"),
         ('{"at": 6, "push": "p", "edits": [[1, 0, 0]], "reverts": "c1"}', "not an earlier push"),
         ('{"at": 6, "fault": "melt", "target": "leader"}', "melt"),
+        ('{"at": 6, "fault": "sour", "target": "leader"}', "only a machine can be sour"),
     ],
 )
 def test_a_bad_line_is_named_with_its_number(line, complaint):
@@ -50,6 +55,28 @@ def test_every_named_workload_is_valid(tmp_path, name):
 
 def test_the_seed_alone_decides_the_traffic():
     assert generate("smoke", 1) == generate("smoke", 1) != generate("smoke", 2)
+
+
+@pytest.mark.parametrize(
+    ("name", "digest", "floor"),
+    [
+        ("field", "249422fc", (53.8, 69.0)),
+        ("field-opaque", "b759b290", (69.0, 95.9)),
+        ("field-thaw", "860b9199", (65.3, 87.9)),
+        ("field-storm", "69e2193f", (62.0, 88.4)),
+        ("real-going", "a65f100c", (49.9, 87.2)),
+        ("real-sick", "aefb3547", (54.3, 86.9)),
+        ("mixed", "1b4ad9ce", (56.6, 80.9)),
+    ],
+)
+def test_an_untidy_day_is_the_one_that_the_recorded_figures_are_of(name, digest, floor):
+    workload = generate(name, 1)
+    assert hashlib.sha256(msgspec.json.encode(workload.approvals)).hexdigest()[:8] == digest
+    assert floor_percentiles(workload) == floor
+
+
+def test_field_faults_differs_from_field_only_by_its_faults():
+    assert generate("field-faults", 2).approvals == generate("field", 2).approvals
 
 
 def test_peak_has_the_stated_rates():

@@ -1,138 +1,26 @@
 """The named workloads. The same name and seed always give the same events."""
 
-import random
-from bisect import bisect_right
-from collections.abc import Iterator
-from dataclasses import dataclass, field, replace
-from itertools import accumulate
+from dataclasses import replace
 from typing import Any
 
 from tollgate.errors import TollgateError
+from tollgate.lab.tidy import Recipe
+from tollgate.lab.untidy import FieldRecipe, MixedRecipe
 from tollgate.lab.workload import (
+    HOUR,
+    MINUTE,
     Approve,
     Defect,
-    Edit,
     Event,
     Fault,
     FaultKind,
     FaultTarget,
     FlakeRate,
-    Header,
     OutsidePush,
-    Withdraw,
     Workload,
 )
 
-MINUTE, HOUR = 60, 3600
-AUTHORS = 2600
-
-
-@dataclass(frozen=True)
-class Recipe:
-    about: str
-    # Stretches of steady traffic: hours, and approvals an hour.
-    traffic: tuple[tuple[float, float], ...]
-    # Shares of all changes.
-    broken: float = 0.03
-    near_pairs: float = 0.004
-    far_pairs: float = 0.001
-    conflicts: float = 0.005
-    stacked: float = 0.0
-    withdrawn: float = 0.0
-    # Zipf exponent of the components' popularity.
-    heat: float = 0.9
-    # Share of authors who write all the broken changes.
-    careless: float = 1.0
-    # Jobs give only an exit status, at the very end.
-    blind: bool = False
-    header: dict[str, Any] = field(default_factory=dict)
-    script: tuple[Event, ...] = ()
-
-
-class Zipf:
-    def __init__(self, size: int, exponent: float) -> None:
-        self._bounds = list(accumulate(rank**-exponent for rank in range(1, size + 1)))
-
-    def pick(self, draw: float) -> int:
-        """The rank, from 0, for a uniform draw in [0, 1)."""
-        return min(bisect_right(self._bounds, draw * self._bounds[-1]), len(self._bounds) - 1)
-
-
-class _Traffic:
-    """Draws the approvals of one workload."""
-
-    def __init__(self, recipe: Recipe, header: Header) -> None:
-        self.recipe, self.header = recipe, header
-        self.random = random.Random(f"tollgate {header.workload} {header.seed}")
-        self.components = Zipf(header.components, recipe.heat)
-        self.authors = Zipf(AUTHORS, 0.6)
-        self.taken = {
-            e for event in recipe.script if isinstance(event, Approve | OutsidePush) for e in event.edits
-        }
-        self.approvals: list[Approve] = []
-
-    def events(self) -> Iterator[Event]:
-        for at in self._arrivals():
-            approval = self._approval(at)
-            self.approvals.append(approval)
-            yield approval
-            if self.random.random() < self.recipe.withdrawn:
-                yield Withdraw(at=round(at + self.random.expovariate(1 / (10 * MINUTE)), 1), id=approval.id)
-
-    def _arrivals(self) -> Iterator[float]:
-        end = 0.0
-        for hours, hourly in self.recipe.traffic:
-            at, end = end, end + hours * HOUR
-            while (at := at + self.random.expovariate(hourly / HOUR)) < end:
-                yield round(at, 1)
-
-    def _approval(self, at: float) -> Approve:
-        recipe, draw = self.recipe, self.random.random
-        size = 1 + bisect_right((0.75, 0.93), draw())
-        edits = [self._free_slot(self.components.pick(draw())) for _ in range(size)]
-        number = self.authors.pick(draw())
-        author, after = f"a{number}", None
-        defects: tuple[Defect, ...] = ()
-        last_hour = self.approvals[bisect_right(self.approvals, at - HOUR, key=lambda other: other.at) :]
-        broken = recipe.broken / recipe.careless if number % round(1 / recipe.careless) == 0 else 0.0
-        shares = (broken, recipe.near_pairs, recipe.far_pairs, recipe.conflicts, recipe.stacked)
-        if last_hour:
-            other = self.random.choice(last_hour)
-            match bisect_right(list(accumulate(shares)), draw()):
-                case 0:
-                    defects = (self._defect(edits[0][0]),)
-                case 1:
-                    defects = (self._defect(edits[0][0], other.id),)
-                    edits.append(self._free_slot(other.edits[0][0]))
-                case 2:
-                    defects = (self._defect(edits[0][0], other.id),)
-                case 3:
-                    edits.append(other.edits[0])
-                case 4:
-                    parent = self.random.choice(last_hour[-10:])
-                    author, after = parent.author, parent.id
-        name = f"c{len(self.approvals) + 1}"
-        return Approve(at=at, id=name, author=author, edits=tuple(edits), defects=defects, after=after)
-
-    def _free_slot(self, component: int) -> Edit:
-        """A slot that nobody has edited, in another component if this one is nearly full."""
-        header = self.header
-        while True:
-            for _ in range(50):
-                edit = (component, self.random.randrange(header.files), self.random.randrange(header.slots))
-                if edit not in self.taken:
-                    self.taken.add(edit)
-                    return edit
-            component = self.components.pick(self.random.random())
-
-    def _defect(self, component: int, *partners: str) -> Defect:
-        if self.random.random() >= 0.6:
-            component = self.random.randrange(self.header.components)
-        test = f"c{component}/t{self.random.randrange(20)}"
-        if self.random.random() < 0.05:
-            test = f"flaky/{self.random.randint(1, 19)}"
-        at = 1.0 if self.recipe.blind else round(self.random.uniform(0.02, 1), 3)
-        return Defect(test=test, at=at, with_=partners)
+AnyRecipe = Recipe | FieldRecipe | MixedRecipe
 
 
 def generate(name: str, seed: int = 1) -> Workload:
@@ -141,11 +29,8 @@ def generate(name: str, seed: int = 1) -> Workload:
     return cook(RECIPES[name], name, seed)
 
 
-def cook(recipe: Recipe, name: str, seed: int) -> Workload:
-    blind: dict[str, Any] = {"test_names": False, "flake_at": 1.0} if recipe.blind else {}
-    header = Header(workload=name, seed=seed, **recipe.header, **blind)
-    events = [*_Traffic(recipe, header).events(), *recipe.script]
-    return Workload(header, tuple(sorted(events, key=lambda event: event.at)))
+def cook(recipe: AnyRecipe, name: str, seed: int) -> Workload:
+    return recipe.draw(name, seed)
 
 
 def _fault(minute: float, kind: FaultKind, target: FaultTarget, minutes: float, **size: Any) -> Fault:
@@ -160,6 +45,10 @@ def _bad_push(hour: float, *unless: str) -> OutsidePush:
 def _red_main(broken_hour: float, fixed_hour: float) -> tuple[Event, ...]:
     fix = Approve(at=fixed_hour * HOUR, id="fix", author="a0", edits=((1999, 1, 0),))
     return _bad_push(broken_hour, "fix"), fix
+
+
+def _real(trait: str, **header: object) -> FieldRecipe:
+    return replace(_REAL, about=f"real, and {trait}", header=_REAL.header | header)
 
 
 _FAULTS = (
@@ -182,8 +71,21 @@ _STORM = (
 _PEAK = Recipe("six hours at 350 approvals an hour", ((6, 350),))
 _MESSY: dict[str, Any] = {"stacked": 0.08, "withdrawn": 0.01}
 _UNEVEN = {"run_spread": 0.1}
+_FIELD = FieldRecipe("an untidy seven-hour day: a spike, stacks, pairs, needs and withdrawals")
+_REAL = replace(
+    _FIELD,
+    about="field, with compile errors, stragglers, and failures that move in time",
+    build_errors=0.25,
+    header={"jitter": 0.2, "stragglers": 0.01},
+)
+_FIELD_STORM = (
+    FlakeRate(at=1.5 * HOUR, rate=0.2),
+    FlakeRate(at=3 * HOUR, rate=0.03),
+    OutsidePush(at=4.5 * HOUR, id="p1", edits=((2499, 0, 0),), defects=(Defect(test="c2499/t1", at=0.4),)),
+    OutsidePush(at=5 * HOUR, id="p2", edits=((2499, 1, 0),), reverts="p1"),
+)
 
-RECIPES = {
+RECIPES: dict[str, AnyRecipe] = {
     "smoke": Recipe(
         "one hour on 240 workers, with many defects",
         ((1, 40),),
@@ -254,4 +156,65 @@ RECIPES = {
         header={"workers": 8, "shards": 1, "run_minutes": 10, "components": 30, **_UNEVEN},
     ),
     "tiny": Recipe("8 workers, enough for two builds", ((24, 2),), header={"workers": 8, "components": 30}),
+    "field": _FIELD,
+    "field-opaque": replace(_FIELD, about="field, and jobs give only an exit status, at the end", blind=True),
+    "field-thaw": replace(
+        _FIELD,
+        about="the end of a freeze: 250 approvals in three minutes, then 900 in an hour",
+        traffic=((0.5, 20), (0.05, 5000), (1, 900), (3, 330)),
+        broken=0.04,
+        pairs=0.008,
+        conflicts=0.025,
+        stacked=0.2,
+    ),
+    "field-outage": replace(
+        _FIELD,
+        about="field, while machines are lost three times",
+        script=(
+            _fault(70, "kill", "machine", 20, share=0.1),
+            _fault(190, "cut", "machine", 20, share=0.1),
+            _fault(290, "kill", "machine", 25, share=0.33),
+        ),
+    ),
+    "field-storm": FieldRecipe(
+        "a bad day: twice the defects, a crowded project, 20% flakes, then a bad push",
+        ((7, 320),),
+        broken=0.06,
+        pairs=0.012,
+        needs=0.003,
+        conflicts=0.02,
+        withdrawn=0.03,
+        crowded=0.2,
+        header={"run_spread": 0.2, "flaky_tests": 20, "slots": 100},
+        script=_FIELD_STORM,
+    ),
+    "field-faults": replace(
+        _FIELD,
+        about="field's own approvals, with the faults of peak-faults",
+        script=_FAULTS,
+        drawn_as="field",
+    ),
+    "field-tenfold": replace(
+        _FIELD,
+        about="tenfold, as untidy as field",
+        traffic=((3, 3500),),
+        header={"workers": 30_000, "components": 25_000},
+    ),
+    "real": _REAL,
+    "real-going": _real("jobs keep going after a failed test", keep_going=True),
+    "real-rerun": _real("jobs keep going, and can rerun named tests", keep_going=True, rerun_minutes=3),
+    "real-shuffled": _real(
+        "tests are shuffled, and move between shards", order="shuffled", sharding="moving"
+    ),
+    "real-sick": replace(
+        _REAL,
+        about="real, with hangs, new flaky tests, and sour and slow machines",
+        hangs=0.001,
+        unsteady=0.001,
+        script=(
+            _fault(60, "sour", "machine", 120, share=0.01),
+            _fault(200, "slow", "machine", 120, share=0.02),
+        ),
+    ),
+    "mixed": MixedRecipe("another company's day for each seed: every rate and trait is drawn"),
 }

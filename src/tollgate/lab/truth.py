@@ -9,8 +9,8 @@ from collections.abc import Collection, Container, Iterable, Mapping
 from typing import NamedTuple
 
 from tollgate.errors import TollgateError
-from tollgate.lab.generate import Zipf
 from tollgate.lab.workload import Defect, FlakeRate, Sickness, Workload
+from tollgate.lab.zipf import Zipf
 
 # How many times as long a straggler takes, at least and at most, and a job on a slow machine.
 STRAGGLING, SLOWNESS = (1.5, 3.0), 3.0

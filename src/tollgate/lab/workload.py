@@ -4,13 +4,18 @@ import gzip
 import zlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, field
 
 from tollgate.errors import TollgateError
 from tollgate.forms import explain, form
+
+MINUTE, HOUR = 60, 3600
+AUTHORS = 2600
+# The header of jobs that give only an exit status, at the very end.
+BLIND: dict[str, Any] = {"test_names": False, "flake_at": 1.0}
 
 Count = Annotated[int, Meta(ge=1)]
 Index = Annotated[int, Meta(ge=0)]
@@ -134,6 +139,10 @@ EVENT_TYPES: dict[str, type[Event]] = {
 class Workload(msgspec.Struct, frozen=True):
     header: Header
     events: tuple[Event, ...]
+
+    @classmethod
+    def in_order(cls, header: Header, *events: Event) -> "Workload":
+        return cls(header, tuple(sorted(events, key=lambda event: event.at)))
 
     @property
     def approvals(self) -> list[Approve]:
