@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from tollgate.errors import Unavailable
+from tollgate.errors import TollgateError, Unavailable
 
 
 class Ticket(Struct, frozen=True, gc=False):
@@ -16,3 +16,9 @@ class Ticket(Struct, frozen=True, gc=False):
 
 class FetchFailed(Unavailable):
     """A tree could not be brought to this machine. That is nobody's fault but the gate's."""
+
+
+class Unbuildable(TollgateError):
+    """The tree is at fault: no machine could check it out, or it names content that does not exist."""
+
+    status = 422
