@@ -65,7 +65,14 @@ def test_the_gate_never_imports_the_lab_or_the_audit():
 
 
 def test_the_core_and_the_policies_import_no_input_or_output():
-    allowed = (*PURE, *PURE_LIBRARIES, "tollgate.errors", "tollgate.config", "tollgate.views")
+    allowed = (
+        *PURE,
+        *PURE_LIBRARIES,
+        "tollgate.errors",
+        "tollgate.config",
+        "tollgate.reasons",
+        "tollgate.views",
+    )
     edges = {(module, name) for module, name in edges_from(*PURE) if module != "tollgate.config"}
     assert not {(module, name) for module, name in edges if not within(name, allowed)}
 

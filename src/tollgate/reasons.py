@@ -1,4 +1,6 @@
-"""Why a change failed, in the words that the command line and a pull request both use."""
+"""Why a change failed, in the words that the command line, the dashboard and a pull request all use."""
+
+from collections.abc import Sequence
 
 FAILURES = {
     "tests": "its tests failed",
@@ -6,3 +8,16 @@ FAILURES = {
     "conflict": "it conflicts with what has landed",
     "parent": "a change that it depends on did not land",
 }
+MOST_LISTED = 5
+
+
+def listed(items: Sequence[str]) -> str:
+    """Joins them as a sentence would: "a, b and c", or "a, b, c, d, e and 4 more"."""
+    if len(items) > MOST_LISTED:
+        items = [*items[:MOST_LISTED], f"{len(items) - MOST_LISTED} more"]
+    return " and ".join(filter(None, [", ".join(items[:-1]), *items[-1:]]))
+
+
+def named_changes(ids: Sequence[int]) -> str:
+    """Each id has its own noun, so that a page can link it."""
+    return listed([f"change {id}" for id in ids])

@@ -35,6 +35,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Conflicted():
             candidate = state.candidates[record.candidate]
             candidate.broken, candidate.conflicts = "conflict", record.paths
+            candidate.rivals = record.rivals
             _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
         case r.Voided():
             _void(state, [record.candidate], "the new leader's merge gave another tree")
@@ -46,7 +47,11 @@ def apply(state: State, record: r.Record) -> None:
         case r.Promoted():
             _promote(state, record)
         case r.Withdrawn():
-            _end_change(state, record.change, "withdrawn", record.at).note = record.note
+            change = _end_change(state, record.change, "withdrawn", record.at)
+            change.note, change.withdrawn_by = record.note, record.by
+        case r.Explained():
+            change = state.changes[record.change]
+            change.because_of, change.evidence = record.because_of, record.evidence
         case r.Rejected():
             change = _end_change(state, record.change, "failed", record.at)
             change.build, change.reason = record.build, state.builds[record.build].reason
@@ -83,10 +88,11 @@ def apply(state: State, record: r.Record) -> None:
             state.next_change = max(state.next_change, record.next_change)
             state.next_build = max(state.next_build, record.next_build)
         case r.Paused():
-            state.paused, state.paused_over = record.reason, record.change
+            state.paused, state.paused_over, state.paused_by = record.reason, record.change, record.by
         case r.Resumed():
             state.paused = state.paused_over = None
         case r.PauseChanged():
+            state.paused_at = state.paused_at if state.shown_pause else record.at
             state.shown_pause = record.reason
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
@@ -125,6 +131,7 @@ def _promote(state: State, record: r.Promoted) -> None:
     count = len(record.changes)
     for id in record.changes:
         state.changes[id].urgent |= record.urgent
+        state.changes[id].promoted_by = record.by
     if tuple(state.queue[:count]) == record.changes:
         return
     first = min(0, state.changes[state.queue[0]].place) - count
@@ -156,6 +163,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     change.state, change.ended_at = ending, at
     _uncover(state, change)
+    if ending != "failed":
+        change.because_of, change.evidence = (), ()
     if ending != "withdrawn":
         state.trend.add_verdict(change, at)
     if ending != "merged":

@@ -62,6 +62,8 @@ class Gate:
         self._remembered = (state.index, self.policy.window)
         self._main_is_fresh = False
         self._archived: r.Archived | None = None
+        # The changes that were explained since the last batch was chosen for the archive.
+        self._explained: set[int] = set()
 
     def _at(self, now: float) -> Ledger:
         self._ledger.now = now
@@ -160,14 +162,16 @@ class Gate:
             if build.live:
                 ledger.dispatch(build)
 
-    def conflicted(self, now: float, candidate_id: int, paths: Sequence[str]) -> None:
+    def conflicted(
+        self, now: float, candidate_id: int, paths: Sequence[str], rivals: Sequence[int] = ()
+    ) -> None:
         candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
         if candidate is None or candidate.broken:
             return
         if candidate.tree is not None:
             self._disown(candidate_id)
             return
-        ledger.write(r.Conflicted(now, candidate_id, tuple(paths)))
+        ledger.write(r.Conflicted(now, candidate_id, tuple(paths), tuple(rivals)))
         for build in self.state.builds_of(candidate):
             if build.live:
                 ledger.fail(build, "conflict")
@@ -275,6 +279,7 @@ class Gate:
     def _note_records(self) -> None:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
         self._unobserved += fresh
+        self._explained.update(record.change for record in fresh if isinstance(record, r.Explained))
         self._policy_is_stale |= any(isinstance(record, _UPHEAVALS) for record in fresh)
 
     def _plan(self) -> list[float | None]:
@@ -293,7 +298,7 @@ class Gate:
                 self.policy.observe(record)
             self._remember()
         if self._archived:
-            self._ledger.write(self._archived)
+            self._ledger.write(self._unrevised(self._archived))
             self._archived = None
         if not self.brakes.may_build:
             return []
@@ -318,6 +323,7 @@ class Gate:
     def archivable(self, limit: int) -> r.Archived:
         """Ended changes and builds that nothing depends on any more, and that never change again."""
         state = self.state
+        self._explained.clear()
         changes = [
             change
             for change in state.changes.values()
@@ -331,6 +337,16 @@ class Gate:
     def archived(self, batch: r.Archived) -> None:
         """The archive holds them. They leave at the next step, once the policy has seen their end."""
         self._archived = batch
+
+    def _unrevised(self, batch: r.Archived) -> r.Archived:
+        """A change that was explained while its row was being written stays, to be written again."""
+        changes = tuple(id for id in batch.changes if id not in self._explained)
+        kept = {
+            build
+            for id in self._explained.intersection(batch.changes)
+            for build in self.state.changes[id].builds
+        }
+        return r.Archived(batch.at, changes, tuple(id for id in batch.builds if id not in kept))
 
     def write(self, record: r.Restored | r.Arrived | r.CaughtUp) -> None:
         """Records what was found on the origin after a restore."""

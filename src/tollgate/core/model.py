@@ -40,6 +40,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     paths: tuple[str, ...] = ()
     # Changes that must land first and have not. One that failed stays here for good.
     needs: tuple[int, ...] = ()
+    # Who approved it: the name of a token, or of a reviewer on the forge.
+    by: str = ""
 
 
 class Change(Approval, kw_only=True):
@@ -56,6 +58,11 @@ class Change(Approval, kw_only=True):
     merged_as: str | None = None
     # How it ended, in words.
     note: str = ""
+    # The other changes that its failure is due to, and the evidence in sentences.
+    because_of: tuple[int, ...] = ()
+    evidence: tuple[str, ...] = ()
+    promoted_by: str = ""
+    withdrawn_by: str = ""
     # The builds that have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)
@@ -73,6 +80,7 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     # Why it can't be assembled, with the paths that conflict.
     broken: Literal["conflict", "parent"] | None = None
     conflicts: tuple[str, ...] = ()
+    rivals: tuple[int, ...] = ()
     # Why it can no longer become main, or decide anything. Empty while it can.
     void: str = ""
     # By change id.

@@ -7,6 +7,7 @@ from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Assemble, Push, ReadMain
+from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
 
@@ -161,5 +162,16 @@ class Planner:
                 self._ledger.effects.append(ReadMain())
             return False
         self._ledger.write(r.Rejected(self.now, change.id, build.id, state.main))
+        self.explain(change, change.because_of, change.evidence)
         self._ledger.cancel_void()
         return True
+
+    def explain(self, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:
+        """Says why a change fails, before its verdict or after. The last word stays with it for good.
+
+        It does nothing for a change that has merged, was withdrawn or is archived, or if nothing is new.
+        """
+        if change.id in self.state.changes and change.state in ("queued", "failed"):
+            told = explanation(self.state, change, because_of, evidence)
+            if told != (change.because_of, change.evidence):
+                self._ledger.write(r.Explained(self.now, change.id, *told))

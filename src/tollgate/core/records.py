@@ -70,6 +70,7 @@ class KeyAdded(Fact, frozen=True):
 
     change: int
     key: str
+    by: str = ""
 
 
 class Promoted(Fact, frozen=True):
@@ -77,11 +78,13 @@ class Promoted(Fact, frozen=True):
 
     changes: tuple[int, ...]
     urgent: bool
+    by: str = ""
 
 
 class Withdrawn(Fact, frozen=True):
     change: int
     note: str
+    by: str = ""
 
 
 class Arrived(Fact, frozen=True):
@@ -98,6 +101,14 @@ class Rejected(Fact, frozen=True):
     build: int
     # The origin's main, read for this verdict.
     main: str
+
+
+class Explained(Fact, frozen=True):
+    """Why a change fails. It replaces any earlier explanation, and may come before or after the verdict."""
+
+    change: int
+    because_of: tuple[int, ...]
+    evidence: tuple[str, ...]
 
 
 class Extended(Fact, frozen=True):
@@ -118,6 +129,8 @@ class Conflicted(Fact, frozen=True):
 
     candidate: int
     paths: tuple[str, ...]
+    # The changes, landed or ahead of it, that made the other side of the conflict.
+    rivals: tuple[int, ...] = ()
 
 
 class Voided(Fact, frozen=True):
@@ -182,10 +195,11 @@ class Paused(Fact, frozen=True):
 
     reason: str
     change: int | None = None
+    by: str = ""
 
 
 class Resumed(Fact, frozen=True):
-    pass
+    by: str = ""
 
 
 class PauseChanged(Fact, frozen=True):
@@ -197,6 +211,7 @@ class PauseChanged(Fact, frozen=True):
 class Drained(Fact, frozen=True):
     machine: str
     drained: bool
+    by: str = ""
 
 
 class Learned(Fact, frozen=True):
@@ -223,6 +238,7 @@ Record = (
     | Withdrawn
     | Arrived
     | Rejected
+    | Explained
     | Extended
     | Assembled
     | Conflicted

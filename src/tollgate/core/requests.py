@@ -20,7 +20,7 @@ class Requests:
         self._ledger.now = record.at
         self._ledger.write(record)
 
-    def repeat(self, now: float, commit: str, key: str) -> Change | None:
+    def repeat(self, now: float, commit: str, key: str, by: str = "") -> Change | None:
         """The change that this approval repeats, if any. Archived keys are the caller's to look up."""
         state = self._state
         if key in state.keys:
@@ -28,7 +28,7 @@ class Requests:
         holders = [state.changes[id] for id in state.holders.get(commit, ())]
         for change in holders:
             if change.commit == commit:
-                self._write(r.KeyAdded(now, change.id, key))
+                self._write(r.KeyAdded(now, change.id, key, by))
                 return change
         if holders:
             raise Conflict(f"commit {commit} is already inside queued change {holders[0].id}")
@@ -51,7 +51,7 @@ class Requests:
         self._write(r.Approved(now, msgspec.structs.replace(approval, needs=self.needs(approval))))
         return self._state.changes[approval.id]
 
-    def withdraw(self, now: float, change: Change, note: str = "withdrawn on request") -> None:
+    def withdraw(self, now: float, change: Change, note: str = "withdrawn on request", by: str = "") -> None:
         if change.state == "withdrawn":
             return
         _require_queued(change)
@@ -60,26 +60,27 @@ class Requests:
             raise LandingUnderWay(
                 f"change {change.id} is being pushed to main: it is too late, unless that push fails"
             )
-        self._write(r.Withdrawn(now, change.id, note))
+        self._write(r.Withdrawn(now, change.id, note, by))
         self._ledger.cancel_void()
 
-    def promote(self, now: float, change: Change, *, urgent: bool = False) -> None:
+    def promote(self, now: float, change: Change, *, urgent: bool = False, by: str = "") -> None:
         _require_queued(change)
         if self._state.landing:
             raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
-        self._write(r.Promoted(now, tuple(member.id for member in self._state.with_parents(change)), urgent))
+        changes = tuple(member.id for member in self._state.with_parents(change))
+        self._write(r.Promoted(now, changes, urgent, by))
         self._ledger.cancel_void()
 
-    def pause(self, now: float, reason: str) -> None:
-        self._write(r.Paused(now, reason))
+    def pause(self, now: float, reason: str, by: str = "") -> None:
+        self._write(r.Paused(now, reason, by=by))
 
-    def resume(self, now: float) -> None:
+    def resume(self, now: float, by: str = "") -> None:
         if self._state.paused is not None:
-            self._write(r.Resumed(now))
+            self._write(r.Resumed(now, by))
 
-    def drain(self, now: float, machine: str, *, drained: bool) -> None:
+    def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:
         if drained != (machine in self._state.drained):
-            self._write(r.Drained(now, machine, drained))
+            self._write(r.Drained(now, machine, drained, by))
 
 
 def same_approval(change: Change, commit: str) -> Change:

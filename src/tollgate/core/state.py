@@ -58,9 +58,12 @@ class State(Struct, kw_only=True):
     last_pass_index: int = 0
 
     paused: str | None = None
+    paused_by: str = ""
     # The change whose builds keep taking machines down, if that is why.
     paused_over: int | None = None
     shown_pause: str | None = None
+    # When merging last stopped, whatever the cause.
+    paused_at: float = 0.0
     drained: set[str] = field(default_factory=set)
     # The last push to main from outside, as its commit and time.
     outside_push: tuple[str, float] | None = None

@@ -1,0 +1,75 @@
+"""What the record itself says about a failure, under any policy: who else it is due to, and the evidence."""
+
+from collections.abc import Sequence
+
+from tollgate.core.model import Build, Change
+from tollgate.core.state import State
+from tollgate.reasons import listed, named_changes
+
+# An explanation is stored for good, so it is bounded.
+MOST_CAUSES, MOST_SENTENCES, MOST_CHARACTERS = 20, 12, 500
+
+Explanation = tuple[tuple[int, ...], tuple[str, ...]]
+
+
+def explanation(state: State, change: Change, because_of: Sequence[int], said: Sequence[str]) -> Explanation:
+    """Adds the facts of the verdict, if there is one, to what a policy says. They outrank its guesses."""
+    facts: list[str] = []
+    if change.state == "failed" and (build := state.builds.get(change.build or 0)):
+        candidate = state.candidates[build.candidate]
+        if change.reason == "parent":
+            because_of, said = _failed_parents(state, change), ()
+            facts = [_fate(state, id) for id in because_of]
+        elif change.reason == "conflict":
+            because_of, said = candidate.rivals or because_of, ()
+            facts = [
+                f"Build {build.id} could not merge it: git found a conflict in {listed(candidate.conflicts)}."
+            ]
+            if because_of:
+                facts.append(f"The other side of the conflict comes from {named_changes(because_of)}.")
+        else:
+            # A partner that never landed was not in the deciding build, so the policy's guess was wrong.
+            if any(id in state.changes and state.changes[id].state != "merged" for id in because_of):
+                because_of, said = (), ()
+            tries = [each for each in state.chain_builds(candidate) if each.failure and each is not build]
+            facts = [f"{_failure(build)}, on exactly what had landed ahead of it."]
+            facts += [f"{_failure(each)}, on the same tree." for each in tries[:2]]
+    others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
+    sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))
+    return others[:MOST_CAUSES], sentences[:MOST_SENTENCES]
+
+
+def _failed_parents(state: State, change: Change) -> list[int]:
+    """The changes at which the stack broke, and its nearest parent. Those in between add nothing."""
+    known = state.changes
+    broke = {
+        id
+        for need in change.needs
+        for id in (known[need].because_of if _failed_for_parent(state, need) else [need])
+        if not _failed_for_parent(state, id)
+    }
+    return sorted({*sorted(broke)[: MOST_CAUSES - 1], *change.needs[-1:]})
+
+
+def _failed_for_parent(state: State, id: int) -> bool:
+    return id in state.changes and state.changes[id].reason == "parent"
+
+
+def _fate(state: State, id: int) -> str:
+    parent = state.changes.get(id)
+    if parent is None:
+        fate = "did not land"
+    elif parent.state == "withdrawn":
+        fate = "was withdrawn"
+    elif parent.reason == "parent":
+        fate = "failed for the same reason"
+    else:
+        fate = f"failed in build {parent.build}"
+    return f"It depends on change {id}, which {fate}."
+
+
+def _failure(build: Build) -> str:
+    if not (result := build.failure):
+        return f"Build {build.id} failed"
+    what = "ran out of time" if result.outcome == "timeout" else f"failed {result.test or ''}".rstrip()
+    return f"Build {build.id} {what} in shard {result.shard} after {result.seconds:.0f} s"

@@ -1,0 +1,48 @@
+"""A failure names the other changes that it is due to, and keeps its evidence."""
+
+from tollgate.core import records as r
+
+
+def test_a_stack_names_the_change_at_which_it_broke_and_the_nearest_parent(begin, policy):
+    gate = begin(policy)
+    gate.approve("A", effect="breaks")
+    for child, parent in ("BA", "CB", "DC"):
+        gate.approve(child, after=parent)
+    gate.play()
+    a, b, c, d = map(gate.change, "ABCD")
+    assert [each.because_of for each in (a, b, c, d)] == [(), (a.id,), (a.id, b.id), (a.id, c.id)]
+    assert d.evidence[0] == f"It depends on change {a.id}, which failed in build {a.build}."
+    assert a.evidence[0].startswith(f"Build {a.build} failed A in shard 0")
+
+
+def test_what_a_policy_says_before_a_verdict_stays_only_if_it_came_true(gate):
+    gate.approve(*"ABCD")
+    a, b, c, d = map(gate.change, "ABCD")
+    for change, partner in ((b, a), (c, a), (d, b)):
+        gate.planner.explain(change, [partner.id], ["It passes alone."])
+    gate.passes("A")
+    gate.fails("AB")
+    gate.passes("AC")
+    gate.fails("ACD")
+    gate.play()
+    gate.expect(merged="AC", failed="BD")
+    assert (b.because_of, b.evidence[1:]) == ((a.id,), ("It passes alone.",))
+    assert (c.because_of, c.evidence) == ((), ())
+    assert (d.because_of, d.evidence[1:]) == ((), ())
+
+
+def test_a_partner_found_while_the_row_is_written_keeps_the_change_for_the_next_batch(gate):
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A")
+    gate.play()
+    a, b = map(gate.change, "AB")
+    gate.world.archive_ended(10)
+    for _ in range(2):
+        gate.planner.explain(b, [a.id], ["It passes without change 1."])
+    gate.settle()
+    assert list(gate.world.state.changes) == [b.id] and b.build in gate.world.state.builds
+    assert [record.because_of for record in gate.records(r.Explained)] == [(), (a.id,)]
+    gate.world.archive_ended(10)
+    gate.settle()
+    gate.planner.explain(b, [], ["Too late."])
+    assert not gate.world.state.changes and b.because_of == (a.id,)
