@@ -33,3 +33,12 @@ def test_new_tokens_are_private_and_replace_none(tmp_path):
     create_tokens(tmp_path)
     assert Tokens(tmp_path).own("admin") == "kept"
     assert (tmp_path / "worker").stat().st_mode & 0o777 == 0o600
+
+
+def test_a_token_is_known_by_the_name_in_its_comment_and_the_name_opens_nothing(tmp_path):
+    (tmp_path / "approver").write_text("\ufeffone  # rotated in May\r\ntwo #Name: Zoë Li  # a laptop\r\n")
+    tokens = Tokens(tmp_path)
+    assert tokens.identify("Bearer one", "approver") == ("the approver token", "approver")
+    assert tokens.identify("Bearer two", "approver") == ("Zoë Li", "approver")
+    with pytest.raises(Unauthorized):
+        tokens.identify("Bearer Zoë Li", "approver")

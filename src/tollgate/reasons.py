@@ -21,3 +21,14 @@ def listed(items: Sequence[str]) -> str:
 def named_changes(ids: Sequence[int]) -> str:
     """Each id has its own noun, so that a page can link it."""
     return listed([f"change {id}" for id in ids])
+
+
+def failure_cause(reason: str, because_of: Sequence[int]) -> str:
+    others = named_changes(because_of)
+    if not others:
+        return FAILURES[reason]
+    if reason == "parent":
+        return f"it depends on {others}, which did not land"
+    if reason == "conflict":
+        return f"it conflicts with {others}"
+    return f"{FAILURES[reason]} together with {others}"

@@ -1,18 +1,27 @@
-"""Bearer tokens: one file per right, one token per line. `#` starts a comment.
+"""Bearer tokens: one file per right, one token per line. `#` starts a comment, and `# name: ann` names it.
 
 A process presents the first line and accepts any. Files are read again when they change, so a token
 is rotated by adding the new one everywhere, moving it to the top, and deleting the old one.
 """
 
 import hmac
+import re
 import secrets
 from pathlib import Path
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 from tollgate.errors import TollgateError
 
 # `cluster` is what coordinators, cells and store guards show each other.
 Right = Literal["viewer", "approver", "admin", "worker", "cluster"]
+NAME = re.compile(r"\s*name\s*:\s*([^#]{1,100})", re.IGNORECASE)
+
+
+class Caller(NamedTuple):
+    """Who sent a request. The name goes on record."""
+
+    name: str
+    right: Right
 
 
 def create_tokens(folder: Path) -> None:
@@ -39,21 +48,23 @@ class Forbidden(TollgateError):
 class Tokens:
     def __init__(self, folder: str | Path) -> None:
         self._folder = Path(folder)
-        self._cache: dict[str, tuple[tuple[int, ...], list[str]]] = {}
+        self._cache: dict[str, tuple[tuple[int, ...], dict[str, str]]] = {}
         self._own: dict[str, str] = {}
 
     def lines(self, name: str) -> list[str]:
+        return list(self._named(name))
+
+    def _named(self, name: str) -> dict[str, str]:
+        """The tokens in one file, each with its name or else an empty one."""
         path = self._folder / name
         try:
             stat = path.stat()
         except FileNotFoundError:
-            return []
+            return {}
         version = (stat.st_ino, stat.st_mtime_ns, stat.st_size)
         if name not in self._cache or self._cache[name][0] != version:
-            lines = (
-                line.partition("#")[0].strip() for line in path.read_text(encoding="utf-8-sig").splitlines()
-            )
-            self._cache[name] = (version, list(filter(None, lines)))
+            lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
+            self._cache[name] = (version, {token: who for token, who in map(_parse, lines) if token})
         return self._cache[name][1]
 
     def own(self, name: str) -> str:
@@ -69,10 +80,20 @@ class Tokens:
 
     def require(self, authorization: str | None, *allowed: Right) -> Right:
         """Returns the first of `allowed` that the Authorization header proves."""
+        return self.identify(authorization, *allowed).right
+
+    def identify(self, authorization: str | None, *allowed: Right) -> Caller:
         shown = (authorization or "").removeprefix("Bearer ").strip().encode(errors="replace")
         for right in (*allowed, *get_args(Right)):
-            if any(hmac.compare_digest(shown, token.encode()) for token in self.lines(right)):
-                if right not in allowed:
-                    raise Forbidden(f"this needs the {allowed[0]} token, and yours is the {right} token")
-                return right
+            for token, name in self._named(right).items():
+                if hmac.compare_digest(shown, token.encode()):
+                    if right not in allowed:
+                        raise Forbidden(f"this needs the {allowed[0]} token, and yours is the {right} token")
+                    return Caller(name or f"the {right} token", right)
         raise Unauthorized("missing or wrong token: send `Authorization: Bearer TOKEN`")
+
+
+def _parse(line: str) -> tuple[str, str]:
+    token, _, comment = line.partition("#")
+    named = NAME.match(comment)
+    return token.strip(), named[1].strip() if named else ""

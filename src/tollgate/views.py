@@ -9,6 +9,8 @@ from tollgate.core.trend import Period
 
 Text = Annotated[str, Meta(max_length=1000)]
 Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
+# Only a suspect is ever `failing`.
+Phase = Literal["waiting", "scouting", "building", "passed", "failing", "landing"]
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -52,14 +54,31 @@ class ChangeView(Struct, kw_only=True):
     merged_as: str | None
     # How it ended, in words.
     note: str
+    # The whole ending in one sentence, which names the changes in `because_of`. Empty while it is queued.
+    verdict: str = ""
+    # The other changes that its failure is due to. A partner may be found some time after the verdict.
+    because_of: tuple[int, ...] = ()
+    # Why it failed, or is expected to, in sentences.
+    evidence: tuple[str, ...] = ()
+    approved_by: str = ""
+    promoted_by: str = ""
+    withdrawn_by: str = ""
     # The rest is for a queued change. The front of the queue is position 1.
     position: int | None = None
     waiting_for: str | None = None
-    phase: Literal["waiting", "scouting", "building", "passed", "failing", "landing"] | None = None
+    phase: Phase | None = None
     # The latest chain build that could still decide it: its own, or else a later change's that holds it.
     current_build: int | None = None
     suspect: bool = False
+    # Why no verdict can come for now.
+    paused: str | None = None
+    # The likeliest time of the verdict, and a range that holds nine verdicts in ten.
     expected_at: float | None = None
+    expected_from: float | None = None
+    expected_by: float | None = None
+    # When `current_build` started, and whether it has run well past the usual time.
+    building_since: float | None = None
+    overdue: bool = False
 
 
 class ShardView(Struct, kw_only=True):
@@ -101,7 +120,9 @@ class Story(Struct, kw_only=True):
     change: ChangeView
     # Oldest first, with the deciding build even if it is a later change's.
     builds: list[BuildView]
-    # Against a suspect, in sentences.
+    # The changes in its `because_of`.
+    causes: list[ChangeView] = []
+    # The same as the change's.
     evidence: list[str]
 
 
@@ -115,11 +136,24 @@ class Workers(Struct, kw_only=True):
     busy: int = 0
 
 
+class MainFailure(Struct, kw_only=True):
+    """A failed build of main alone."""
+
+    build: int
+    job: str
+    shard: int
+    test: str | None
+    # The same in a sentence.
+    summary: str
+
+
 class Status(Struct, kw_only=True):
     """Without a leader, `paused` says why, and the figures are zero."""
 
     leader: str | None
     paused: str | None
+    # Who paused it, if someone did.
+    paused_by: str = ""
     window: int = 0
     queued: int = 0
     workers: Workers
@@ -128,6 +162,7 @@ class Status(Struct, kw_only=True):
     branch: str
     main: str | None = None
     main_health: Literal["green", "unknown", "red"] = "unknown"
+    main_failure: MainFailure | None = None
     # While main is red: a change that passes on it, for an admin to promote.
     likely_fix: int | None = None
     builds_running: int = 0
@@ -136,6 +171,8 @@ class Status(Struct, kw_only=True):
     run_seconds: float | None = None
     # Things that an operator should know, such as a push to main from outside.
     notices: list[str] = []
+    # The address of each coordinator, by name.
+    api: dict[str, str] = {}
 
 
 class Trends(Struct, kw_only=True):

@@ -128,8 +128,9 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
 
 def _news(gate: Gate, change: dict[str, Any]) -> str:
     """A mistyped job looks like a red main, and then no verdict comes to point at the log."""
+    troubled = change["current_build"] and change["phase"] in ("failing", "waiting")
     logs = gate.command(f"logs {change['id']}")
-    return standing(change) + (f". A build of it failed: see {logs}" if change["phase"] == "failing" else "")
+    return standing(change) + (f". A build of it failed: see {logs}" if troubled else "")
 
 
 def _print_change(gate: Gate, change: dict[str, Any]) -> None:

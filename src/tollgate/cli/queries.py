@@ -8,7 +8,7 @@ import click
 
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
-from tollgate.cli.wording import outcome, prefix, standing
+from tollgate.cli.wording import expected, outcome, prefix, standing
 
 TITLE_WIDTH = 60
 
@@ -56,8 +56,11 @@ async def show(gate: Gate, change: int) -> None:
     say(standing(view))
     click.echo()
     print_table([], [(name, value) for name, value in _facts(view).items() if value])
+    if story["causes"]:
+        click.echo("\nBecause of:")
+        print_table([], [(f"change {each['id']}", each["state"], *_names(each)) for each in story["causes"]])
     if story["evidence"]:
-        click.echo("\nIt is likely to fail:")
+        click.echo("\nIt is likely to fail:" if view["state"] == "queued" else "\nThe evidence:")
         print_table([], [("-", sentence) for sentence in story["evidence"]])
     if builds:
         click.echo()
@@ -70,6 +73,8 @@ async def show(gate: Gate, change: int) -> None:
 
 def _print_summary(summary: Mapping[str, Any]) -> None:
     rows = [("merging", f"PAUSED: {summary['paused']}" if summary["paused"] else "yes")]
+    if summary["paused_by"]:
+        rows.append(("paused by", summary["paused_by"]))
     rows.append(("leader", summary["leader"] or "none"))
     if summary["leader"]:
         workers, builds = summary["workers"], summary["builds_running"]
@@ -82,6 +87,8 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
             ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
+    if failure := summary["main_failure"]:
+        rows.append(("red since", f"{failure['summary']}: tollgate logs --build {failure['build']}"))
     if fix := summary["likely_fix"]:
         rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}"))
     print_table([], rows + [("notice", notice) for notice in summary["notices"]])
@@ -89,7 +96,7 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
 
 def _queued_row(change: Mapping[str, Any]) -> list[object]:
     phase = f"{change['phase']}{', suspect' * change['suspect']}{', urgent' * change['urgent']}"
-    return [change["position"], change["id"], phase, _waited(change), _expected(change), *_names(change)]
+    return [change["position"], change["id"], phase, _waited(change), expected(change), *_names(change)]
 
 
 def _ended_row(change: Mapping[str, Any]) -> list[object]:
@@ -106,13 +113,6 @@ def _waited(change: Mapping[str, Any]) -> str | None:
     return duration((change["ended_at"] or time.time()) - change["approved_at"])
 
 
-def _expected(change: Mapping[str, Any]) -> str | None:
-    if not change["expected_at"]:
-        return None
-    left = change["expected_at"] - time.time()
-    return f"in {duration(left)}" if left >= 1 else "any moment"
-
-
 def _facts(change: Mapping[str, Any]) -> dict[str, object]:
     covers = change["covers"]
     more = f" and {len(covers) - 8} more" if len(covers) > 8 else ""
@@ -125,8 +125,10 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
         "after": change["after"] and f"change {change['after']}",
         "urgent": change["urgent"] and "yes",
         "approved": time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(change["approved_at"])),
+        "approved by": change["approved_by"],
+        "promoted by": change["promoted_by"],
         "waited": _waited(change),
-        "expected": _expected(change),
+        "expected": expected(change),
     }
 
 

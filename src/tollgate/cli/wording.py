@@ -1,22 +1,28 @@
 """The API's replies, in words."""
 
+import time
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from tollgate.cli.output import duration
 from tollgate.reasons import FAILURES
 
 
 def standing(change: Mapping[str, Any]) -> str:
-    name, note = f"Change {change['id']}", change["note"]
-    match change["state"]:
-        case "queued":
-            return f"{name} is number {change['position']} in the queue, waiting for {change['waiting_for']}"
-        case "merged":
-            return f"{name} merged as {change['merged_as'][:12]}" + (f": {note}" if note else "")
-        case "failed":
-            return f"{name} failed in build {change['build']}: {note or FAILURES[change['reason']]}"
-        case _:
-            return f"{name} was {note}" if note.startswith("withdrawn") else f"{name} was withdrawn: {note}"
+    if change["state"] != "queued":
+        return str(change["verdict"])
+    place = f"Change {change['id']} is number {change['position']} in the queue"
+    waiting, paused = change["waiting_for"], change["paused"]
+    pause = f". Merging is paused: {paused}" if paused and paused not in waiting else ""
+    return f"{place}, waiting for {waiting}{pause}"
+
+
+def expected(change: Mapping[str, Any]) -> str | None:
+    if not change["expected_by"]:
+        return "after the pause" if change["paused"] else None
+    first, last = (duration(max(1, change[end] - time.time())) for end in ("expected_from", "expected_by"))
+    when = f"in about {last}" if first == last else f"in {first} to {last}"
+    return f"{when} (its build is overdue)" if change["overdue"] else when
 
 
 def prefix(build: Mapping[str, Any]) -> str:

@@ -51,7 +51,7 @@ class Api:
         add_routes(self.app)
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
-        self._premises.tokens.require(request.headers.get("Authorization"), *route.rights)
+        caller = self._premises.tokens.identify(request.headers.get("Authorization"), *route.rights)
         try:
             parameters = msgspec.convert(
                 {**request.query, **request.match_info}, route.parameters, strict=False
@@ -64,7 +64,7 @@ class Api:
             raise TollgateError("the body is not plain JSON in UTF-8") from None
 
         async def answer(leader: Leader) -> web.Response:
-            reply = await route.answer(leader.desk, parameters, body)
+            reply = await route.answer(leader.desk, parameters, body, *[caller] * route.takes_caller)
             return json_response(reply.body, 201) if isinstance(reply, Created) else json_response(reply)
 
         with self._premises.metrics.requests.labels(f"{route.method} {route.path}").time():
@@ -78,7 +78,12 @@ class Api:
     def _leaderless(self, why: str) -> Status:
         config = self._premises.config
         return Status(
-            leader=None, paused=why, workers=Workers(), policy=config.queue.policy, branch=config.repo.branch
+            leader=None,
+            paused=why,
+            workers=Workers(),
+            policy=config.queue.policy,
+            branch=config.repo.branch,
+            api=config.cluster.coordinators,
         )
 
     async def via_leader(self, request: web.Request, answer: OnLeader) -> web.StreamResponse:

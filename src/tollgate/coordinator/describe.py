@@ -1,17 +1,18 @@
 """Puts the state into the API's words: where a change stands, and what it waits for."""
 
-from typing import Literal
-
 from tollgate.config import Config
 from tollgate.coordinator.archive import BuildRow
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
-from tollgate.views import BuildView, ChangeView, ShardView
+from tollgate.core.state import State
+from tollgate.reasons import failure_cause
+from tollgate.views import BuildView, ChangeView, MainFailure, Phase, ShardView
 
-Phase = Literal["waiting", "scouting", "building", "passed", "failing", "landing"]
+# A build is overdue once it has run this many times as long as recent passes.
+OVERDUE = 1.25
 
 
-def describe_change(gate: Gate, change: Change, now: float) -> ChangeView:
+def describe_change(config: Config, gate: Gate, change: Change, now: float) -> ChangeView:
     view = ChangeView(
         id=change.id,
         seq=change.id,
@@ -30,20 +31,68 @@ def describe_change(gate: Gate, change: Change, now: float) -> ChangeView:
         reason=change.reason,
         merged_as=change.merged_as,
         note=change.note,
+        approved_by=change.by,
+        promoted_by=change.promoted_by,
+        withdrawn_by=change.withdrawn_by,
     )
-    if change.state == "queued":
-        ahead = gate.state.position(change)
-        build = _own_build(gate, change) or _carrier(gate, change, ahead)
-        view.position, view.current_build = ahead + 1, build.id if build else None
-        view.phase, view.waiting_for = _standing(gate, change, build, ahead)
-        view.suspect = bool(evidence(gate, change))
-        view.expected_at = _expected_at(gate, build, ahead, now)
+    if change.state != "queued":
+        view.because_of, view.evidence = because_of(change), change.evidence
+        view.verdict = _verdict(change)
+        return view
+    ahead, run = gate.state.position(change), gate.state.trend.run_seconds
+    build = current_build(gate, change, ahead)
+    view.position, view.current_build = ahead + 1, build.id if build else None
+    # While main is red, a failure says nothing about a change.
+    view.evidence = tuple(gate.policy.suspicion(change)) if gate.state.health != "red" else ()
+    view.suspect = bool(view.evidence)
+    if not (change.urgent and gate.brakes.may_decide(urgent=True)):
+        view.paused = pause_reason(config, gate)
+    view.phase, view.waiting_for = _standing(gate, view, change, build)
+    if build and build.live and build.started_at is not None:
+        view.building_since = build.started_at
+        view.overdue = run is not None and now - build.started_at > OVERDUE * run
+    view.expected_at = _expected_at(gate, build, ahead, now)
     return view
 
 
-def evidence(gate: Gate, change: Change) -> list[str]:
-    """While main is red, a failure says nothing about a change."""
-    return gate.policy.suspicion(change) if change.state == "queued" and gate.state.health != "red" else []
+def because_of(change: Change) -> tuple[int, ...]:
+    """A change that failed for its parent under format 1 has no explanation, but its needs tell."""
+    return change.because_of or (change.needs if change.reason == "parent" else ())
+
+
+def _verdict(change: Change) -> str:
+    name, note = f"Change {change.id}", change.note
+    if change.merged_as:
+        return f"{name} merged as {change.merged_as[:12]}" + (f": {note}" if note else "")
+    if change.reason:
+        cause = note or failure_cause(change.reason, because_of(change))
+        return f"{name} failed in build {change.build}: {cause}"
+    ending = f"{name} was {note}" if note.startswith("withdrawn") else f"{name} was withdrawn: {note}"
+    return ending + (f", by {change.withdrawn_by}" if change.withdrawn_by else "")
+
+
+def pause_reason(config: Config, gate: Gate) -> str | None:
+    reason, failure = gate.brakes.reason, main_failure(config, gate.state)
+    return f"{reason}. {failure.summary}" if reason and failure and gate.state.paused is None else reason
+
+
+def main_failure(config: Config, state: State) -> MainFailure | None:
+    """While main is red, the first failure since its last pass that is still at hand."""
+    if state.health != "red":
+        return None
+    failed = [each for each in state.builds_of(state.root) if each.kind == "main" and each.state == "failed"]
+    for build in failed[-state.main_failures :]:
+        if result := build.failure:
+            job = _job_names(config, build)[result.shard]
+            what = "ran out of time" if result.outcome == "timeout" else "failed"
+            test = f", at {result.test}" if result.test else ""
+            summary = f"Build {build.id} of main alone {what} in job {job}, shard {result.shard}{test}"
+            return MainFailure(build=build.id, job=job, shard=result.shard, test=result.test, summary=summary)
+    return None
+
+
+def current_build(gate: Gate, change: Change, ahead: int) -> Build | None:
+    return _own_build(gate, change) or _carrier(gate, change, ahead)
 
 
 def _own_build(gate: Gate, change: Change) -> Build | None:
@@ -71,15 +120,14 @@ def _carrier(gate: Gate, change: Change, ahead: int) -> Build | None:
     return None
 
 
-def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tuple[Phase, str]:
-    state = gate.state
-    paused = None if change.urgent and gate.brakes.may_decide(urgent=True) else gate.brakes.reason
+def _standing(gate: Gate, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
+    state, paused, ahead = gate.state, view.paused, (view.position or 1) - 1
     if state.landing and any(change.id in step.changes for step in state.landing.steps):
         return "landing", "the push to main"
     if build and build.live:
         lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]
         again = f" (build {lost[-1].id} was lost: {lost[-1].note})" if lost else ""
-        other = f"build {build.id} of change {build.change}, which holds it"
+        other = f"build {build.id} of change {build.change}, which tests it too"
         name = f"its build {build.id}" if build.change == change.id else other
         return "building", f"{'' if build.state == 'running' else 'workers for '}{name}{again}"
     turn = f"the {ahead} changes ahead to end" if ahead > 1 else "the change ahead to end"
@@ -87,17 +135,27 @@ def _standing(gate: Gate, change: Change, build: Build | None, ahead: int) -> tu
         turn = f"the pause to end: {paused}" if paused else ""
     if build and build.state == "passed":
         return "passed", turn or "the push to main"
-    if build:
+    if build and view.suspect:
         return "failing", turn or f"a passing build to show that main is not why build {build.id} failed"
+    if build and state.health == "red":
+        return (
+            "waiting",
+            f"main to be repaired. Build {build.id} failed, but so does main without this change",
+        )
+    if build:
+        return (
+            "waiting",
+            f"more results. Build {build.id} failed, but a flaky test or another change may be the cause",
+        )
     if scouts := [each.id for each in state.builds_of(change) if each.live]:
-        return "scouting", f"scout {scouts[-1]}, and for the changes ahead to be likely to land"
+        return "scouting", f"the early test in scout {scouts[-1]}, and for the first results of those ahead"
     if paused and (not gate.brakes.may_build or state.health == "red"):
         return "waiting", f"the pause to end: {paused}"
     if ahead >= gate.policy.window:
-        return "waiting", f"room in the window of {gate.policy.window} changes"
+        return "waiting", f"its turn: only the first {gate.policy.window} changes are built at once"
     if not ahead:
         return "waiting", "its build to be planned"
-    return "waiting", "the changes ahead to be likely to land, or free workers"
+    return "waiting", "free workers" if gate.planner.room <= 0 else "the first results of the changes ahead"
 
 
 def _expected_at(gate: Gate, build: Build | None, ahead: int, now: float) -> float | None:
@@ -110,11 +168,15 @@ def _expected_at(gate: Gate, build: Build | None, ahead: int, now: float) -> flo
     return now + run * (1 + ahead // max(1, min(gate.policy.window, gate.planner.capacity)))
 
 
-def describe_build(config: Config, row: BuildRow) -> BuildView:
-    build = row.build
-    names = [job.name for job in config.jobs for _ in range(job.shards)]
+def _job_names(config: Config, build: Build) -> list[str]:
+    """By shard. They are not known for a build that ran under other job definitions."""
     if build.job != config.job_digest:
-        names = [""] * build.shards
+        return [""] * build.shards
+    return [job.name for job in config.jobs for _ in range(job.shards)]
+
+
+def describe_build(config: Config, row: BuildRow) -> BuildView:
+    build, names = row.build, _job_names(config, row.build)
     shards = [
         ShardView(shard=shard, job=names[shard], worker=seat.worker, machine=seat.machine)
         for shard, seat in zip(build.shard_numbers, build.seats, strict=False)

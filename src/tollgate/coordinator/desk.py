@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable
 from tollgate.config import Config
 from tollgate.coordinator.admission import Admission
 from tollgate.coordinator.archive import Archive, BuildRow
-from tollgate.coordinator.describe import describe_build, describe_change, evidence
+from tollgate.coordinator.describe import describe_build, describe_change, main_failure, pause_reason
 from tollgate.coordinator.engine import Engine
 from tollgate.core.main_health import likely_fix
 from tollgate.core.model import Change
@@ -17,6 +17,7 @@ from tollgate.errors import NotFound, TollgateError, Unavailable
 from tollgate.pool.pool import LogChunk, Pool
 from tollgate.pool.roster import MachineSummary
 from tollgate.store.interface import Term
+from tollgate.tokens import Caller
 from tollgate.views import (
     ApprovalRequest,
     BuildView,
@@ -35,6 +36,8 @@ LANDING_SECONDS = 5.0
 # The list of ended changes reaches back this many approvals.
 RECENT_CHANGES = 2000
 STORY_BUILDS = 100
+# For what the gate does of its own accord.
+THE_GATE = Caller("", "admin")
 
 
 class Desk:
@@ -104,7 +107,7 @@ class Desk:
         raise NotFound(f"there is no build {id}, or it decided nothing and is past its retention")
 
     def _view(self, change: Change) -> ChangeView:
-        return describe_change(self._gate, change, self._engine.now())
+        return describe_change(self._config, self._gate, change, self._engine.now())
 
     async def _between_landings(self, request: Callable[[], None]) -> None:
         with contextlib.suppress(TimeoutError):
@@ -115,7 +118,7 @@ class Desk:
                     await self._outcome_known.wait()
         return request()
 
-    async def approve(self, request: ApprovalRequest) -> tuple[ChangeView, bool]:
+    async def approve(self, request: ApprovalRequest, by: Caller = THE_GATE) -> tuple[ChangeView, bool]:
         async with self._confirmed():
             change, created = await self._admission.submit(request)
             return self._view(change), created
@@ -134,23 +137,27 @@ class Desk:
             change = (await self._archive.by_keys([key])).get(key)
             return self._view(change) if change else None
 
-    async def withdraw(self, id: int, note: str = "withdrawn on request") -> ChangeView:
+    async def withdraw(
+        self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
+    ) -> ChangeView:
         async with self._confirmed():
             change = await self._change(id)
             await self._between_landings(
-                lambda: self._gate.requests.withdraw(self._engine.now(), change, note)
+                lambda: self._gate.requests.withdraw(self._engine.now(), change, note, by.name)
             )
             return self._view(change)
 
-    async def promote(self, id: int, *, urgent: bool) -> ChangeView:
+    async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
         async with self._confirmed():
             change, promote = await self._change(id), self._gate.requests.promote
-            await self._between_landings(lambda: promote(self._engine.now(), change, urgent=urgent))
+            await self._between_landings(
+                lambda: promote(self._engine.now(), change, urgent=urgent, by=by.name)
+            )
             return self._view(change)
 
-    async def pause(self, reason: str) -> Status:
+    async def pause(self, reason: str, by: Caller = THE_GATE) -> Status:
         async with self._confirmed():
-            self._gate.requests.pause(self._engine.now(), reason or "paused by an admin")
+            self._gate.requests.pause(self._engine.now(), reason or "paused by an admin", by.name)
             # Once this is answered, main stays put: let a push that is under way finish first.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LANDING_SECONDS):
@@ -158,9 +165,9 @@ class Desk:
                         await self._outcome_known.wait()
             return self._status()
 
-    async def resume(self) -> Status:
+    async def resume(self, by: Caller = THE_GATE) -> Status:
         async with self._confirmed():
-            self._gate.requests.resume(self._engine.now())
+            self._gate.requests.resume(self._engine.now(), by.name)
             return self._status()
 
     async def status(self) -> Status:
@@ -172,7 +179,8 @@ class Desk:
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
         return Status(
             leader=self._term.name,
-            paused=self._gate.brakes.reason,
+            paused=pause_reason(self._config, self._gate),
+            paused_by=state.paused_by if state.paused is not None else "",
             window=self._gate.policy.window,
             queued=len(state.queue),
             workers=Workers(live=self._pool.live, busy=self._pool.busy),
@@ -181,11 +189,13 @@ class Desk:
             branch=self._config.repo.branch,
             main=state.main or None,
             main_health=state.health,
+            main_failure=main_failure(self._config, state),
             likely_fix=fix.id if fix else None,
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
             run_seconds=state.trend.run_seconds,
             notices=self._notices(),
+            api=self._config.cluster.coordinators,
         )
 
     async def changes(
@@ -211,10 +221,11 @@ class Desk:
     async def story(self, id: int) -> Story:
         async with self._confirmed():
             change = await self._change(id)
-            view, against = self._view(change), evidence(self._gate, change)
+            view = self._view(change)
             ids = sorted({*change.builds[-STORY_BUILDS:], *filter(None, [change.build])})
             builds = [describe_build(self._config, row) for row in await self._archive.builds(ids)]
-            return Story(change=view, builds=builds, evidence=against)
+            causes = list(map(self._view, await self._archive.changes(view.because_of)))
+            return Story(change=view, builds=builds, causes=causes, evidence=list(view.evidence))
 
     async def build(self, id: int) -> BuildView:
         async with self._confirmed():
@@ -234,11 +245,11 @@ class Desk:
         async with self._confirmed():
             return self._pool.summary()
 
-    async def drain(self, machine: str, *, drained: bool) -> None:
+    async def drain(self, machine: str, *, drained: bool, by: Caller = THE_GATE) -> None:
         async with self._confirmed():
             if machine not in {*self._state.drained, *(each.name for each in self._pool.summary())}:
                 raise NotFound(f"no machine is named {machine!r}")
-            self._gate.requests.drain(self._engine.now(), machine, drained=drained)
+            self._gate.requests.drain(self._engine.now(), machine, drained=drained, by=by.name)
 
     async def events(self, after: int, limit: int) -> EventPage:
         async with self._confirmed():

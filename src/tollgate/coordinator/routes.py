@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -10,11 +10,11 @@ from tollgate import views
 from tollgate.coordinator.desk import Desk
 from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
-from tollgate.tokens import Right
+from tollgate.tokens import Caller, Right
 
 Index = Annotated[int, Meta(ge=0, lt=2**53)]
-# Takes the desk, the parameters and the body. Its annotations give their types.
-Answer = Callable[[Desk, Any, Any], Awaitable[object]]
+# Takes the desk, the parameters, the body and, if it asks for one, the caller. Annotations give the types.
+Answer = Callable[..., Awaitable[object]]
 READ: tuple[Right, ...] = ("viewer", "approver", "admin")
 APPROVE: tuple[Right, ...] = ("approver", "admin")
 ADMIN: tuple[Right, ...] = ("admin",)
@@ -69,6 +69,7 @@ class Route:
     body: type[views.Request] | None
     reply: type
     answer: Answer
+    takes_caller: bool
 
 
 ROUTES: list[Route] = []
@@ -76,18 +77,20 @@ ROUTES: list[Route] = []
 
 def route(request: str, rights: tuple[Right, ...], reply: type) -> Callable[[Answer], Answer]:
     def register(answer: Answer) -> Answer:
-        _, parameters, body, _ = answer.__annotations__.values()
+        _, parameters, body, *rest = answer.__annotations__.values()
         method, path = request.split()
-        ROUTES.append(Route(method, path, answer.__doc__ or "", rights, parameters, body, reply, answer))
+        ROUTES.append(
+            Route(method, path, answer.__doc__ or "", rights, parameters, body, reply, answer, Caller in rest)
+        )
         return answer
 
     return register
 
 
 @route("POST /v1/changes", APPROVE, views.ChangeView)
-async def approve(desk: Desk, _: Parameters, body: views.ApprovalRequest) -> object:
+async def approve(desk: Desk, _: Parameters, body: views.ApprovalRequest, by: Caller) -> object:
     """Approve a commit. 201 is the acknowledgement; 200 is for a key or a queued commit seen before."""
-    change, created = await desk.approve(body)
+    change, created = await desk.approve(body, by)
     return Created(change) if created else change
 
 
@@ -104,9 +107,9 @@ async def get_change(desk: Desk, path: Id, _: None) -> object:
 
 
 @route("DELETE /v1/changes/{id}", APPROVE, views.ChangeView)
-async def withdraw(desk: Desk, path: Id, _: None) -> object:
+async def withdraw(desk: Desk, path: Id, _: None, by: Caller) -> object:
     """Withdraw a change. 200 once it can no longer land; 409 if it is too late."""
-    return await desk.withdraw(path.id)
+    return await desk.withdraw(path.id, by=by)
 
 
 @route("GET /v1/changes/{id}/story", READ, views.Story)
@@ -116,9 +119,9 @@ async def get_story(desk: Desk, path: Id, _: None) -> object:
 
 
 @route("POST /v1/changes/{id}/promote", ADMIN, views.ChangeView)
-async def promote(desk: Desk, path: Id, body: views.PromoteRequest) -> object:
+async def promote(desk: Desk, path: Id, body: views.PromoteRequest, by: Caller) -> object:
     """Move a change and its queued parents to the front."""
-    return await desk.promote(path.id, urgent=body.urgent)
+    return await desk.promote(path.id, urgent=body.urgent, by=by)
 
 
 @route("GET /v1/builds/{id}", READ, views.BuildView)
@@ -140,15 +143,15 @@ async def get_status(desk: Desk, _: Parameters, __: None) -> object:
 
 
 @route("POST /v1/pause", ADMIN, views.Status)
-async def pause(desk: Desk, _: Parameters, body: views.PauseRequest) -> object:
+async def pause(desk: Desk, _: Parameters, body: views.PauseRequest, by: Caller) -> object:
     """Stop landings and verdicts. Approvals and builds go on."""
-    return await desk.pause(body.reason)
+    return await desk.pause(body.reason, by)
 
 
 @route("POST /v1/resume", ADMIN, views.Status)
-async def resume(desk: Desk, _: Parameters, __: None) -> object:
+async def resume(desk: Desk, _: Parameters, __: None, by: Caller) -> object:
     """End a pause that waits for an admin."""
-    return await desk.resume()
+    return await desk.resume(by)
 
 
 @route("GET /v1/machines", READ, Machines)
@@ -158,16 +161,16 @@ async def list_machines(desk: Desk, _: Parameters, __: None) -> object:
 
 
 @route("PUT /v1/machines/{name}/drain", ADMIN, Machines)
-async def drain(desk: Desk, path: Name, _: None) -> object:
+async def drain(desk: Desk, path: Name, _: None, by: Caller) -> object:
     """Let a machine finish its shards, and give it no more."""
-    await desk.drain(path.name, drained=True)
+    await desk.drain(path.name, drained=True, by=by)
     return Machines([each for each in await desk.machines() if each.name == path.name])
 
 
 @route("DELETE /v1/machines/{name}/drain", ADMIN, Machines)
-async def undrain(desk: Desk, path: Name, _: None) -> object:
+async def undrain(desk: Desk, path: Name, _: None, by: Caller) -> object:
     """Put a drained machine back in service."""
-    await desk.drain(path.name, drained=False)
+    await desk.drain(path.name, drained=False, by=by)
     return Machines([each for each in await desk.machines() if each.name == path.name])
 
 
