@@ -34,6 +34,7 @@ MOST_QUEUED = 50_000
 @dataclass(eq=False)
 class _Applicant:
     request: ApprovalRequest
+    by: str
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     parent: Change | None = None
@@ -85,11 +86,11 @@ class Admission:
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
 
-    async def submit(self, request: ApprovalRequest) -> tuple[Change, bool]:
+    async def submit(self, request: ApprovalRequest, by: str) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it."""
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        self._unanswered.add(applicant := _Applicant(request))
+        self._unanswered.add(applicant := _Applicant(request, by))
         self._to_fetch.join([applicant])
         try:
             return await applicant.answer
@@ -171,7 +172,9 @@ class Admission:
                     applicant.accept(same_approval(change, request.commit), created=False)
                 elif request.after is not None and request.after not in parents:
                     raise TollgateError(f"`after` names change {request.after}, which does not exist")
-                elif change := self._requests.repeat(self._engine.now(), request.commit, request.key):
+                elif change := self._requests.repeat(
+                    self._engine.now(), request.commit, request.key, applicant.by
+                ):
                     applicant.accept(change, created=False)
                 elif applicant.obstacle:
                     raise applicant.obstacle
@@ -190,6 +193,7 @@ class Admission:
             title=request.title or found.title,
             ref=request.ref,
             after=request.after,
+            by=applicant.by,
             covers=found.covers,
             paths=found.paths,
             needs=_unmet(applicant.parent),

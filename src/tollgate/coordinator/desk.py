@@ -120,7 +120,7 @@ class Desk:
 
     async def approve(self, request: ApprovalRequest, by: Caller = THE_GATE) -> tuple[ChangeView, bool]:
         async with self._confirmed():
-            change, created = await self._admission.submit(request)
+            change, created = await self._admission.submit(request, by.name)
             return self._view(change), created
 
     async def change(self, id: int) -> ChangeView:
