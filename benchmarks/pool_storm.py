@@ -28,6 +28,7 @@ from aiohttp import web
 from tollgate.cell.main import run_cell
 from tollgate.config import Cluster, Config, Job, Repo, Security
 from tollgate.core.effects import Dispatch
+from tollgate.core.hangs import UNLEARNT
 from tollgate.core.model import Build
 from tollgate.git.merger import Merger
 from tollgate.git.mirror import Mirror
@@ -89,6 +90,9 @@ class Leader:
     def build_lost(self, build, why, machine):
         print(f"lost build {build}: {why}")
         self.lost.append(build)
+
+    def hang_limit(self, shard):
+        return UNLEARNT
 
     async def stored(self):
         pass

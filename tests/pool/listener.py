@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 
+from tollgate.core.hangs import UNLEARNT
 from tollgate.core.model import Build
 
 
@@ -14,6 +15,7 @@ class Recorder:
         self.results = defaultdict(list)
         self.symptoms = defaultdict(list)
         self.lost = {}
+        self.limit = UNLEARNT
         self.refused = set()
         self.quorum = asyncio.Event()
         self.quorum.set()
@@ -42,6 +44,9 @@ class Recorder:
     def build_lost(self, build, why, machine):
         assert build in self.started and build not in self.lost
         self.lost[build] = (why, machine)
+
+    def hang_limit(self, shard):
+        return self.limit
 
     async def stored(self):
         await self.quorum.wait()

@@ -84,6 +84,7 @@ LISTED = {
             "elif False:",
         ),
         ("a retry avoids its machines", "{*dispatch.avoid, *doubtful}", "{*doubtful}"),
+        ("copies run on different machines", "shunned | used, strictly", "shunned, strictly"),
         ("a build blames once", "if placement.spoiled:", "if False:"),
     ),
     "pool/roster.py": (

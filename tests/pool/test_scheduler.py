@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from tests.pool.listener import Recorder
 from tollgate.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
+from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Symptom
 from tollgate.pool.health import FIRST_QUARANTINE_SECONDS
-from tollgate.pool.protocol import Ending, Report, Start
+from tollgate.pool.protocol import Ending, Limit, Report, Start
 from tollgate.pool.scheduler import Scheduler
 
 LEASE = 10
@@ -55,7 +56,9 @@ class World:
                 self.starts.append(order)
                 self.report(name, cell, held=held or order.held)
             elif held and held.build == order.build:
-                self.report(name, cell, held=None)
+                self.report(
+                    name, cell, held=replace(held, limit=order.limit) if isinstance(order, Limit) else None
+                )
             self.scheduler.place()
 
     def dispatch(self, *builds, priority=0, avoid=(), attempt=1, settle=True):
@@ -514,3 +517,43 @@ def test_a_build_of_some_shards_holds_only_their_workers_and_keeps_their_numbers
     world.end(1, 1)
     assert [result.shard for result in world.heard.results[1]] == [3, 1]
     assert not world.heard.lost
+
+
+def test_a_build_that_started_before_anything_was_learnt_gets_the_limit_though_the_order_is_lost():
+    world = World()
+    world.dispatch(1, 2)
+    name = world.worker(2)
+    assert world.reports[name].held.limit == UNLEARNT
+    world.heard.limit = HangLimit(100, 10)
+    world.end(1, 0)
+    world.orders.clear()
+    world.report(name)
+    world.settle()
+    assert world.reports[name].held.limit == HangLimit(100, 10)
+    world.heard.limit = HangLimit(101, 10)
+    world.end(2, 0)
+    assert not world.orders
+
+
+def test_copies_of_one_tree_go_to_different_machines():
+    world = World(machines=2, each=6)
+    world.dispatch(1)
+    world.lead(2, adopt=[1])
+    world.dispatch(2, attempt=2)
+    assert world.heard.machines(1).isdisjoint(world.heard.machines(2))
+
+
+def test_a_copy_waits_for_another_machine_only_if_the_first_seems_to_hang():
+    world = World(machines=2, each=6)
+    world.dispatch(1)
+    (first,) = world.heard.machines(1)
+    for build in (2, 3, 4):
+        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 2, 1, 0, (first,)), None)
+    world.dispatch(5)
+    assert world.heard.machines(5) == {first}
+    name = world.worker(1)
+    world.report(name, held=replace(world.reports[name].held, symptoms=(Symptom(0, 9, None),)))
+    world.dispatch(6)
+    assert 6 not in world.heard.started
+    world.release(2)
+    assert first not in world.heard.machines(6)

@@ -6,11 +6,12 @@ import pytest
 
 from tests.pool.rig import until
 from tollgate.config import Job
+from tollgate.core.hangs import HangLimit
 from tollgate.core.model import MAX_SYMPTOMS
-from tollgate.pool.protocol import Held, Start, Stop
+from tollgate.pool.protocol import Held, Limit, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.node import Node
-from tollgate.worker.runner import Runner
+from tollgate.worker.runner import Runner, Verdict
 
 
 @pytest.fixture
@@ -23,18 +24,22 @@ async def node(tmp_path, monkeypatch):
             node.ran.append(self.assignment.build)
             for test in node.failing:
                 self.report_failure(test)
-            await asyncio.Event().wait()
+            for _ in range(node.lines):
+                log(b".")
+                await asyncio.sleep(0.02)
+            await node.may_end.wait()
+            return Verdict(True)
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Waiting)
     monkeypatch.setattr(shard.Shard, "_fetch", lambda self: asyncio.sleep(0))
     node = Node("w", shard.Host("m", tmp_path, None, None, None, None), ["no cell"])
-    node.ran, node.failing = [], []
+    node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
     return node
 
 
-def start(build, tree="the tree"):
-    held = Held(build=build, shard=0, tree=tree, job_digest="", epoch=1)
-    job = Job(command="x")
+def start(build, tree="the tree", limit=None, **job):
+    held = Held(build=build, shard=0, tree=tree, job_digest="", epoch=1, limit=limit)
+    job = Job(command="x", **job)
     return Start(held=held, attempt=1, job=job, job_shard=0, ticket=None, prepare_seconds=9, log_bytes=999)
 
 
@@ -60,3 +65,29 @@ async def test_the_first_failed_tests_are_reported_while_the_job_runs(node):
     assert [each.test for each in symptoms] == [f"test {number}" for number in range(MAX_SYMPTOMS - 1)]
     assert node.report().held.ending is None
     assert node.report().serial < 3 * MAX_SYMPTOMS
+
+
+async def test_a_silent_job_shows_a_symptom_and_times_out_by_a_limit_that_came_while_it_ran(node):
+    node.obey(start(1))
+    await until(lambda: node.ran, 10)
+    node.obey(Limit(build=1, limit=HangLimit(length=1, silence=0.1)))
+    ending = await until(lambda: node.report().held.ending, 10)
+    (symptom,) = node.report().held.symptoms
+    assert symptom.test is None and 0.1 <= symptom.seconds < ending.seconds
+    assert ending.outcome == "timeout" and ending.silence >= 1 and "as hung" in ending.excerpt
+
+
+async def test_a_slow_job_that_still_prints_passes(node):
+    node.lines = 75
+    node.may_end.set()
+    node.obey(start(1, limit=HangLimit(length=0.1, silence=0.7)))
+    ending = await until(lambda: node.report().held.ending, 10)
+    assert ending.outcome == "passed" and ending.seconds > 1.4 and 0.01 < ending.silence < 0.7
+    assert not node.report().held.symptoms
+
+
+async def test_a_configured_timeout_replaces_the_learnt_limit(node):
+    node.obey(start(1, limit=HangLimit(length=0.1, silence=0.1), timeout_seconds=1))
+    ending = await until(lambda: node.report().held.ending, 10)
+    assert (ending.outcome, ending.silence) == ("timeout", None) and ending.seconds >= 0.99
+    assert [symptom.test for symptom in node.report().held.symptoms] == [None]

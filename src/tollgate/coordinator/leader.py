@@ -25,6 +25,7 @@ from tollgate.coordinator.snapshots import Snapshots
 from tollgate.coordinator.takeover import Takeover
 from tollgate.core import effects
 from tollgate.core.gate import Gate
+from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Seat, ShardResult, Symptom
 from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
@@ -84,6 +85,9 @@ class _PoolReports:
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
         self._engine.stir()
         self._gate.build_lost(self._engine.now(), build, why, machine)
+
+    def hang_limit(self, shard: int) -> HangLimit:
+        return self._gate.hang_limit(shard)
 
     async def stored(self) -> None:
         await self._engine.stored()

@@ -6,15 +6,20 @@ from typing import assert_never
 import msgspec
 
 from tollgate.core import records as r
+from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
 from tollgate.core.model import Build, Candidate, Change, ChangeState
 from tollgate.core.state import State
+
+REMEMBERED_TIMEOUTS = 100
 
 
 def apply(state: State, record: r.Record) -> None:
     state.index += 1
     match record:
         case r.ShardEnded():
-            state.builds[record.build].results.append(record.result)
+            state.builds[record.build].results.append(result := record.result)
+            if result.outcome == "passed" and result.silence is not None:
+                state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
         case r.Extended():
@@ -55,6 +60,8 @@ def apply(state: State, record: r.Record) -> None:
         case r.Rejected():
             change = _end_change(state, record.change, "failed", record.at)
             change.build, change.reason = record.build, state.builds[record.build].reason
+            if change.reason == "timeout":
+                _grow_patience(state, change.commit)
         case r.Arrived():
             change = _end_change(state, record.change, "merged", record.at)
             change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
@@ -76,6 +83,8 @@ def apply(state: State, record: r.Record) -> None:
                 change.covers = covers
                 _cover(state, change)
         case r.Configured():
+            if record.job != state.job:
+                state.passes.clear()
             state.job, state.merge_method = record.job, record.merge_method
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, tree, "the job definitions or the merge method changed")
@@ -113,6 +122,12 @@ def _approve(state: State, record: r.Approved) -> None:
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
+
+
+def _grow_patience(state: State, commit: str) -> None:
+    state.patience[commit] = min(state.patience.pop(commit, 1) * PATIENCE_FACTOR, MOST_PATIENCE)
+    if len(state.patience) > REMEMBERED_TIMEOUTS:
+        del state.patience[next(iter(state.patience))]
 
 
 def _cover(state: State, change: Change) -> None:
@@ -218,6 +233,8 @@ def _extend(state: State, record: r.Extended) -> None:
     parent, id = state.candidates[record.parent], record.candidate
     state.candidates[id] = Candidate(id=id, parent=parent.id, change=record.change, depth=parent.depth + 1)
     state.candidates[id].broken = "parent" if record.lacks_parent else None
+    inherited = 1 if parent is state.root else parent.patience
+    state.candidates[id].patience = max(inherited, state.patience.get(state.changes[record.change].commit, 1))
     parent.children[record.change] = id
     parent.branches += 1
     state.changes[record.change].candidates.append(id)

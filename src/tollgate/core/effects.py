@@ -23,6 +23,8 @@ class Dispatch(Struct, frozen=True):
     avoid: tuple[str, ...] = ()
     # The numbers of those shards, if the build leaves some out.
     only: tuple[int, ...] = ()
+    # How many times the learnt limit for hangs it gets.
+    patience: int = 1
 
 
 class Release(Struct, frozen=True):

@@ -13,6 +13,7 @@ from tollgate.core import main_health, rules
 from tollgate.core import records as r
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Effect
+from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import MAX_SYMPTOMS, Build, Candidate, Seat, ShardResult, Symptom
 from tollgate.core.planner import Planner
@@ -50,6 +51,7 @@ class Gate:
         self.state = state
         self.brakes = Brakes(config, state)
         self._config, self._make_policy = config, make_policy
+        self._job_digest = config.job_digest
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.brakes)
@@ -70,8 +72,8 @@ class Gate:
         return self._ledger
 
     def _is_configured(self) -> bool:
-        config = self._config
-        return (self.state.job, self.state.merge_method) == (config.job_digest, config.repo.merge_method)
+        state = self.state
+        return (state.job, state.merge_method) == (self._job_digest, self._config.repo.merge_method)
 
     def _adopt_builds(self) -> None:
         state, ledger = self.state, self._ledger
@@ -187,6 +189,10 @@ class Gate:
     def pool_changed(self, live_workers: int, machines: int) -> None:
         self.brakes.workers, self.brakes.machines = live_workers, machines
         self.brakes.pool_counted = True
+
+    def hang_limit(self, shard: int) -> HangLimit:
+        passes = self.state.passes.get(shard)
+        return passes.limit if passes and self.state.job == self._job_digest else UNLEARNT
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""

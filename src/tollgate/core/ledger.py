@@ -5,6 +5,7 @@ import heapq
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, Effect, Release
+from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
 from tollgate.core.model import Build, Reason
 from tollgate.core.rules import hung_machine
 from tollgate.core.state import State
@@ -84,7 +85,11 @@ class Ledger:
         machines = (other.lost_machine or hung_machine(other) for other in self.state.builds_of(candidate))
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
-        workers = len(build.shard_numbers)
+        workers, patience = len(build.shard_numbers), candidate.patience
+        if build.kind == "main":
+            patience = min(PATIENCE_FACTOR ** (1 + self.state.main_failures), MOST_PATIENCE)
         self.effects.append(
-            Dispatch(build.id, candidate.tree, workers, build.attempt, build.priority, avoid, build.only)
+            Dispatch(
+                build.id, candidate.tree, workers, build.attempt, build.priority, avoid, build.only, patience
+            )
         )

@@ -87,6 +87,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     children: dict[int, int] = field(default_factory=dict)
     # How many in the state have it as their parent. A void child may have lost its place in `children`.
     branches: int = 0
+    # How many times the learnt limit for hangs its builds get.
+    patience: int = 1
     builds: list[int] = field(default_factory=list)
 
 
@@ -108,6 +110,8 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     test: str | None = None
     # The end of the log, for a shard that did not pass.
     excerpt: str = ""
+    # Seconds without output: the longest stretch of a pass, or the last of a timeout by the learnt limit.
+    silence: float | None = None
 
 
 class Symptom(Struct, frozen=True, gc=False):

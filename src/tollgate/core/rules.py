@@ -82,11 +82,20 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         build
         for build in state.chain_builds(candidate)
         if build.state == "failed" and (candidate.broken or build.started_index >= state.blame_from)
+        if not _was_only_slow(state, build)
     ]
     hung_on = [machine for build in failed if (machine := hung_machine(build))]
     if len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines):
         return failed
     return [build for build in failed if build.reason != "timeout"]
+
+
+def _was_only_slow(state: State, build: Build) -> bool:
+    """Whether it timed out by a learnt limit that later passes have shown to be too short."""
+    failure = build.failure
+    if failure is None or failure.silence is None or failure.shard not in state.passes:
+        return False
+    return state.passes[failure.shard].excuses(failure.silence)
 
 
 def hung_machine(build: Build) -> str | None:

@@ -6,6 +6,7 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
+from tollgate.core.hangs import Passes
 from tollgate.core.model import Build, Candidate, Change, Landing
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
@@ -46,6 +47,10 @@ class State(Struct, kw_only=True):
     holders: dict[str, list[int]] = field(default_factory=dict)
     # For a tree, how many builds have tried it.
     attempts: dict[str, int] = field(default_factory=dict)
+    # By shard, under the present job definitions.
+    passes: dict[int, Passes] = field(default_factory=dict)
+    # For the last commits that were failed by a timeout: the patience that they get if approved again.
+    patience: dict[str, int] = field(default_factory=dict)
 
     # Whether main's tree has passed, and how often it has failed since.
     main_passed: bool = False

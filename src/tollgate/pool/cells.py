@@ -20,7 +20,7 @@ from tollgate.pool.link import (
     patience,
     silence_seconds,
 )
-from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, Forward, Gone, Report, Start, Stop, Synced
+from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, Forward, Gone, Order, Report, Synced
 from tollgate.tokens import Tokens
 
 log = structlog.get_logger()
@@ -46,7 +46,7 @@ class Cells:
     def connected(self) -> bool:
         return bool(self._links)
 
-    def send(self, cell: str, worker: str, order: Start | Stop) -> None:
+    def send(self, cell: str, worker: str, order: Order) -> None:
         # Without a link the order is dropped, and the next link begins with a report from every worker.
         if link := self._links.get(cell):
             link.send(Forward(worker=worker, order=msgspec.Raw(msgspec.msgpack.encode(order))))

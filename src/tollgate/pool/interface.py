@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
+from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Seat, ShardResult, Symptom
 
 
@@ -21,6 +22,9 @@ class PoolListener(Protocol):
 
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
         """`machine` is set if a worker went away, and None if it reported an error of its own."""
+
+    def hang_limit(self, shard: int) -> HangLimit:
+        """By the passes of that shard that were reported so far."""
 
     async def stored(self) -> None:
         """Returns once all that was reported so far is in the store: results may then be acknowledged."""

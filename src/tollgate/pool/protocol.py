@@ -4,12 +4,13 @@ A worker only ever reports its whole state, and the leader answers with whatever
 closer to what it wants. So a message may be lost or repeated: the next report puts things right.
 
     worker ──Report──> cell ──Report, Gone, Synced──> leader
-    worker <──Start, Stop── cell <──Forward── leader
+    worker <──Order── cell <──Forward── leader
 """
 
 from msgspec import Raw, Struct
 
 from tollgate.config import Job, Name
+from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Outcome, Symptom
 from tollgate.packs.ticket import Ticket
 
@@ -36,6 +37,7 @@ class Ending(Message, frozen=True, kw_only=True):
     seconds: float
     test: str | None = None
     excerpt: str = ""
+    silence: float | None = None
 
 
 class Held(Message, frozen=True, kw_only=True):
@@ -47,6 +49,7 @@ class Held(Message, frozen=True, kw_only=True):
     job_digest: str
     # Of the leader that ordered it.
     epoch: int
+    limit: HangLimit | None = None
     # All so far, oldest first.
     symptoms: tuple[Symptom, ...] = ()
     ending: Ending | None = None
@@ -82,6 +85,7 @@ class Start(Message, frozen=True, kw_only=True):
     ticket: Ticket
     prepare_seconds: float
     log_bytes: int
+    patience: int = 1
 
 
 class Stop(Message, frozen=True, kw_only=True):
@@ -90,7 +94,17 @@ class Stop(Message, frozen=True, kw_only=True):
     build: int
 
 
+class Limit(Message, frozen=True, kw_only=True):
+    """Replaces the limit for hangs of a shard that is running."""
+
+    build: int
+    limit: HangLimit
+
+
+Order = Start | Stop | Limit
+
+
 class Forward(Message, frozen=True, kw_only=True):
     worker: str
-    # An encoded Start or Stop, which the cell has no need to read.
+    # An encoded order, which the cell has no need to read.
     order: Raw

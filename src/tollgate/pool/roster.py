@@ -102,15 +102,15 @@ class Roster:
             machine.free[worker.name] = worker
         self._recount(machine)
 
-    def take(self, count: int, avoid: Set[str]) -> list[Worker] | None:
+    def take(self, count: int, avoid: Set[str], *, strictly: bool = False) -> list[Worker] | None:
         """`count` free workers on as few machines as may be, or none.
 
-        It waits for machines outside `avoid`, unless those could never hold the build.
+        It waits for machines outside `avoid`. Unless `strictly`, not if those could never hold the build.
         """
         if self._free < count:
             return None
         avoided = [self._machines[name] for name in avoid if name in self._machines]
-        if self.live - sum(machine.counted_live for machine in avoided) < count:
+        if not strictly and self.live - sum(machine.counted_live for machine in avoided) < count:
             avoided = []
         if self._free - sum(machine.counted_free for machine in avoided) < count:
             return None

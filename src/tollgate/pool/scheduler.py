@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import structlog
+from msgspec.structs import replace
 
 from tollgate.config import Config
 from tollgate.core.effects import Dispatch
@@ -18,7 +19,7 @@ from tollgate.packs.ticket import Ticket
 from tollgate.pool.health import Health
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.link import silence_seconds
-from tollgate.pool.protocol import Held, Report, Start, Stop
+from tollgate.pool.protocol import Held, Limit, Order, Report, Start, Stop
 from tollgate.pool.roster import Roster, Worker
 
 log = structlog.get_logger()
@@ -49,6 +50,10 @@ class Placement:
     started: bool = False
     lost: bool = False
     spoiled: bool = False
+    # The machines on which a shard has been silent for unusually long.
+    silent_on: set[str] = field(default_factory=set)
+    # Empty until one of its workers has been heard.
+    tree: str = ""
     # Shards by index: those not yet seen on their worker, and those whose result was passed on.
     unseen: set[int] = field(default_factory=set)
     ended: set[int] = field(default_factory=set)
@@ -66,7 +71,7 @@ class Scheduler:
         config: Config,
         epoch: int,
         listener: PoolListener,
-        send: Callable[[str, str, Start | Stop], None],
+        send: Callable[[str, str, Order], None],
     ) -> None:
         self.roster = Roster(config.shards)
         # Results that the listener has, and whose workers wait to hear that they are stored.
@@ -84,6 +89,9 @@ class Scheduler:
         # (priority, build). An entry that no longer matches `_queued` is skipped.
         self._order: list[tuple[int, int]] = []
         self._placements: dict[int, Placement] = {}
+        self._by_tree: dict[str, list[Placement]] = {}
+        # By shard: the limit for hangs that workers are given.
+        self._limits = [listener.hang_limit(shard) for shard in range(config.shards)]
         # By worker: the shard that it should hold.
         self._wanted: dict[str, tuple[Placement, int]] = {}
         # Builds that the last leader may have offered, with the workers found holding them.
@@ -135,7 +143,7 @@ class Scheduler:
             request = self._queued.get(build)
             if request is None or request.dispatch.priority != priority:
                 heapq.heappop(self._order)
-            elif workers := self.roster.take(len(request.shards), self._shunned(request.dispatch)):
+            elif workers := self._take(request):
                 # Where a retry must use the same machines, each shard still moves to another of them.
                 workers.sort(key=lambda worker: (worker.report.machine, worker.name))
                 turn = (request.dispatch.attempt - 1) % len(workers)
@@ -181,9 +189,22 @@ class Scheduler:
             self._reconcile_all(self._deferred)
             self._deferred.clear()
 
-    def _shunned(self, dispatch: Dispatch) -> set[str]:
+    def _take(self, request: Request) -> list[Worker] | None:
+        """Copies of one tree go to different machines. A copy waits for one if the other seems to hang."""
+        dispatch, count = request.dispatch, len(request.shards)
         doubtful = self._health.doubtful(self.roster.live_machines) if dispatch.attempt > 1 else ()
-        return {*dispatch.avoid, *doubtful}
+        shunned = {*dispatch.avoid, *doubtful}
+        copies = self._by_tree.get(dispatch.tree, ())
+        used = {seat.machine for copy in copies for seat in copy.seats.values()}
+        if used and (workers := self.roster.take(count, shunned | used, strictly=True)):
+            return workers
+        hanging = {machine for copy in copies for machine in copy.silent_on}
+        return self.roster.take(count, shunned | hanging)
+
+    def _index(self, placement: Placement, tree: str) -> None:
+        if not placement.tree:
+            placement.tree = tree
+            self._by_tree.setdefault(tree, []).append(placement)
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request
@@ -210,7 +231,9 @@ class Scheduler:
             shard: Seat(worker.name, worker.report.machine)
             for shard, worker in zip(request.shards, workers, strict=True)
         }
-        self._seat(Placement(request.dispatch.build, seats, request), self._lease * ACCEPT_SHARE)
+        placement = Placement(request.dispatch.build, seats, request)
+        self._index(placement, request.dispatch.tree)
+        self._seat(placement, self._lease * ACCEPT_SHARE)
 
     def _seat(self, placement: Placement, seconds: float) -> None:
         self._placements[placement.build] = placement
@@ -223,6 +246,10 @@ class Scheduler:
 
     def _unseat(self, placement: Placement) -> None:
         del self._placements[placement.build]
+        if copies := self._by_tree.get(placement.tree):
+            copies.remove(placement)
+            if not copies:
+                del self._by_tree[placement.tree]
         self._unseen_until.pop(placement, None)
         for shard in placement.seats:
             self._vacate(placement, shard)
@@ -243,6 +270,9 @@ class Scheduler:
         if worker.cell:
             held, wanted = worker.report.held, self._wanted.get(worker.name)
             if wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
+                limit = self._limits[held.shard]
+                if held.limit and not held.ending and not held.limit.is_close(limit):
+                    self._send(worker.cell, worker.name, Limit(build=held.build, limit=limit))
                 self._follow(*wanted, held)
             else:
                 if held and not self._spares(worker, held):
@@ -284,16 +314,18 @@ class Scheduler:
     def _start_order(self, request: Request, shard: int) -> Start:
         job, job_shard = self._jobs[shard]
         return Start(
-            held=self._held(request, shard, self._epoch),
+            held=replace(self._held(request, shard, self._epoch), limit=self._limits[shard]),
             attempt=request.dispatch.attempt,
             job=job,
             job_shard=job_shard,
             ticket=request.ticket,
+            patience=request.dispatch.patience,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
         )
 
     def _follow(self, placement: Placement, shard: int, held: Held) -> None:
+        self._index(placement, held.tree)
         placement.unseen.discard(shard)
         if not placement.unseen:
             self._unseen_until.pop(placement, None)
@@ -313,6 +345,8 @@ class Scheduler:
         seat = placement.seats[shard]
         for symptom in held.symptoms[placement.symptoms[shard] :]:
             placement.symptoms[shard] += 1
+            if symptom.test is None:
+                placement.silent_on.add(seat.machine)
             self._listener.symptom_seen(placement.build, symptom)
         if held.error is not None:
             self._blame(placement, seat.machine, held.error)
@@ -332,8 +366,17 @@ class Scheduler:
                 seconds=ending.seconds,
                 test=ending.test,
                 excerpt=ending.excerpt,
+                silence=ending.silence,
             )
             self._listener.shard_ended(placement.build, result)
+            self._update_limit(shard)
+
+    def _update_limit(self, shard: int) -> None:
+        """Only a marked change is passed on, since it goes to every worker that runs that shard."""
+        limit = self._listener.hang_limit(shard)
+        if not limit.is_close(self._limits[shard]):
+            self._limits[shard] = limit
+            self._reconcile_all(name for name, (_, other) in self._wanted.items() if other == shard)
 
     def _detach(self, worker: Worker, cell: str, grace: float, *, blame: bool) -> None:
         worker.hearsay.pop(cell, None)

@@ -7,9 +7,10 @@ from collections.abc import Sequence
 import structlog
 from msgspec.structs import replace
 
+from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Symptom
 from tollgate.pool.link import describe
-from tollgate.pool.protocol import Held, Report, Start, Stop
+from tollgate.pool.protocol import Held, Limit, Order, Report, Start
 from tollgate.worker.history import History
 from tollgate.worker.shard import Host, Shard
 from tollgate.worker.uplink import Uplink
@@ -33,6 +34,7 @@ class Node:
         self._boot = secrets.token_hex(8)
         self._serial = 0
         self._held: Held | None = None
+        self._shard: Shard | None = None
         self._work: asyncio.Task[None] | None = None
         self._stopped = False
         self._shipments: set[asyncio.Task[None]] = set()
@@ -58,14 +60,18 @@ class Node:
             held=self._held,
         )
 
-    def obey(self, order: Start | Stop) -> None:
+    def obey(self, order: Order) -> None:
         if isinstance(order, Start):
             if self._held is None:
                 self._held, self._stopped = order.held, False
-                self._work = asyncio.create_task(self._serve(order))
+                self._shard = Shard(order, self._host, self._name, self._uplink, self._report_symptoms)
+                self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
                 self._work.add_done_callback(self._work_ended)
             self._uplink.send(self.report())
         elif self._held and self._held.build == order.build:
+            if isinstance(order, Limit):
+                self._set_limit(order.limit)
+                return
             self._stopped = True
             if self._work:
                 self.interrupt()
@@ -82,7 +88,7 @@ class Node:
             self._work.cancel()
 
     def _work_ended(self, _: asyncio.Task[None]) -> None:
-        self._work = None
+        self._work = self._shard = None
         settled = self._held and (self._held.ending or self._held.error)
         self._hold(self._held if settled and not self._stopped else None)
 
@@ -90,28 +96,33 @@ class Node:
         self._held = held
         self._uplink.send(self.report())
 
-    async def _serve(self, order: Start) -> None:
-        held = order.held
+    def _amend(self, **facts: object) -> None:
+        self._held = self._held and replace(self._held, **facts)
 
-        def report_symptoms(symptoms: tuple[Symptom, ...]) -> None:
-            nonlocal held
-            self._hold(held := replace(held, symptoms=symptoms))
+    def _report_symptoms(self, symptoms: tuple[Symptom, ...]) -> None:
+        self._amend(symptoms=symptoms)
+        self._uplink.send(self.report())
 
-        shard = Shard(order, self._host, self._name, self._uplink, report_symptoms)
+    def _set_limit(self, limit: HangLimit) -> None:
+        if self._shard:
+            self._shard.watchdog.set_limit(limit)
+        self._amend(limit=limit)
+        self._uplink.send(self.report())
+
+    async def _serve(self, shard: Shard, build: int) -> None:
         shipment = asyncio.create_task(shard.ship_log())
         self._shipments.add(shipment)
         shipment.add_done_callback(self._shipments.discard)
         try:
-            ending = await shard.run()
-            self._held = replace(held, ending=ending)
+            self._amend(ending=await shard.run())
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
         except Exception as error:
-            log.warning("can't run a shard", worker=self._name, build=order.held.build, error=describe(error))
+            log.warning("can't run a shard", worker=self._name, build=build, error=describe(error))
             if not self._stopped:
                 await asyncio.sleep(self._rest_seconds)
             self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
-            self._held = replace(held, error=describe(error)[:ERROR_CHARACTERS])
+            self._amend(error=describe(error)[:ERROR_CHARACTERS])
         finally:
             shard.log.close()
             if not shipment.done():

@@ -22,9 +22,15 @@ from tollgate.worker.joblog import JobLog
 from tollgate.worker.runner import Assignment, Runner, runner_named
 from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.uplink import Uplink
+from tollgate.worker.watchdog import Watchdog
 
 FETCH_RETRY_SECONDS = 0.3
 UPLOAD_SECONDS = 30.0
+HUNG = (
+    "as hung after {seconds:.0f} s, with no output for the last {silence:.0f} s. Both are well past recent "
+    "passes. If the job is only slow, have it print its progress, or approve the same commit again to give "
+    "it longer"
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,6 +55,7 @@ class Shard:
         report: Callable[[tuple[Symptom, ...]], None],
     ) -> None:
         self.log = JobLog(order.log_bytes)
+        self.watchdog = Watchdog(order)
         self._order = order
         self._host = host
         self._worker = worker
@@ -64,16 +71,17 @@ class Shard:
         held = self._order.held
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
         self._history.note("start", **facts)
-        began, logged = time.monotonic(), "error"
-        runner.report_failure = lambda test: self._note_symptom(time.monotonic() - began, test)
+        logged = "error"
+        runner.report_failure = self._note_symptom
+        self.watchdog.begin()
         try:
-            outcome, test = await self._run_job(runner)
+            outcome, test, silence = await self._run_job(runner)
             logged = outcome
         except asyncio.CancelledError:
             logged = "cancelled"
             raise
         finally:
-            seconds = time.monotonic() - began
+            seconds = self.watchdog.seconds
             self._ended = True
             self.log.close()
             self._history.note("end", **facts, outcome=logged, seconds=seconds)
@@ -83,10 +91,11 @@ class Shard:
             seconds=seconds,
             test=short_name(test),
             excerpt="" if outcome == "passed" else self.log.excerpt(),
+            silence=silence,
         )
 
-    def _note_symptom(self, seconds: float, test: str | None) -> None:
-        if not self._ended and self._symptoms.add(seconds, test):
+    def _note_symptom(self, test: str | None) -> None:
+        if not self._ended and self._symptoms.add(self.watchdog.seconds, test):
             self._report(self._symptoms.seen)
 
     async def ship_log(self) -> None:
@@ -158,14 +167,37 @@ class Shard:
         await self._host.cache.ensure(cell, self._order.ticket)
         return True
 
-    async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None]:
-        seconds = self._order.job.timeout_seconds
+    async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
+        """Returns the outcome, the failed test, and the silence as `ShardResult` defines it."""
+        watchdog, hung_after = self.watchdog, None
+
+        def print_output(data: bytes) -> None:
+            if data:
+                watchdog.printed()
+            self.log.write(data)
+
+        async def stop_when_hung() -> None:
+            nonlocal hung_after
+            await watchdog.until_hung(lambda: self._note_symptom(None))
+            if not deadline.expired():
+                hung_after = watchdog.silence
+                deadline.reschedule(asyncio.get_running_loop().time())
+
         try:
-            async with asyncio.timeout(seconds) as deadline:
-                verdict = await runner.run(self.log.write)
+            async with asyncio.timeout(watchdog.fixed_limit) as deadline:
+                watching = asyncio.create_task(stop_when_hung())
+                try:
+                    verdict = await runner.run(print_output)
+                finally:
+                    watching.cancel()
         except TimeoutError:
             if not deadline.expired():
                 raise
-            self.log.write(f"\n[tollgate: stopped at the job's timeout of {seconds:g} s]\n".encode())
-            return "timeout", None
-        return ("passed", None) if verdict.passed else ("failed", verdict.test)
+            why = f"at the job's timeout of {watchdog.fixed_limit:g} s"
+            if hung_after is not None:
+                why = HUNG.format(seconds=watchdog.seconds, silence=hung_after)
+            self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
+            return "timeout", None, hung_after
+        if verdict.passed:
+            return "passed", None, round(watchdog.longest_silence, 3)
+        return "failed", verdict.test, None

@@ -23,12 +23,12 @@ from tollgate.pool.link import (
     patience,
     silence_seconds,
 )
-from tollgate.pool.protocol import WORKER_PATH, Report, Start, Stop, Welcome
+from tollgate.pool.protocol import WORKER_PATH, Order, Report, Welcome
 from tollgate.tasks import race
 from tollgate.tokens import Tokens
 
 log = structlog.get_logger()
-_orders = msgspec.msgpack.Decoder(list[Start | Stop])
+_orders = msgspec.msgpack.Decoder(list[Order])
 
 # Until a cell has said what it is.
 FIRST_LEASE_SECONDS = 10.0
@@ -49,7 +49,7 @@ def ranked(cells: Sequence[str], machine: str) -> list[str]:
 class Owner(Protocol):
     def report(self) -> Report: ...
 
-    def obey(self, order: Start | Stop) -> None: ...
+    def obey(self, order: Order) -> None: ...
 
     def left(self, cell: str) -> None: ...
 
