@@ -188,7 +188,7 @@ async def test_a_pass_does_not_land_if_the_new_leaders_git_merges_differently(si
     await site.paused()
     await old.kill()
     merge, other = Merger.merge, site.host.change("B", parent=change.commit)
-    monkeypatch.setattr(Merger, "merge", lambda self, onto, _, main, stacked: merge(self, onto, other, main))
+    monkeypatch.setattr(Merger, "merge", lambda self, onto, _, main, shared: merge(self, onto, other, main))
     await site.elect()
     await site.ask(lambda desk: desk.resume())
     landed = await site.verdict(change.id)

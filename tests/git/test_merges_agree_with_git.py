@@ -68,7 +68,7 @@ async def test_every_tree_and_every_conflict_is_the_one_that_git_finds(host, lea
         for _ in range(4):
             onto, plain = leader.merger.start_from(main), main
             for commit in sorted(chance.sample(changes, 9), key=changes.index):
-                result = await leader.merger.merge(onto, commit, main, stacked=False)
+                result = await leader.merger.merge(onto, commit, main, shared=set())
                 tree = by_git(host, plain, commit)
                 assert (None if isinstance(result, Conflicted) else result.tree) == tree
                 merges, conflicts = merges + 1, conflicts + (tree is None)
@@ -156,4 +156,16 @@ async def test_a_void_future_may_hold_a_commit_that_no_queued_change_shares(host
     shared = host.commit(host.first, {"README": "draft\n"})
     withdrawn, undo = host.change("a", shared), host.commit(shared, {"README": "hello\n"})
     onto = await leader.merged(host.first, withdrawn, host.first)
-    assert (await leader.merger.merge(onto, undo, stacked=False)).tree == by_git(host, withdrawn, undo)
+    assert (await leader.merger.merge(onto, undo, shared=set())).tree == by_git(host, withdrawn, undo)
+
+
+async def test_a_stack_and_a_change_that_merged_main_into_itself_need_no_git(host, leader):
+    parent = host.commit(host.first, {"README": "draft\n"})
+    undo, old = host.commit(parent, {"README": "hello\n", "child": "x"}), host.change("old")
+    main = (await leader.land(host.change("landed"))).commit
+    updated = host.git("commit-tree", "-mm", "-p", old, "-p", main, by_git(host, old, main))
+    host.git("update-ref", "refs/heads/updated", updated)
+    onto, before = leader.merger.start_from(main), leader.merger.by_git
+    for commit, shared in ((parent, set()), (updated, set()), (undo, {parent})):
+        onto = await leader.merger.merge(onto, commit, main, shared=shared)
+    assert (onto.tree, leader.merger.by_git) == (by_git(host, updated, undo), before)

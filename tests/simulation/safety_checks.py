@@ -123,7 +123,7 @@ LISTED = {
         ("a pin names the parents", "self._with_needs([", "list(["),
     ],
     "coordinator/assembler.py": [
-        ("a shared commit makes git search", "stacked=stacked", "stacked=False"),
+        ("a shared commit can be the merge base", "shared=shared", "shared=set()"),
     ],
     "coordinator/lander.py": [
         (
@@ -168,28 +168,33 @@ LISTED = {
         ("a pin with no answer stays known", "find them.\n                self.pins.apply(edits)", ""),
     ],
     "git/forks.py": [
-        ("a stacked change has no known base", "stacked or len(own)", "len(own)"),
+        ("a change that may be stacked has no known base", "shared is None or len(own)", "len(own)"),
         (
             "a base is in that main",
             "self._landed.get(parent, serial + 1) <= serial",
             "parent in self._landed",
         ),
         ("a rewind forgets what had landed", "if rewound or not", "if not"),
-        ("two forks give no base", "len(forks) == 1", "forks"),
+        ("two unrelated forks give no base", "len(bases) == 1", "bases"),
     ],
     "git/trivial_merge.py": [
         ("a merged directory is sorted", "if not in_order:", "if False:"),
         ("an emptied directory goes to git", "not entries or ", ""),
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
+        ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
     ],
+    "git/attributes.py": [
+        ("changed attributes are read again", "NAME in names or ", ""),
+    ],
     "git/merger.py": [
-        ("a future without main may hold any commit", "stacked or not main", "stacked"),
+        ("a future without main may hold any commit", "shared if main else None", "shared"),
         ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
         ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
     ],
     "git/merge_processes.py": [
+        ("a git process serves one set of attributes", " if each.work_tree is work_tree", ""),
         ("a lost commit is no conflict", " and _UNREADABLE not in said", ""),
     ],
     "git/upkeep.py": [

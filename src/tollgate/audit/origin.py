@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from tollgate.audit.attributes import AttributeTree
 from tollgate.audit.shell import Git
 from tollgate.errors import TollgateError
 
@@ -23,7 +24,7 @@ class Commit(NamedTuple):
 
 class Origin:
     def __init__(self, git: Git) -> None:
-        self._git = git
+        self._git, self._attributes = git, AttributeTree(git)
 
     def present(self, ids: Iterable[str]) -> set[str]:
         answers = self._git.lines("cat-file", "--batch-check", feed=_lines(ids))
@@ -48,16 +49,20 @@ class Origin:
         self._git.attempt("commit-graph", "write", "--stdin-commits", feed=_lines([tip]))
 
     def merge_each(self, pairs: Sequence[tuple[str, str]]) -> list[str | None]:
-        """The tree that each merge gives, or None for a conflict."""
+        """The tree that each merge gives, or None for a conflict. Our side's `.gitattributes` count."""
+        runs = self._attributes.visit([ours for ours, _ in pairs])
+        return [tree for run in runs for tree in self._merge_alike(pairs[run])]
+
+    def _merge_alike(self, pairs: Sequence[tuple[str, str]]) -> list[str | None]:
         feed = _lines(f"{ours} {theirs}" for ours, theirs in pairs)
         options = ("--stdin", "--name-only", "--no-messages", "--allow-unrelated-histories")
         try:
-            output = self._git.run("merge-tree", *options, feed=feed) if pairs else b""
+            output = self._git.run(*self._attributes.options, "merge-tree", *options, feed=feed)
         except TollgateError as error:
             # Git aborts on some tangles of renames. What it can't merge is a conflict.
             if "merge-ort.c:" not in str(error):
                 raise
-            return [None] if len(pairs) == 1 else [self.merge_each([pair])[0] for pair in pairs]
+            return [None] if len(pairs) == 1 else [self._merge_alike([pair])[0] for pair in pairs]
         # Each answer is: 1 if clean, the tree, the conflicted paths, and an empty field.
         answers = [answer.split(b"\0") for answer in output.split(b"\0\0")[:-1]]
         return [answer[1].decode() if answer[0] == b"1" else None for answer in answers]

@@ -8,7 +8,7 @@ import structlog
 
 from tollgate.coordinator.engine import Engine
 from tollgate.core.effects import Dispatch
-from tollgate.core.model import Candidate
+from tollgate.core.model import Candidate, Change
 from tollgate.errors import Unavailable
 from tollgate.git.command import GitFailed
 from tollgate.git.merge_processes import Conflicted
@@ -142,11 +142,9 @@ class Assembler:
         main, change = self._require_main(), self._state.changes.get(candidate.change or 0)
         if candidate.broken or change is None:
             return None
-        stacked = any(self._state.holders.get(commit) != [change.id] for commit in change.covers[1:])
         # A void candidate may lack what has landed since, so main is no ancestor of it.
-        result = await self._merger.merge(
-            onto, change.commit, None if candidate.void else main.history, stacked=stacked
-        )
+        history, shared = (None, None) if candidate.void else (main.history, self._shared(candidate, change))
+        result = await self._merger.merge(onto, change.commit, history, shared=shared)
         self.merges += 1
         self._engine.stir()
         if isinstance(result, Conflicted):
@@ -154,6 +152,14 @@ class Assembler:
             return None
         self._gate.assembled(self._engine.now(), candidate.id, result.tree)
         return result
+
+    def _shared(self, candidate: Candidate, change: Change) -> set[str]:
+        """The change's commits that the changes ahead of it in this candidate have brought already."""
+        state = self._state
+        others = {id for commit in change.covers for id in state.holders.get(commit, ())} - {change.id}
+        if others:
+            others.intersection_update(each.change for each in state.lineage(candidate, state.root.depth))
+        return {commit for id in others for commit in state.changes[id].covers}
 
     async def keep_merging(self) -> None:
         await self._main_known.wait()

@@ -1,11 +1,13 @@
 """Knows where a change forked from main, so that git need not search for the merge base.
 
-Git's search walks all that has landed since the fork, at every merge. But if a change's own commits hang
-from one commit of main, and nothing ahead of it holds any of them, that commit is the base.
+Git's search walks all that has landed since the fork, at every merge. But the commits that a change adds
+to a future hang from only a few that the future has: in main, or in a change ahead. If one of those contains
+the others, it is the base.
 """
 
 import asyncio
 import itertools
+from collections.abc import Set
 
 from tollgate.git.mirror import Mirror
 
@@ -26,6 +28,7 @@ class Forks:
         # all its descendants in main.
         self._landed: dict[str, int] = {}
         self._parents: dict[str, list[str]] = {}
+        self._latest: dict[frozenset[str], list[str]] = {}
 
     async def follow(self, main: str) -> None:
         """Call with the present `Main.history`."""
@@ -42,25 +45,35 @@ class Forks:
             serial = self._mains[main] = next(self._serials)
             self._landed |= dict.fromkeys((line[-40:] for line in moved), serial)
 
-    def base(self, commit: str, main: str, *, stacked: bool) -> str | None:
+    async def base(self, commit: str, main: str, shared: Set[str] | None) -> str | None:
         """Of `commit` and a future of `main` that lacks it. None: git has to search.
 
-        `stacked`: that future may hold some commits that are in `commit` and not in `main`.
+        `shared`: the commits of `commit` that this future holds besides `main`'s. None if that is unknown.
         """
-        serial = self._mains.get(main, -1)
+        serial, held = self._mains.get(main, -1), shared or ()
+        if commit in self._landed or commit in held:
+            return None
         own, pending, forks = {commit}, [commit], set()
         while pending:
             if not (parents := self._parents_of(pending.pop())):
                 return None
             for parent in parents:
-                if self._landed.get(parent, serial + 1) <= serial:
+                if parent in held or self._landed.get(parent, serial + 1) <= serial:
                     forks.add(parent)
-                elif stacked or len(own) >= MOST_OWN_COMMITS:
+                elif shared is None or len(own) >= MOST_OWN_COMMITS:
                     return None
                 elif parent not in own:
                     own.add(parent)
                     pending.append(parent)
-        return forks.pop() if len(forks) == 1 and commit not in self._landed else None
+        bases = await self._latest_of(frozenset(forks)) if len(forks) > 1 else [*forks]
+        return bases[0] if len(bases) == 1 else None
+
+    async def _latest_of(self, forks: frozenset[str]) -> list[str]:
+        """Those that no other contains. A change that merged main into itself has several forks."""
+        if forks not in self._latest:
+            listing = await self._mirror.git("merge-base", "--independent", *forks)
+            self._latest[forks] = listing.decode().split()
+        return self._latest[forks]
 
     @property
     def _tip(self) -> str | None:
@@ -74,5 +87,6 @@ class Forks:
         if commit not in self._parents:
             if len(self._parents) > REMEMBERED:
                 self._parents.clear()
+                self._latest.clear()
             self._parents[commit] = self._mirror.objects.parents_of(commit)
         return self._parents[commit]

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from tollgate.git.attributes import WorkTree
 from tollgate.git.command import GitFailed, environment, kill, summarize
 from tollgate.git.mirror import Mirror
 
@@ -18,6 +19,8 @@ MERGE_SECONDS = 300.0
 # Git keeps every object that it has parsed.
 MERGES_PER_PROCESS = 5000
 LANES = 4
+# Git reads the attribute files once, so a process serves one set of them.
+MOST_IDLE = 8
 # Git aborts on some tangles of renames, and would again at every retry.
 _NEVER_MERGES = re.compile(r"unrelated histories|merge-ort\.c:\d+: ")
 # Git also calls histories unrelated when a commit between them is missing.
@@ -37,14 +40,14 @@ class MergeProcesses:
         self._lanes = asyncio.Semaphore(LANES)
         self._idle: list[_MergeTree] = []
 
-    async def merge(self, ours: str, theirs: str) -> str | Conflicted:
+    async def merge(self, ours: str, theirs: str, work_tree: WorkTree) -> str | Conflicted:
         """Returns the tree. One failure may be a killed process. Two are the repository."""
         async with self._lanes:
             with contextlib.suppress(GitFailed):
-                return await self._merge_trees(ours, theirs)
+                return await self._merge_trees(ours, theirs, work_tree)
             await self.close()
             try:
-                return await self._merge_trees(ours, theirs)
+                return await self._merge_trees(ours, theirs, work_tree)
             except GitFailed:
                 await self._mirror.repair()
                 raise
@@ -54,14 +57,15 @@ class MergeProcesses:
         while self._idle:
             await self._idle.pop().stop()
 
-    async def _merge_trees(self, onto: str, commit: str) -> str | Conflicted:
-        while self._idle and self._idle[-1].spent(self._mirror.generation):
-            await self._idle.pop().stop()
-        process = None
+    async def _merge_trees(self, onto: str, commit: str, work_tree: WorkTree) -> str | Conflicted:
+        while len(self._idle) > MOST_IDLE or (self._idle and not self._idle[0].work_tree.path.exists()):
+            await self._idle.pop(0).stop()
+        process = next((each for each in reversed(self._idle) if each.work_tree is work_tree), None)
         try:
-            process = (
-                self._idle.pop() if self._idle else _MergeTree(self._mirror.git_dir, self._mirror.generation)
-            )
+            if process:
+                self._idle.remove(process)
+            else:
+                process = _MergeTree(self._mirror.git_dir, work_tree)
             clean, tree, *paths = await process.ask(onto, commit)
         except BaseException as error:
             if process:
@@ -73,20 +77,23 @@ class MergeProcesses:
             if isinstance(error, OSError):
                 raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
             raise
-        self._idle.append(process)
+        if process.merges < MERGES_PER_PROCESS:
+            self._idle.append(process)
+        else:
+            await process.stop()
         return tree if clean == "1" else Conflicted(tuple(paths[:MOST_CONFLICTS]))
 
 
 class _MergeTree:
-    def __init__(self, git_dir: Path, generation: int) -> None:
+    def __init__(self, git_dir: Path, work_tree: WorkTree) -> None:
         # Git flushes after each answer only from version 2.49.
         unbuffered = ["stdbuf", "-o0"] if shutil.which("stdbuf") else []
         options = ["--stdin", "--name-only", "--no-messages"]
         self._complaints = tempfile.TemporaryFile(dir=git_dir)  # noqa: SIM115
-        self._generation = generation
-        self._merges = 0
+        self.work_tree, self.merges = work_tree, 0
         self._git = subprocess.Popen(
-            [*unbuffered, "git", f"--git-dir={git_dir}", "merge-tree", *options],
+            [*unbuffered, "git", f"--git-dir={git_dir}", "--work-tree=.", "merge-tree", *options],
+            cwd=work_tree.path,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._complaints,
@@ -97,9 +104,6 @@ class _MergeTree:
         self._answers = asyncio.StreamReader(limit=2**26)
         self._pipe: asyncio.ReadTransport | None = None
 
-    def spent(self, generation: int) -> bool:
-        return self._merges >= MERGES_PER_PROCESS or self._generation != generation
-
     async def ask(self, onto: str, commit: str) -> list[str]:
         """Returns 1 if the merge is clean, then its tree, then the paths that conflict."""
         assert self._git.stdin
@@ -108,7 +112,7 @@ class _MergeTree:
             self._pipe, _ = await asyncio.get_running_loop().connect_read_pipe(
                 lambda: protocol, self._git.stdout
             )
-        self._merges += 1
+        self.merges += 1
         self._git.stdin.write(f"{onto} {commit}\n".encode())
         try:
             async with asyncio.timeout(MERGE_SECONDS):

@@ -1,13 +1,15 @@
 """Speculative merges. Most are trivial and made in memory, and only those that get built reach the disk."""
 
+from collections.abc import Set
 from dataclasses import dataclass, field
 from weakref import WeakSet
 
+from tollgate.git.attributes import AttributeFiles, Attributes
 from tollgate.git.command import GitFailed
 from tollgate.git.forks import Forks
 from tollgate.git.merge_processes import Conflicted, MergeProcesses
 from tollgate.git.mirror import Mirror
-from tollgate.git.trivial_merge import Drafts, NeedsGit, TrivialMerges
+from tollgate.git.trivial_merge import Drafts, FileMerge, NeedsGit, TrivialMerges
 
 MOST_HEADS = 32
 
@@ -23,6 +25,7 @@ class Merged:
     main: str
     generation: int
     drafts: Drafts = field(default_factory=dict)
+    attributes: Attributes = field(default_factory=Attributes)
 
 
 class Merger:
@@ -32,6 +35,7 @@ class Merger:
         self.close = self._git.close
         self._saved: WeakSet[Merged] = WeakSet()
         mirror.upkeep.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
+        mirror.upkeep.in_use["attributes"] = lambda: [self._attributes.tree]
         # How many merges git had to make.
         self.by_git = 0
         self.forget()
@@ -40,6 +44,7 @@ class Merger:
         """Drops all that assumes an object to be on disk."""
         self._generation, self._sweeps = self._mirror.generation, self._mirror.upkeep.sweeps
         self._forks, self._trivial = Forks(self._mirror), TrivialMerges(self._objects.read_tree)
+        self._attributes = AttributeFiles(self._mirror)
         self._trees: dict[str, bytes] = {}
 
     def start_from(self, main: str) -> Merged:
@@ -49,27 +54,33 @@ class Merger:
         return merged
 
     async def merge(
-        self, onto: Merged, commit: str, main: str | None = None, *, stacked: bool = True
+        self, onto: Merged, commit: str, main: str | None = None, *, shared: Set[str] | None = None
     ) -> Merged | Conflicted:
         """Merges the approved `commit` into a future that lacks it.
 
         `main` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it an
         ancestor gives the right merge base to a change that was written on top of a landing.
-        `stacked`: `onto` may hold commits that are in `commit` and not in `main`.
+        `shared`: the commits of `commit` that `onto` holds and `main` does not. None if that is unknown.
         """
         self._check(onto)
         if commit not in self._trees:
             await self._mirror.require([commit])
         if main:
             await self._forks.follow(main)
+        base = await self._forks.base(commit, main or onto.main, shared if main else None)
         self._check(onto)
         heads = (*onto.heads, main) if main and main != onto.main else onto.heads
-        base = self._forks.base(commit, main or onto.main, stacked=stacked or not main)
         result = await self._merge_trees(onto, commit, base, heads)
         if isinstance(result, Conflicted):
             return result
-        tree, drafts = result
-        return Merged(tree, (*heads, commit), main or onto.main, onto.generation, drafts)
+        tree, drafts, attributes = result
+        return Merged(tree, (*heads, commit), main or onto.main, onto.generation, drafts, attributes)
+
+    async def by_attributes_of(self, future: Merged, ours: str, theirs: str) -> str | Conflicted:
+        """Git's merge of any two commits, with `future`'s attribute files. Returns the tree."""
+        self.save(future)
+        work_tree = await self._attributes.work_tree(future.attributes, future.tree)
+        return await self._git.merge(ours, theirs, work_tree)
 
     def save(self, merged: Merged) -> None:
         """Call before git or a worker needs its tree."""
@@ -98,27 +109,34 @@ class Merger:
             self._trees[commit] = bytes.fromhex(self._objects.tree_of(commit))
         return self._trees[commit]
 
+    async def _require_trees(self, *sides: str) -> None:
+        """Git 2.39 takes a missing root tree for an empty one, and the merge would delete every file."""
+        for side in sides:
+            await self._mirror.require_tree(side)
+
     async def _merge_trees(
         self, onto: Merged, commit: str, base: str | None, heads: tuple[str, ...]
-    ) -> tuple[str, Drafts] | Conflicted:
-        theirs, files = self._tree_of(commit), {}
+    ) -> tuple[str, Drafts, Attributes] | Conflicted:
+        ours, theirs, files = bytes.fromhex(onto.tree), self._tree_of(commit), list[FileMerge]()
         if base:
             try:
-                ours = bytes.fromhex(onto.tree)
                 tree, drafts = self._trivial.merge(self._tree_of(base), ours, theirs, onto.drafts)
-                return tree.hex(), drafts
+                return (
+                    tree.hex(),
+                    drafts,
+                    self._attributes.after(onto.attributes, self._tree_of(base), theirs),
+                )
             except NeedsGit as obstacle:
                 files = obstacle.files
         self.save(onto)
         self.by_git += 1
         # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
         stand_in = self._objects.write_speculative(onto.tree, [base] if base else heads)
-        result = await self._git.merge(stand_in, commit)
-        # Git 2.39 takes a missing root tree for an empty one, and the merge would delete every file.
-        for side in (onto.tree, theirs.hex()):
-            await self._mirror.require_tree(side)
+        await self._require_trees(onto.tree, theirs.hex())
+        result = await self.by_attributes_of(onto, stand_in, commit)
+        await self._require_trees(onto.tree, theirs.hex())
         self._check(onto)
         if isinstance(result, Conflicted):
             return result
         self._trivial.learn(files, bytes.fromhex(result))
-        return result, {}
+        return result, {}, self._attributes.after(onto.attributes, ours, bytes.fromhex(result))

@@ -2,7 +2,8 @@
 
 A name is merged trivially if only one side touched it, or if it is a directory in all three trees. Renames
 can't matter then: each of git's rules for them needs a name that one side removed and the other touched.
-A file that both sides edited is merged only as git has already merged those same three versions.
+A file that both sides edited is merged only as git has already merged those same three versions,
+at the same path and under the same attribute files.
 """
 
 import contextlib
@@ -10,6 +11,8 @@ import hashlib
 import re
 from collections.abc import Callable
 from typing import NamedTuple
+
+from tollgate.git import attributes
 
 # A larger change would hold up the event loop.
 MOST_DIRECTORIES = 200
@@ -25,6 +28,8 @@ Path = tuple[bytes, ...]
 Entries = dict[bytes, bytes]
 # One name's entries in the base, in ours and in theirs.
 Versions = tuple[bytes, bytes, bytes]
+# All that git's merge of a file depends on: its path, its versions, and our attribute files above it.
+FileMerge = tuple[Path, Versions, tuple[bytes, ...]]
 
 
 class Draft(NamedTuple):
@@ -42,9 +47,9 @@ Drafts = dict[Path, Draft]
 
 
 class NeedsGit(Exception):
-    def __init__(self, files: dict[Path, Versions] | None = None) -> None:
+    def __init__(self, files: list[FileMerge] | None = None) -> None:
         # If these are all that stood in the way, `learn` can take them from git's result.
-        self.files = files or {}
+        self.files = files or []
 
 
 class TrivialMerges:
@@ -53,30 +58,32 @@ class TrivialMerges:
         self._trees: dict[bytes, Entries] = {}
         self._cached_entries = 0
         self._differences: dict[tuple[bytes, bytes], list[tuple[bytes, bytes, bytes]]] = {}
-        self._files: dict[Versions, bytes] = {}
+        self._files: dict[FileMerge, bytes] = {}
 
     def merge(self, base: bytes, ours: bytes, theirs: bytes, drafts: Drafts) -> tuple[bytes, Drafts]:
         """Takes tree ids, and the parts of `ours` that are not on disk. Returns the same of the result."""
         made: Drafts = {}
-        unknown: dict[Path, Versions] = {}
+        unknown: list[FileMerge] = []
 
-        def merge_directory(path: Path, base: bytes, ours: bytes, theirs: bytes) -> bytes:
+        def merge_directory(
+            path: Path, rules: tuple[bytes, ...], base: bytes, ours: bytes, theirs: bytes
+        ) -> bytes:
             draft = drafts.get(path)
             entries = dict(draft.entries if draft and draft.id == ours else self._entries(ours))
-            in_order = True
+            rules, in_order = (*rules, entries.get(attributes.NAME, b"")), True
             for name, old, new in self._difference(base, theirs):
                 versions = old, entries.get(name, b""), new
                 if versions[1] == old:
                     entries[name] = new
                 elif all(each.startswith(_DIRECTORY) for each in versions):
                     ids = (each[-20:] for each in versions)
-                    entries[name] = old[:-20] + merge_directory((*path, name), *ids)
+                    entries[name] = old[:-20] + merge_directory((*path, name), rules, *ids)
                 elif not all(each.startswith(_FILE) for each in versions):
                     raise NeedsGit
-                elif versions in self._files:
-                    entries[name] = self._files[versions]
+                elif (file := ((*path, name), versions, rules)) in self._files:
+                    entries[name] = self._files[file]
                 else:
-                    unknown[*path, name] = versions
+                    unknown.append(file)
                 if not new:
                     del entries[name]
                 elif not old or old.startswith(_DIRECTORY) != new.startswith(_DIRECTORY):
@@ -89,21 +96,21 @@ class TrivialMerges:
             made[path] = Draft(hashlib.sha1(b"tree %d\0%s" % (len(content), content)).digest(), entries)
             return made[path].id
 
-        tree = merge_directory((), base, ours, theirs)
+        tree = merge_directory((), (), base, ours, theirs)
         if unknown:
             raise NeedsGit(unknown)
         return tree, drafts | made
 
-    def learn(self, files: dict[Path, Versions], tree: bytes) -> None:
+    def learn(self, files: list[FileMerge], tree: bytes) -> None:
         """`tree` is what git made of the merge that raised with these `files`."""
         if len(self._files) > REMEMBERED:
             self.forget_files()
-        for path, versions in files.items():
+        for file in files:
             entry = tree
             with contextlib.suppress(NeedsGit, KeyError):
-                for name in path:
+                for name in file[0]:
                     entry = self._entries(entry[-20:])[name]
-                self._files[versions] = entry
+                self._files[file] = entry
 
     def forget_files(self) -> None:
         self._files.clear()

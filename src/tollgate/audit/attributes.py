@@ -1,0 +1,58 @@
+"""A work tree that holds only one commit's `.gitattributes`, which is all that a merge reads there."""
+
+import shutil
+import tempfile
+import weakref
+from collections.abc import Iterator, Sequence
+from os import fsdecode
+from pathlib import Path
+
+from tollgate.audit.shell import Git
+
+EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
+
+
+class AttributeTree:
+    def __init__(self, git: Git) -> None:
+        self._git, self._folder = git, Path(tempfile.mkdtemp(prefix="tollgate-audit-"))
+        weakref.finalize(self, shutil.rmtree, self._folder, ignore_errors=True)
+        # Put before a git command, these run it in this work tree.
+        self.options = ("-C", str(self._folder), f"--git-dir={git.folder}", "--work-tree=.")
+        self._commit = ""
+
+    def visit(self, commits: Sequence[str]) -> Iterator[slice]:
+        """Cuts `commits` into runs with the same files, and puts those in place before it yields each."""
+        first = 0
+        for place, changes in enumerate(self._changes(commits)):
+            if changes and place:
+                yield slice(first, place)
+                first = place
+            for summary, path in changes:
+                self._write(Path(fsdecode(path)), *summary.decode().split()[1:4:2])
+            self._commit = commits[place]
+        if commits:
+            yield slice(first, len(commits))
+
+    def _changes(self, commits: Sequence[str]) -> list[list[tuple[bytes, bytes]]]:
+        """For each commit, how its files differ from those of the one before it."""
+        start = self._commit or self._git.line("commit-tree", "--no-gpg-sign", "-m", "audit", EMPTY_TREE)
+        feed = "".join(f"{new} {old}\n" for old, new in zip([start, *commits], commits, strict=False))
+        options = ("--stdin", "--always", "-r", "-z", "--no-renames", "--", ":(glob)**/.gitattributes")
+        fields = iter(self._git.run("diff-tree", *options, feed=feed.encode()).split(b"\0")[:-1])
+        changes: list[list[tuple[bytes, bytes]]] = []
+        for field in fields:
+            if field.startswith(b":"):
+                changes[-1].append((field, next(fields)))
+            else:
+                changes.append([])
+        return changes
+
+    def _write(self, path: Path, mode: str, blob: str) -> None:
+        if ".." in path.parts or path.is_absolute():
+            return
+        file = self._folder / path
+        file.unlink(missing_ok=True)
+        # Git does not follow a link of that name.
+        if mode.startswith("100"):
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.write_bytes(self._git.run("cat-file", "blob", blob))

@@ -1,0 +1,48 @@
+"""Compares two trees in process. The cost follows the difference, and the caller may stop at any point."""
+
+import re
+import stat
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+_ENTRY = re.compile(rb"[0-7]+ [^\0]+\0.{20}", re.S)
+
+
+class Entry(NamedTuple):
+    mode: int
+    id: bytes
+
+
+ABSENT = Entry(0, b"")
+
+
+class Difference(NamedTuple):
+    path: bytes
+    name: bytes
+    old: Entry
+    new: Entry
+
+    @property
+    def is_directory(self) -> bool:
+        """On every side that has it."""
+        return all(stat.S_ISDIR(side.mode) for side in (self.old, self.new) if side.id)
+
+
+def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterator[Difference]:
+    """Every file and directory that differs, a directory before what it holds."""
+    pending = [(b"", old, new)]
+    while pending:
+        prefix, *ids = pending.pop()
+        before, after = (set(_ENTRY.findall(read_tree(id))) if id else set() for id in ids)
+        removed, added = _by_name(before - after), _by_name(after - before)
+        for name in sorted(removed.keys() | added.keys()):
+            sides = removed.get(name, ABSENT), added.get(name, ABSENT)
+            yield Difference(prefix + name, name, *sides)
+            old, new = (side.id if stat.S_ISDIR(side.mode) else b"" for side in sides)
+            if old != new:
+                pending.append((prefix + name + b"/", old, new))
+
+
+def _by_name(entries: set[bytes]) -> dict[bytes, Entry]:
+    parts = (entry.partition(b" ") for entry in entries)
+    return {rest[:-21]: Entry(int(mode, 8), rest[-20:]) for mode, _, rest in parts}
