@@ -60,6 +60,8 @@ class ChangeView(Struct, kw_only=True):
     because_of: tuple[int, ...] = ()
     # Why it failed, or is expected to, in sentences.
     evidence: tuple[str, ...] = ()
+    # The pull request whose rules it is held to.
+    pull: int | None = None
     approved_by: str = ""
     promoted_by: str = ""
     withdrawn_by: str = ""

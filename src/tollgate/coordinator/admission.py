@@ -35,6 +35,7 @@ MOST_QUEUED = 50_000
 class _Applicant:
     request: ApprovalRequest
     by: str
+    pull: int | None
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     parent: Change | None = None
@@ -86,11 +87,11 @@ class Admission:
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
 
-    async def submit(self, request: ApprovalRequest, by: str) -> tuple[Change, bool]:
+    async def submit(self, request: ApprovalRequest, by: str, pull: int | None) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it."""
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        self._unanswered.add(applicant := _Applicant(request, by))
+        self._unanswered.add(applicant := _Applicant(request, by, pull))
         self._to_fetch.join([applicant])
         try:
             return await applicant.answer
@@ -194,6 +195,7 @@ class Admission:
             ref=request.ref,
             after=request.after,
             by=applicant.by,
+            pull=applicant.pull,
             covers=found.covers,
             paths=found.paths,
             needs=_unmet(applicant.parent),

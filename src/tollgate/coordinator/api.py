@@ -18,7 +18,7 @@ from tollgate.coordinator.reach import REACH_PATH, reaches_everything
 from tollgate.coordinator.routes import ROUTES, Created, Route, get_status
 from tollgate.dashboard.routes import add_routes
 from tollgate.errors import NotFound, TollgateError, Unavailable
-from tollgate.forge.gitea.settings import WEBHOOK_PATH
+from tollgate.forge.interface import WEBHOOKS
 from tollgate.net import json_errors, json_response
 from tollgate.store.interface import Term
 from tollgate.tasks import race
@@ -47,7 +47,7 @@ class Api:
         self.app.router.add_get("/metrics", self._metrics)
         self.app.router.add_get("/openapi.json", self._openapi)
         self.app.router.add_get("/internal/packs/{tail:.*}", self._packs)
-        self.app.router.add_post(WEBHOOK_PATH, self._webhook)
+        self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
         add_routes(self.app)
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
@@ -137,7 +137,7 @@ class Api:
 
         async def answer(leader: Leader) -> web.Response:
             if not leader.bridge:
-                raise NotFound("this gate's configuration has no [gitea] table")
+                raise NotFound("this gate's configuration has no [gitea] or [github] table")
             return await leader.bridge.handle(request)
 
         return await self.via_leader(request, answer)

@@ -31,6 +31,7 @@ def describe_change(config: Config, gate: Gate, change: Change, now: float) -> C
         reason=change.reason,
         merged_as=change.merged_as,
         note=change.note,
+        pull=change.pull,
         approved_by=change.by,
         promoted_by=change.promoted_by,
         withdrawn_by=change.withdrawn_by,

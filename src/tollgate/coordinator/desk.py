@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import copy
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from tollgate.config import Config
 from tollgate.coordinator.admission import Admission
@@ -63,6 +63,8 @@ class Desk:
         )
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
         self._may_answer, self._outcome_known, self._notices = may_answer, outcome_known, notices
+        # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
+        self.vet: Callable[[ApprovalRequest], Awaitable[int]] | None = None
 
     @contextlib.asynccontextmanager
     async def _confirmed(self, *, caught_up: bool = True) -> AsyncIterator[None]:
@@ -118,9 +120,13 @@ class Desk:
                     await self._outcome_known.wait()
         return request()
 
-    async def approve(self, request: ApprovalRequest, by: Caller = THE_GATE) -> tuple[ChangeView, bool]:
+    async def approve(
+        self, request: ApprovalRequest, by: Caller = THE_GATE, pull: int | None = None
+    ) -> tuple[ChangeView, bool]:
+        if self.vet and by.right != "admin" and not await self.by_key(request.key):
+            pull = await self.vet(request)
         async with self._confirmed():
-            change, created = await self._admission.submit(request, by.name)
+            change, created = await self._admission.submit(request, by.name, pull)
             return self._view(change), created
 
     async def change(self, id: int) -> ChangeView:

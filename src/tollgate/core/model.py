@@ -42,6 +42,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     needs: tuple[int, ...] = ()
     # Who approved it: the name of a token, or of a reviewer on the forge.
     by: str = ""
+    # The pull request whose rules it is held to.
+    pull: int | None = None
 
 
 class Change(Approval, kw_only=True):

@@ -8,6 +8,8 @@ from msgspec import Struct
 from tollgate.errors import Unavailable
 from tollgate.views import ApprovalRequest, ChangePage, ChangeView, Status, Story
 
+WEBHOOKS = "/v1/webhooks"
+
 
 class ForgeError(Unavailable):
     """The forge is down or has refused. Nothing may be concluded from it about a pull request."""
