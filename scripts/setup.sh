@@ -60,8 +60,18 @@ missing() {
     [[ -z ${CI:-} ]]
 }
 
-install_test_tools() {
+# Workers isolate jobs with it. Installed for the whole machine, it also gets that machine's AppArmor rules.
+install_bubblewrap() {
     mkdir -p .tools/bin
+    have bwrap || install_from_debian bubblewrap || unpack_from_debian bwrap bubblewrap ||
+        from_conda_forge bwrap bubblewrap || {
+        echo "Can't install bubblewrap here. Put bwrap on PATH." >&2
+        return 1
+    }
+}
+
+install_test_tools() {
+    install_bubblewrap
     have "${TOLLGATE_ETCD:-etcd}" || unpack_from_debian etcd etcd-server || from_conda_forge etcd 'etcd>=3.4.20' || {
         echo "Can't install etcd here. Put etcd 3.4.20 or later on PATH." >&2
         return 1

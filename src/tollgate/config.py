@@ -26,6 +26,7 @@ Link = Annotated[str, form(r"^https?://\S+\Z", "a URL that starts with http:// o
 Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with a letter and has no < or >")]
 Overrides = Mapping[str, Mapping[str, object]]
 
+CONFIG_FILE = "tollgate.toml"
 SQLITE_FILE = "store.sqlite"
 
 
@@ -52,15 +53,22 @@ class Job(Section, frozen=True, kw_only=True):
     timeout_seconds: Seconds = 7200.0
     # A log line that matches fails the shard at once. The group `test`, if any, names the test.
     failure_pattern: str | None = None
+    # Whose output names each test as it fails, while the job goes on. Those reports are only hints.
+    test_output: Literal["pytest", "bazel", "go", "gradle"] | None = None
+    # The same for any other output. The group `test` names the test.
+    test_pattern: str | None = None
     # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
     junit: str | None = None
     runner: Name = "shell"
 
     def __post_init__(self) -> None:
-        try:
-            re.compile(self.failure_pattern or "")
-        except re.error as error:
-            raise ValueError(f"failure_pattern is not a regular expression: {error}") from None
+        for key in ("failure_pattern", "test_pattern"):
+            try:
+                re.compile(getattr(self, key) or "")
+            except re.error as error:
+                raise ValueError(f"{key} is not a regular expression: {error}") from None
+        if self.test_pattern is not None and "test" not in re.compile(self.test_pattern).groupindex:
+            raise ValueError("test_pattern needs a group that names the test, as in FAILED (?P<test>.+)")
 
 
 class Queue(Section, frozen=True, kw_only=True):
@@ -117,7 +125,11 @@ class Security(Section, frozen=True, kw_only=True):
     tls_cert: str | None = None
     tls_key: str | None = None
     allow_plain: bool = False
-    # The account that jobs run as, so that they can't read the worker's token.
+    # The rest is for the workers that `up` starts. Others take options.
+    isolate_jobs: bool = True
+    hide_from_jobs: tuple[str, ...] = ()
+    show_to_jobs: tuple[str, ...] = ()
+    # The account that jobs run as. Unset: the worker's.
     job_user: str | None = None
 
 
@@ -209,11 +221,13 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
     except UnicodeDecodeError:
         raise TollgateError(f"{path}: save it as UTF-8") from None
     folder = path.resolve().parent
-    files = {
+    files: dict[str, object] = {
         name: _located(value, folder)
         for name in ("tokens_dir", "tls_ca", "tls_cert", "tls_key")
         if (value := getattr(config.security, name))
     }
+    for name in ("hide_from_jobs", "show_to_jobs"):
+        files[name] = tuple(_located(path, folder) for path in getattr(config.security, name))
     return msgspec.structs.replace(
         config,
         repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder)),

@@ -15,6 +15,7 @@ from tollgate.git.origin import Origin
 from tollgate.net import client_context, listen_host, server_context
 from tollgate.tokens import Right, Tokens
 from tollgate.worker.runner import runner_named
+from tollgate.worker.sandbox import Isolation, Sandbox
 
 
 class Finding(Struct):
@@ -27,6 +28,13 @@ async def check_jobs(config: Config) -> str:
     for job in config.jobs:
         runner_named(job.runner)
     return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
+
+
+def check_isolation(config: Config) -> None:
+    """For workers on this machine."""
+    with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
+        isolation = Isolation(enabled=config.security.isolate_jobs)
+        Sandbox(isolation, Path(scratch), Path(scratch) / "tokens").check()
 
 
 async def check_nodes(config: Config) -> str:

@@ -15,6 +15,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
+from tests.pool.pids import NAME_SELF, pids_in
 from tollgate.config import Cluster, Config, Job, Repo, Security
 from tollgate.core.effects import Dispatch
 from tollgate.local.ports import reserve_url
@@ -26,10 +27,10 @@ from tollgate.tokens import Tokens
 
 LEASE = 5.0
 # Waits for `Rig.end`, in a child of the shell, and notes that child's pid.
-HELD_JOB = """
+HELD_JOB = f"""
 echo "build $TOLLGATE_BUILD shard $TOLLGATE_SHARD"
-at={marks}/$TOLLGATE_BUILD.$TOLLGATE_SHARD
-sh -c 'echo $$ >> "$0.pids"; until [ -s "$0.status" ]; do sleep 0.1; done' "$at"
+at={{marks}}/$TOLLGATE_BUILD.$TOLLGATE_SHARD
+sh -c '{NAME_SELF} >> "$0.pids"; until [ -s "$0.status" ]; do sleep 0.1; done' "$at"
 echo "the end"
 exit $(cat "$at.status")
 """
@@ -160,7 +161,7 @@ class Rig:
 
     def pids(self, build, shard="*"):
         files = self.marks.glob(f"{build}.{shard}.pids")
-        return [int(pid) for file in files for pid in file.read_text().split()]
+        return [pid for file in files for pid in pids_in(file)]
 
     def end(self, build, shard=None, status=0):
         for each in range(self.config.shards) if shard is None else [shard]:

@@ -11,6 +11,7 @@ from tests.pool.rig import until
 from tollgate.errors import TollgateError
 from tollgate.local.ports import reserve_url
 from tollgate.worker.main import run_workers
+from tollgate.worker.sandbox import Isolation
 
 
 async def test_a_cell_refuses_bad_requests_and_goes_on_working(rig):
@@ -62,7 +63,9 @@ async def test_a_job_user_must_reach_the_checkouts_and_not_the_token(mode, compl
         (folder / "worker").touch()
         (folder / "worker").chmod(0o644)
         with pytest.raises(TollgateError, match=complaint):
-            await run_workers([reserve_url()], folder, folder, "m", ["m-1"], job_user="nobody")
+            await run_workers(
+                [reserve_url()], folder, folder, "m", ["m-1"], isolation=Isolation(user="nobody")
+            )
 
 
 async def test_rotating_the_worker_token_ends_its_connections_but_no_build(rig):

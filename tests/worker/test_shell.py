@@ -11,50 +11,49 @@ from pathlib import Path
 import psutil
 import pytest
 
+from tests.pool.pids import NAME_SELF, pids_in
 from tests.pool.rig import alive, until
-from tollgate.config import Job
+from tests.worker.jobs import shell_runner, start
 from tollgate.errors import TollgateError
-from tollgate.worker import shell
-from tollgate.worker.runner import Assignment, Verdict
-from tollgate.worker.shell import ShellRunner
+from tollgate.worker import reaper, shell
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox import Isolation
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
-BROOD = """
-sh -c 'trap "" TERM; echo $$ >> ../pids; exec sleep 600' &
-(setsid sh -c 'echo $$ >> ../pids; exec sleep 600' &)
-until [ "$(cat ../pids | wc -l)" = 2 ]; do sleep 0.02; done
-echo $PPID > ../keeper
+BROOD = f"""
+sh -c 'trap "" TERM; {NAME_SELF} >> ../../pids; exec sleep 600' &
+(setsid sh -c '{NAME_SELF} >> ../../pids; exec sleep 600' &)
+until [ "$(cat ../../pids | wc -l)" = 2 ]; do sleep 0.02; done
+{NAME_SELF} > ../../shell
 """
 
 
-def start(folder, command, user=None, lease=60, **job):
-    (folder / "checkout").mkdir()
-    job = Job(command=command, shards=3, **job)
-    assignment = Assignment(build=7, attempt=1, tree="abc", job=job, shard=2, lease_seconds=lease)
-    output = bytearray()
-    return asyncio.create_task(ShellRunner(assignment, None, folder, user).run(output.extend)), output
+@pytest.fixture(params=[True, False], ids=["isolated", "not isolated"])
+def isolation(request):
+    return Isolation(enabled=request.param)
 
 
-async def keeper_of(folder):
-    return int(await until(lambda: (folder / "keeper").exists() and (folder / "keeper").read_text()))
+async def reaper_of(folder):
+    (job,) = await until(lambda: (folder / "shell").exists() and pids_in(folder / "shell"))
+    return next(each.pid for each in psutil.Process(job).parents() if reaper.__file__ in each.cmdline())
 
 
 def survivors(folder):
-    pids = list(map(int, (folder / "pids").read_text().split()))
+    pids = pids_in(folder / "pids")
     assert len(pids) == 2
     return list(filter(alive, pids))
 
 
 @pytest.mark.parametrize("command", ["exit 1", "exit 4", "no-such-command", "kill -9 $$", "kill 0"])
-async def test_any_ending_but_status_zero_is_a_failure(tmp_path, command):
-    assert await start(tmp_path, command)[0] == Verdict(False)
+async def test_any_ending_but_status_zero_is_a_failure(tmp_path, isolation, command):
+    assert await start(tmp_path, command, isolation)[0] == Verdict(False)
 
 
-async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, monkeypatch):
+async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, isolation, monkeypatch):
     for name in ("TOLLGATE_TOKEN", "GIT_ASKPASS", "SSH_AUTH_SOCK"):
         monkeypatch.setenv(name, "hush")
     monkeypatch.setenv("TOOLCHAIN", "kept")
-    job, output = start(tmp_path, "cat; env >&2")
+    job, output = start(tmp_path, "cat; env >&2", isolation)
     assert await job == Verdict(True)
     wanted = {
         "TOLLGATE_BUILD=7",
@@ -67,14 +66,14 @@ async def test_a_job_is_told_its_shard_and_none_of_the_gates_secrets(tmp_path, m
     assert b"hush" not in output
 
 
-async def test_a_job_that_passes_leaves_no_process_behind(tmp_path):
-    assert await start(tmp_path, BROOD)[0] == Verdict(True)
+async def test_a_job_that_passes_leaves_no_process_behind(tmp_path, isolation):
+    assert await start(tmp_path, BROOD, isolation)[0] == Verdict(True)
     assert not survivors(tmp_path)
 
 
-async def test_a_cancelled_job_is_gone_by_the_time_the_runner_returns(tmp_path):
-    job, _ = start(tmp_path, BROOD + "sleep 600")
-    await keeper_of(tmp_path)
+async def test_a_cancelled_job_is_gone_by_the_time_the_runner_returns(tmp_path, isolation):
+    job, _ = start(tmp_path, BROOD + "sleep 600", isolation)
+    await reaper_of(tmp_path)
     while not job.done():
         job.cancel()
         await asyncio.sleep(0)
@@ -83,9 +82,9 @@ async def test_a_cancelled_job_is_gone_by_the_time_the_runner_returns(tmp_path):
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
-async def test_a_job_whose_keeper_is_stopped_is_killed_and_has_no_verdict(tmp_path, number):
-    job, _ = start(tmp_path, BROOD + "sleep 600")
-    psutil.Process(await keeper_of(tmp_path)).send_signal(number)
+async def test_a_job_whose_reaper_is_stopped_is_killed_and_has_no_verdict(tmp_path, isolation, number):
+    job, _ = start(tmp_path, BROOD + "sleep 600", isolation)
+    psutil.Process(await reaper_of(tmp_path)).send_signal(number)
     if number == signal.SIGSTOP:
         job.cancel()
     with pytest.raises(asyncio.CancelledError if number == signal.SIGSTOP else TollgateError):
@@ -93,13 +92,13 @@ async def test_a_job_whose_keeper_is_stopped_is_killed_and_has_no_verdict(tmp_pa
     assert not survivors(tmp_path)
 
 
-async def test_an_orphan_that_succeeds_does_not_pass_the_job(tmp_path):
-    assert await start(tmp_path, "(sleep 0.05 &); sleep 0.3; exit 1")[0] == Verdict(False)
+async def test_an_orphan_that_succeeds_does_not_pass_the_job(tmp_path, isolation):
+    assert await start(tmp_path, "(sleep 0.05 &); sleep 0.3; exit 1", isolation)[0] == Verdict(False)
 
 
-async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path):
-    job, _ = start(tmp_path, BROOD + "sleep 600", lease=1)
-    await keeper_of(tmp_path)
+async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path, isolation):
+    job, _ = start(tmp_path, BROOD + "sleep 600", isolation, lease=1)
+    await reaper_of(tmp_path)
     await asyncio.sleep(1.5)
     assert len(survivors(tmp_path)) == 2
     time.sleep(2)  # noqa: ASYNC251
@@ -108,35 +107,37 @@ async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path):
     assert not survivors(tmp_path)
 
 
-@pytest.mark.parametrize("keeper_too", [False, True])
-async def test_a_dead_workers_job_is_gone_before_the_next_checkout(tmp_path, monkeypatch, keeper_too):
+@pytest.mark.parametrize("reaper_too", [False, True])
+async def test_a_dead_workers_job_is_gone_before_the_next_checkout(
+    tmp_path, monkeypatch, isolation, reaper_too
+):
     script = (
-        "import asyncio, pathlib, sys; from tests.worker.test_shell import start\n"
-        "async def main(): await start(pathlib.Path(sys.argv[1]), sys.argv[2])[0]\n"
+        "import asyncio, pathlib, sys; from tests.worker.jobs import Isolation, start\n"
+        f"async def main(): await start(pathlib.Path(sys.argv[1]), sys.argv[2], {isolation})[0]\n"
         "asyncio.run(main())"
     )
     command = [sys.executable, "-c", script, tmp_path, BROOD + "sleep 600"]
     with psutil.Popen(command, cwd=Path(__file__).parents[2]) as worker:
-        keeper = psutil.Process(await keeper_of(tmp_path))
+        its_reaper = psutil.Process(await reaper_of(tmp_path))
         worker.suspend()
-        if keeper_too:
-            keeper.kill()
+        if reaper_too:
+            its_reaper.kill()
         worker.kill()
-    if keeper_too:
+    if reaper_too and not isolation.enabled:
         assert survivors(tmp_path)
         monkeypatch.setattr(shell, "check_out", lambda *_: asyncio.sleep(0))
-        assignment = Assignment(build=8, attempt=1, tree="abc", job=Job(command="true"), shard=0)
-        await ShellRunner(assignment, None, tmp_path, None).prepare()
+        await shell_runner(tmp_path, "true", isolation).prepare()
     await until(lambda: not survivors(tmp_path), 10)
 
 
-async def test_a_keeper_serves_the_next_job_with_nothing_of_the_last(tmp_path, monkeypatch):
+async def test_a_reaper_serves_the_next_job_with_nothing_of_the_last(tmp_path, monkeypatch):
     seen = []
     for name in ("first", "second", "third"):
         (tmp_path / name).mkdir()
         with monkeypatch.context() as patch:
             patch.setenv(name, "set " * 30_000)
-            job, output = start(tmp_path / name, "echo $PPID ${PWD%/*} ${#first} $(ls /proc/$$/fd)")
+            command = "echo $PPID ${PWD%/*/*} ${#first} $(ls /proc/$$/fd)"
+            job, output = start(tmp_path / name, command, Isolation(enabled=False))
             assert await job == Verdict(True)
         seen.append(output.decode().split())
         if name == "second":
@@ -148,8 +149,12 @@ async def test_a_keeper_serves_the_next_job_with_nothing_of_the_last(tmp_path, m
     assert set(second[3:]) <= {"0", "1", "2", "3"}
 
 
-async def test_a_line_that_matches_the_pattern_fails_the_shard_at_once_and_names_the_test(tmp_path):
-    job, _ = start(tmp_path, BROOD + "echo FAILED a/b; sleep 600", failure_pattern=r"^FAILED (?P<test>\S+)")
+async def test_a_line_that_matches_the_pattern_fails_the_shard_at_once_and_names_the_test(
+    tmp_path, isolation
+):
+    job, _ = start(
+        tmp_path, BROOD + "echo FAILED a/b; sleep 600", isolation, failure_pattern=r"^FAILED (?P<test>\S+)"
+    )
     assert await job == Verdict(False, "a/b")
     assert not survivors(tmp_path)
 
@@ -170,11 +175,13 @@ async def test_all_of_a_large_output_is_read(tmp_path):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
-async def test_a_job_user_cannot_read_the_workers_files():
+async def test_a_job_user_cannot_read_the_workers_files(isolation):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         folder.chmod(0o755)
         (folder / "token").touch(mode=0o600)
-        job, output = start(folder, "id -un; ! test -r ../token", user="nobody")
+        job, output = start(
+            folder, "id -un; ! cat ../../token 2>&-", Isolation(enabled=isolation.enabled, user="nobody")
+        )
         assert await job == Verdict(True)
         assert output == b"nobody\n"

@@ -11,9 +11,8 @@ from tollgate.audit.findings import CHECKS, PROMISES, Findings
 from tollgate.cli.connection import Gate, find_gate
 from tollgate.cli.options import FOLDER, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import load_config
+from tollgate.config import CONFIG_FILE, load_config
 from tollgate.errors import TollgateError
-from tollgate.local.layout import CONFIG_FILE
 
 MOST_SHOWN = 50
 

@@ -10,19 +10,29 @@ from typing import Any, get_args, get_type_hints
 
 import click
 import msgspec
+import pygit2
 
 from tollgate import preflight
 from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import SQLITE_FILE, Config, Overrides, Queue, load_config, parse_config, resolve_repo
+from tollgate.config import (
+    CONFIG_FILE,
+    SQLITE_FILE,
+    Config,
+    Overrides,
+    Queue,
+    load_config,
+    parse_config,
+    resolve_repo,
+)
 from tollgate.errors import TollgateError
 from tollgate.git.command import redact
 from tollgate.local.cluster import LocalCluster, Report
-from tollgate.local.layout import CONFIG_FILE
 from tollgate.local.manifest import Shape
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
+from tollgate.worker.sandbox import origin_secret
 
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
 # Beyond this, processes of their own would cost many GiB.
@@ -50,6 +60,11 @@ COUNT = click.IntRange(1, 50_000)
     "--config", "config_file", type=click.Path(path_type=Path), help="Settings. Options override them."
 )
 @click.option(
+    "--isolation/--no-isolation",
+    default=None,
+    help="Without it, jobs can read the gate's tokens and push to the origin.  [default: isolation]",
+)
+@click.option(
     "--workers-per-machine", type=COUNT, help="Workers that share a cache.  [default: a quarter, up to 12]"
 )
 @click.option(
@@ -66,6 +81,7 @@ def up(
     shards: int | None,
     policy: str | None,
     config_file: Path | None,
+    isolation: bool | None,
     as_json: bool,
     **sizes: Any,
 ) -> None:
@@ -86,13 +102,15 @@ def up(
         "repo": _given({"url": repo and resolve_repo(repo), "branch": branch}),
         "jobs": _given({"command": job, "shards": shards}),
         "queue": _given({"policy": policy}),
+        "security": _given({"isolate_jobs": isolation}),
     }
-    config = _configuration(config_file, overrides)
+    config = _hiding_its_sources(_configuration(config_file, overrides), config_file, folder)
     if not exists and config.cluster.coordinators and (folder / CONFIG_FILE).exists():
         raise TollgateError(f"{folder} holds the configuration of a deployment: use a new --dir")
     shape = _shape(LocalCluster.open(folder).manifest.shape if exists else None, config, sizes)
     if shape.store == "etcd":
         find_etcd()
+    preflight.check_isolation(config)
     log_to_stderr(logging.ERROR)
 
     async def bring_up(report: Report) -> LocalCluster:
@@ -144,6 +162,19 @@ def _configuration(config_file: Path | None, overrides: Overrides) -> Config:
     if "command" not in overrides["jobs"]:
         raise TollgateError("which command tests a change? Give --job, or --config")
     return parse_config("", "these options", overrides)
+
+
+def _hiding_its_sources(config: Config, config_file: Path | None, folder: Path) -> Config:
+    """The origin's password may also be in the given file, and in the clone where the command runs."""
+    sources = [config_file.resolve()] if config_file else []
+    if (secret := origin_secret(config)) and (clone := pygit2.discover_repository(".")):
+        with contextlib.suppress(OSError):
+            if secret.encode() in Path(clone, "config").read_bytes():
+                sources.append(Path(clone))
+    outside = (str(path) for path in sources if not path.is_relative_to(folder.resolve()))
+    hidden = tuple(dict.fromkeys([*config.security.hide_from_jobs, *outside]))
+    security = msgspec.structs.replace(config.security, hide_from_jobs=hidden)
+    return msgspec.structs.replace(config, security=security)
 
 
 def _shape(old: Shape | None, config: Config, sizes: dict[str, Any]) -> Shape:

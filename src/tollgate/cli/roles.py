@@ -12,9 +12,11 @@ from tollgate.cli.options import FOLDER, config_option
 from tollgate.config import Config, Name, Security, Url, load_config
 from tollgate.errors import TollgateError
 from tollgate.forms import explain
+from tollgate.private import declare_private, gate_paths
 from tollgate.process import run_role
 from tollgate.tokens import Tokens
 
+ANY_PATH = click.Path(resolve_path=True, readable=False, path_type=Path)
 name_option = click.option("--name", required=True, help="This node's name under [cluster] in that file.")
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Where it keeps its data.")
 
@@ -27,6 +29,7 @@ def _prepare(config_file: Path, section: str, name: str, folder: Path) -> Config
             f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}"
         )
     folder.mkdir(parents=True, exist_ok=True)
+    declare_private([folder, *gate_paths(config_file, config)])
     return config
 
 
@@ -68,7 +71,10 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
 @click.option("--nodes-per-process", default=1, type=click.IntRange(min=1), help="Raise it for scale tests.")
 @click.option("--name", "names", multiple=True, help="Run just these nodes, in this process, instead.")
 @click.option("--tls-ca", type=click.Path(exists=True, dir_okay=False), help="The CA of the cells.")
-@click.option("--job-user", help="Run jobs as this account, which can't read the token. Needs root.")
+@click.option("--job-user", help="Run jobs as this account, and not as the worker's. Needs root.")
+@click.option("--hide", multiple=True, type=ANY_PATH, help="One more file or folder to hide from jobs.")
+@click.option("--show", multiple=True, type=ANY_PATH, help="A hidden file or folder that jobs may use.")
+@click.option("--no-isolation", is_flag=True, help="Let jobs reach all that their account can.")
 def worker(
     cells: tuple[str, ...],
     tokens_dir: Path,
@@ -79,6 +85,9 @@ def worker(
     names: tuple[str, ...],
     tls_ca: str | None,
     job_user: str | None,
+    hide: tuple[Path, ...],
+    show: tuple[Path, ...],
+    no_isolation: bool,
 ) -> None:
     """Run this machine's worker nodes, each as a process that is restarted if it dies.
 
@@ -86,6 +95,7 @@ def worker(
     """
     from tollgate.supervisor import supervise
     from tollgate.worker.main import run_workers
+    from tollgate.worker.sandbox import Isolation
 
     urls = [url.strip().rstrip("/") for given in cells for url in given.split(",")]
     for url in urls:
@@ -95,9 +105,10 @@ def worker(
         _require_form(name, Name, "--machine or --name")
     Tokens(tokens_dir).own("worker")
     folder.mkdir(parents=True, exist_ok=True)
+    isolation = Isolation(enabled=not no_isolation, user=job_user, hide=hide, show=show)
 
     def host(group: tuple[str, ...]) -> None:
-        run_role(group[0], run_workers(urls, tokens_dir, folder, machine, group, tls_ca, job_user))
+        run_role(group[0], run_workers(urls, tokens_dir, folder, machine, group, tls_ca, isolation))
 
     if names:
         host(names)
@@ -119,4 +130,5 @@ def git(repo: Path, listen: str, config_file: Path | None) -> None:
 
     _require_form(listen, Url, "--listen")
     security = load_config(config_file).security if config_file else Security()
+    declare_private([repo])
     run_role("git", serve_origin(repo, listen, security))

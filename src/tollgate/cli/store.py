@@ -11,6 +11,7 @@ from tollgate.cli.options import FOLDER, config_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.config import Config, load_config
 from tollgate.errors import TollgateError
+from tollgate.private import declare_private, gate_paths
 from tollgate.process import run_role
 from tollgate.store import backup as backups
 from tollgate.store.backend import Backend
@@ -45,6 +46,7 @@ def store(
     if name not in config.cluster.stores:
         listed = ", ".join(config.cluster.stores) or "none, so the coordinators use SQLite"
         raise TollgateError(f"{name} is not in cluster.stores, which lists: {listed}")
+    declare_private([folder, *gate_paths(config_file, config)])
     run_role(name, run_store(config, name, folder, init))
 
 

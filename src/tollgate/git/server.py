@@ -1,15 +1,20 @@
-"""A bare repository over git's smart HTTP, as the origin of trials and benchmarks. It has no accounts."""
+"""A bare repository over git's smart HTTP, as the origin of trials and benchmarks. It has no accounts.
+
+On loopback it takes a push from any process but an isolated job.
+"""
 
 import asyncio
 import contextlib
 from pathlib import Path
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from yarl import URL
 
 from tollgate.config import Security
 from tollgate.errors import TollgateError
 from tollgate.git.command import environment, lock_files
+from tollgate.git.peers import is_outside_sandboxes
 from tollgate.net import is_loopback, serve
 
 MOST_AT_ONCE = 64
@@ -31,11 +36,20 @@ async def serve_origin(bare_repo: Path, url: str, security: Security) -> None:
         raise TollgateError(f"anyone who reaches {url} could push: use loopback, or set security.allow_plain")
     await _clear_dead_locks(bare_repo)
     server = _Server(bare_repo.absolute())
-    app = web.Application()
+    app = web.Application(middlewares=[_refuse_jobs] if is_loopback(URL(url).host or "") else [])
     app.router.add_get("/{prefix:(.*/)?}info/refs", server.advertise)
     app.router.add_post("/{prefix:(.*/)?}{service:git-(upload|receive)-pack}", server.exchange)
     async with serve(app, url, security):
         await asyncio.Event().wait()
+
+
+@web.middleware
+async def _refuse_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.match_info.get("service") == "git-receive-pack":
+        ends = [request.get_extra_info(end) for end in ("peername", "sockname")]
+        if not (all(ends) and await asyncio.to_thread(is_outside_sandboxes, *ends)):
+            raise web.HTTPForbidden(text="a job or a container may not push here")
+    return await handler(request)
 
 
 async def _clear_dead_locks(bare_repo: Path) -> None:

@@ -5,11 +5,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from tollgate.config import Config
+from tollgate.config import CONFIG_FILE, Config
 from tollgate.local.manifest import Node, Role, Shape
 from tollgate.local.ports import reserve_ports
 
-CONFIG_FILE = "tollgate.toml"
 STORE_MEMBERS = 3
 
 
@@ -82,11 +81,14 @@ def command(folder: Path, config: Config, hosted: Sequence[Node]) -> list[str]:
         ("--tokens-dir", config.security.tokens_dir),
         ("--tls-ca", config.security.tls_ca),
         ("--job-user", config.security.job_user),
+        *(("--hide", path) for path in [str(folder), *config.security.hide_from_jobs]),
+        *(("--show", path) for path in config.security.show_to_jobs),
         ("--dir", str(machine_dir(folder, node.machine))),
         ("--machine", node.machine),
         *(("--name", each.name) for each in hosted),
     ]
-    return ["worker", *(f"{option}={value}" for option, value in options if value)]
+    flags = [] if config.security.isolate_jobs else ["--no-isolation"]
+    return ["worker", *flags, *(f"{option}={value}" for option, value in options if value)]
 
 
 def _log(folder: Path, name: str) -> str:

@@ -12,10 +12,12 @@ from tollgate.packs.cache import ObjectCache
 from tollgate.tasks import race
 from tollgate.tokens import Tokens
 from tollgate.worker.node import Node
+from tollgate.worker.sandbox import Isolation, Sandbox
 from tollgate.worker.shard import Host
 from tollgate.worker.uplink import ranked
 
 CACHE = "cache"
+ISOLATED = Isolation()
 
 
 async def run_workers(
@@ -25,15 +27,18 @@ async def run_workers(
     machine: str,
     names: Sequence[str],
     tls_ca: str | None = None,
-    job_user: str | None = None,
+    isolation: Isolation = ISOLATED,
 ) -> None:
     if CACHE in names:
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
-    if job_user:
-        _check_job_user(job_user, Path(tokens_dir) / "worker", dir)
+    if isolation.user:
+        _check_job_user(isolation.user, Path(tokens_dir) / "worker", dir)
+    sandbox = Sandbox(isolation, dir, Path(tokens_dir))
+    sandbox.check()
+    sandbox.declare()
     tokens = Tokens(tokens_dir)
     async with client_session(tls_ca) as session:
-        host = Host(machine, dir, ObjectCache(dir / CACHE, session, tokens), session, tokens, job_user)
+        host = Host(machine, dir, ObjectCache(dir / CACHE, session, tokens), session, tokens, sandbox)
         preference = ranked(cells, machine)
         await race(*(Node(name, host, preference).run() for name in names))
 

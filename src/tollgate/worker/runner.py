@@ -15,6 +15,7 @@ from msgspec import Struct
 from tollgate.config import Job
 from tollgate.errors import TollgateError
 from tollgate.packs.cache import ObjectCache
+from tollgate.worker.sandbox import Sandbox
 
 LogSink = Callable[[bytes], None]
 
@@ -40,11 +41,11 @@ class Verdict(Struct, frozen=True):
 class Runner(ABC):
     """Made anew for each shard. `dir` is its worker's own, and is kept from one shard to the next."""
 
-    def __init__(self, assignment: Assignment, cache: ObjectCache, dir: Path, job_user: str | None) -> None:
+    def __init__(self, assignment: Assignment, cache: ObjectCache, dir: Path, sandbox: Sandbox) -> None:
         self.assignment = assignment
         self.cache = cache
         self.dir = dir
-        self.job_user = job_user
+        self.sandbox = sandbox
         # Call it during `run` with the name of each test as it fails. It is cheap, and only a hint.
         self.report_failure: Callable[[str], None] = lambda test: None
 

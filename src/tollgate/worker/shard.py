@@ -20,6 +20,7 @@ from tollgate.tokens import Tokens
 from tollgate.worker.history import History
 from tollgate.worker.joblog import JobLog
 from tollgate.worker.runner import Assignment, Runner, runner_named
+from tollgate.worker.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.uplink import Uplink
 from tollgate.worker.watchdog import Watchdog
@@ -42,7 +43,7 @@ class Host:
     cache: ObjectCache
     session: aiohttp.ClientSession
     tokens: Tokens
-    job_user: str | None
+    sandbox: Sandbox
 
 
 class Shard:
@@ -134,9 +135,7 @@ class Shard:
             shard=order.job_shard,
             lease_seconds=self._uplink.lease_seconds,
         )
-        runner = runner_named(order.job.runner)(
-            assignment, host.cache, host.dir / self._worker, host.job_user
-        )
+        runner = runner_named(order.job.runner)(assignment, host.cache, host.dir / self._worker, host.sandbox)
         try:
             async with asyncio.timeout(order.prepare_seconds) as deadline:
                 await self._fetch()

@@ -11,20 +11,23 @@ import psutil
 from tollgate.errors import TollgateError
 from tollgate.pool.link import BEATS_PER_LEASE
 from tollgate.tasks import race
-from tollgate.worker import keeper
+from tollgate.worker import reaper
 from tollgate.worker.checkout import check_out
 from tollgate.worker.failures import FailureWatch, first_junit_failure
-from tollgate.worker.kept import KeptJob
+from tollgate.worker.job_process import JobProcess
 from tollgate.worker.runner import LogSink, Runner, Verdict
 
 READ_BYTES = 64 * 1024
-# How long output is still read once the keeper has gone, and how long the keeper gets to kill the job.
+# How long output is still read once the reaper has gone, and how long the reaper gets to kill the job.
 DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
-# The gate's settings, and the ways in which git finds credentials or another repository.
-WITHHELD = ("TOLLGATE_", "GIT_", "SSH_AUTH_SOCK", "SSH_ASKPASS", "CREDENTIALS_DIRECTORY")
-# Every process of a job inherits this, so it can be found even if its keeper was killed.
+# Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_CHECKOUT"
+CUT_SHORT = {
+    reaper.NOT_STARTED: "the job could not be started: its log says why",
+    reaper.INTERRUPTED: "the job was cut short: its worker froze",
+    None: "the job was cut short: the process that watches over it died",
+}
 
 
 class ShellRunner(Runner):
@@ -39,13 +42,13 @@ class ShellRunner(Runner):
     async def prepare(self) -> str:
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self._checkout)
-        return await check_out(self.cache, self._checkout, self.assignment.tree, self.job_user)
+        return await check_out(self.cache, self._checkout, self.assignment.tree, self.sandbox.user)
 
     async def run(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
-        job = asyncio.create_task(self._run_kept(log, stop))
+        job = asyncio.create_task(self._run_job(log, stop))
         try:
             verdict = await asyncio.shield(job)
         finally:
@@ -57,7 +60,7 @@ class ShellRunner(Runner):
             return Verdict(False, await asyncio.to_thread(first_junit_failure, self._checkout, reports))
         return verdict
 
-    async def _run_kept(self, log: LogSink, stop: asyncio.Event) -> Verdict:
+    async def _run_job(self, log: LogSink, stop: asyncio.Event) -> Verdict:
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         with contextlib.ExitStack() as pipe:
@@ -66,15 +69,11 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), os.fdopen(read_end, "rb", 0)
                 )
                 pipe.callback(transport.close)
-                inherited = {
-                    name: value for name, value in os.environ.items() if not name.startswith(WITHHELD)
-                }
-                job = KeptJob(
+                job = JobProcess(
+                    self.sandbox.launcher(self._checkout, shared=[self.cache.git_dir]),
                     given.job.command,
                     self._checkout,
-                    inherited,
-                    self._variables(),
-                    self.job_user,
+                    self.sandbox.environment() | self._variables(),
                     given.lease_seconds,
                     write_end,
                 )
@@ -89,9 +88,9 @@ class ShellRunner(Runner):
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
             if reading.done() and (early := reading.result()):
                 return early
-        if ending in (keeper.PASSED, keeper.FAILED) or stop.is_set():
-            return Verdict(ending == keeper.PASSED)
-        raise TollgateError("the job was cut short: " + ("its worker froze" if ending else "its keeper died"))
+        if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
+            return Verdict(ending == reaper.PASSED)
+        raise TollgateError(CUT_SHORT[ending])
 
     async def _read(self, output: asyncio.StreamReader, log: LogSink, stop: asyncio.Event) -> Verdict | None:
         pattern = self.assignment.job.failure_pattern

@@ -1,16 +1,15 @@
 """Stands between a worker and its job, so that no process of the job outlives either.
 
-It is run as a script, imports nothing but the standard library, and keeps one job after another. Its standard
+It is run as a script, imports nothing but the standard library, and runs one job after another. Its standard
 input is a socket to the worker, who sends a sign of life now and then. The job is killed on request, when
 that socket closes, as it does however the worker dies, or when it stays silent for a lease. As a subreaper,
-the keeper also inherits the daemons that a job leaves behind.
+the reaper also inherits the daemons that a job leaves behind.
 """
 
 import contextlib
 import ctypes
 import json
 import os
-import pwd
 import select
 import signal
 import socket
@@ -21,29 +20,11 @@ from pathlib import Path
 # From the worker. RUN comes with two descriptors: a file with the job as JSON, and the job's output.
 RUN, ALIVE, KILL = b"r", b"a", b"k"
 # To the worker, once no process of the job is left.
-PASSED, FAILED, INTERRUPTED = b"p", b"f", b"i"
+PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
-
-
-def start(
-    command: str, cwd: str, env: dict[str, str], user: str | None, output: int
-) -> subprocess.Popen[bytes]:
-    account = pwd.getpwnam(user) if user else None
-    if account:
-        env |= {"HOME": account.pw_dir, "USER": account.pw_name, "LOGNAME": account.pw_name}
-    return subprocess.Popen(
-        ["/bin/sh", "-c", command],
-        stdin=subprocess.DEVNULL,
-        stdout=output,
-        stderr=output,
-        cwd=cwd,
-        env=env,
-        start_new_session=True,
-        user=account.pw_uid if account else None,
-        group=account.pw_gid if account else None,
-        extra_groups=os.getgrouplist(account.pw_name, account.pw_gid) if account else None,
-    )
+# Says on its standard input that the launcher has worked, so that a launcher's failure blames no change.
+SHELL = ("/bin/sh", "-c", 'echo >&0 && exec /bin/sh -c "$0" </dev/null')
 
 
 def listen(worker: socket.socket, signals: int, seconds: float | None) -> tuple[bytes | None, list[int]]:
@@ -82,7 +63,7 @@ def children() -> list[int]:
 
 
 def kill_all(job: int) -> None:
-    """Each child that dies hands its own children up to the keeper, until there are none."""
+    """Each child that dies hands its own children up to the reaper, until there are none."""
     with contextlib.suppress(ProcessLookupError):
         os.killpg(job, signal.SIGKILL)
     # Most jobs are only that group. Waiting for it spares a scan of every process on the machine.
@@ -100,16 +81,27 @@ def kill_all(job: int) -> None:
             time.sleep(0.002)
 
 
-def keep(worker: socket.socket, signals: int, order: int, output: int) -> bytes:
-    with os.fdopen(order, "rb") as file, os.fdopen(output, "wb"):
+def run(worker: socket.socket, signals: int, order: int, output: int) -> bytes:
+    started, announcement = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    with os.fdopen(order, "rb") as file, os.fdopen(output, "wb"), os.fdopen(announcement, "wb"):
         given = json.load(file)
-        job = start(given["command"], given["cwd"], given["env"], given["user"], output)
-    try:
-        return watch(job.pid, worker, signals, given["lease_seconds"])
-    finally:
-        kill_all(job.pid)
-        # Or Popen would later wait for this id, which by then may be another job's.
-        job.wait()
+        job = subprocess.Popen(
+            [*given["launcher"], *SHELL, given["command"]],
+            stdin=announcement,
+            stdout=output,
+            stderr=output,
+            cwd=given["cwd"],
+            env=given["env"],
+            start_new_session=True,
+        )
+    with os.fdopen(started, "rb", 0) as announced:
+        try:
+            ending = watch(job.pid, worker, signals, given["lease_seconds"])
+        finally:
+            kill_all(job.pid)
+            # Or Popen would later wait for this id, which by then may be another job's.
+            job.wait()
+        return ending if ending == INTERRUPTED or announced.read(1) else NOT_STARTED
 
 
 def main() -> None:
@@ -124,7 +116,7 @@ def main() -> None:
         while True:
             message, descriptors = listen(worker, signals, None)
             if message == RUN:
-                worker.send(keep(worker, signals, *descriptors))
+                worker.send(run(worker, signals, *descriptors))
 
 
 if __name__ == "__main__":

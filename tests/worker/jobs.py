@@ -1,0 +1,25 @@
+"""Runs the shell runner in a plain directory. From the checkout, `../..` is the test's own folder."""
+
+import asyncio
+from types import SimpleNamespace
+
+from tollgate.config import Job
+from tollgate.worker.runner import Assignment
+from tollgate.worker.sandbox import Isolation, Sandbox
+from tollgate.worker.shell import ShellRunner
+
+ISOLATED = Isolation()
+
+
+def shell_runner(folder, command, isolation=ISOLATED, lease=60, **job):
+    worker = folder / "worker"
+    (worker / "checkout").mkdir(parents=True, exist_ok=True)
+    job = Job(command=command, shards=3, **job)
+    assignment = Assignment(build=7, attempt=1, tree="abc", job=job, shard=2, lease_seconds=lease)
+    cache = SimpleNamespace(git_dir=worker / "cache")
+    return ShellRunner(assignment, cache, worker, Sandbox(isolation, worker, folder / "tokens"))
+
+
+def start(*arguments, **options):
+    output = bytearray()
+    return asyncio.create_task(shell_runner(*arguments, **options).run(output.extend)), output

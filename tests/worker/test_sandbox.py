@@ -1,0 +1,181 @@
+"""What an isolated job can and can't reach, with a home, secrets and sockets that each test makes."""
+
+import os
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import tollgate
+from tests.pool.rig import until
+from tests.worker.jobs import shell_runner, start
+from tollgate.errors import TollgateError
+from tollgate.private import private_paths
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox import Isolation
+
+SECRET = "hush-0123456789abcdef"
+
+
+@pytest.fixture(autouse=True)
+def home(tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    for name in ("XDG_CONFIG_HOME", "GIT_CONFIG_GLOBAL"):
+        monkeypatch.delenv(name, raising=False)
+    return tmp_path / "home"
+
+
+def write(path, text=SECRET):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+    return path
+
+
+async def output_of(folder, command, **options):
+    job, output = start(folder, command, **options)
+    assert await job == Verdict(True), output
+    return output.decode()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("tokens/worker", "tollgate.toml", "worker/neighbour/checkout/file", "home/.ssh/id_ed25519"),
+        *(
+            "home/.git-credentials",
+            "home/.netrc",
+            "home/.config/gh/hosts.yml",
+            "home/.config/git/credentials",
+        ),
+    ],
+)
+async def test_a_secret_can_be_neither_read_nor_changed(tmp_path, name):
+    path = write(tmp_path / name)
+    assert SECRET in await output_of(tmp_path, f"cat {path}", isolation=Isolation(enabled=False))
+    attempts = f"cat {path}; echo x > {path}; rm -f {path}; mv {path.parent} {path.parent}.moved; true"
+    assert SECRET not in await output_of(tmp_path, attempts)
+    assert path.read_text() == SECRET
+
+
+async def test_the_configuration_beside_the_tokens_says_what_else_to_hide(tmp_path, monkeypatch):
+    settings = '[repo]\nurl = "%s"\n[[jobs]]\ncommand = "x"\n[cluster.cells]\ncell-1 = "http://localhost:1"\n'
+    write(tmp_path / "tollgate.toml", settings % f"file://{tmp_path}/origin")
+    files = [write(tmp_path / name) for name in ("origin.git/HEAD", "cell-1/log", "store.sqlite")]
+    assert SECRET not in await output_of(tmp_path, f"cat {' '.join(map(str, files))}; true")
+
+    write(tmp_path / "tollgate.toml", settings % "https://gate:the-password@localhost/repo")
+    write(tmp_path / "tokens/admin")
+    monkeypatch.setenv("ORIGIN", "https://gate:the-password@localhost/repo")
+    monkeypatch.setenv("HEADER", f"Bearer {SECRET}")
+    seen = await output_of(tmp_path, "env")
+    assert SECRET not in seen and "the-password" not in seen
+
+
+async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
+    write(tmp_path / "worker/cache/object", "cached\n")
+    command = """set -e; mkdir ~/.tool; echo kept > ~/.tool/cache; ln ~/.tool/cache ../../linked
+        echo made > file; cat ../cache/object; ! touch ../cache/object 2>&-; id -u"""
+    assert await output_of(tmp_path, command) == f"cached\n{os.getuid()}\n"
+    assert (tmp_path / "linked").read_text() == (home / ".tool/cache").read_text() == "kept\n"
+    assert (tmp_path / "worker/checkout/file").read_text() == "made\n"
+
+
+async def test_the_gates_own_code_is_read_only(tmp_path):
+    await output_of(tmp_path, f"test -r {tollgate.__file__} && ! test -w {tollgate.__file__}")
+
+
+async def test_a_job_sees_only_its_own_processes_and_survives_killing_its_parent(tmp_path):
+    command = f"""! test -e /proc/{os.getpid()}/cwd/pyproject.toml || exit 1
+        kill -9 $PPID; trap '' TERM; kill 0; sleep 0.1; cd /proc; echo [0-9]*"""
+    assert await output_of(tmp_path, command) == "1 2\n"
+
+
+async def test_an_agents_socket_is_out_of_reach_by_its_path(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.bind("agent")
+        monkeypatch.setenv("SSH_AUTH_SOCK", str(tmp_path / "agent"))
+        await output_of(tmp_path, "test -S ../../agent", isolation=Isolation(enabled=False))
+        await output_of(tmp_path, "! test -S ../../agent")
+
+
+async def test_git_keeps_its_settings_but_none_that_holds_a_credential(tmp_path, home):
+    key = write(tmp_path / "keys/deploy key")
+    write(home / "included", f'[url "https://me:{SECRET}@localhost/"]\ninsteadOf = forge:\n')
+    settings = write(
+        home / ".gitconfig",
+        f'[user]\nname = "A \\"B\\""\n[http "https://a.b/"]\nproxy = p\nextraHeader = Bearer {SECRET}\n'
+        f"[core]\nsshCommand = ssh -i '{key}'\n[include]\npath = included\n",
+    ).read_text()
+    command = f"git config --global user.email a@b && git config --list; cat ~/.gitconfig ~/included '{key}'"
+    seen = await output_of(tmp_path, command)
+    assert {'user.name=A "B"', "user.email=a@b", "http.https://a.b/.proxy=p"} <= set(seen.splitlines())
+    assert SECRET not in seen
+    assert (home / ".gitconfig").read_text() == settings
+
+
+async def test_a_job_cannot_leave_settings_for_the_gates_git_or_ssh(tmp_path, home):
+    names = [".gitconfig", ".config/git/config", ".ssh/config"]
+    plant = f"cd; for name in {' '.join(names)}; do mkdir -p $(dirname $name); echo x > $name; done; true"
+    await output_of(tmp_path, plant)
+    assert not [name for name in names if (home / name).exists() and (home / name).read_text()]
+
+
+async def test_gits_store_of_passwords_stays_hidden_when_git_writes_it_anew(tmp_path, home):
+    write(home / ".gitconfig", "[credential]\nhelper = store\n")
+    write(home / ".git-credentials", f"https://me:{SECRET}@localhost\n")
+    command = """touch ../../began; until [ -e ../../written ]; do sleep 0.02; done
+        cat ~/.git-credentials; echo kept > ~/.cache/file"""
+    job, output = start(tmp_path, command)
+    await until((tmp_path / "began").exists)
+    approval = f"protocol=https\nhost=localhost\nusername=me\npassword={SECRET}\n"
+    subprocess.run(["git", "credential", "approve"], input=approval.encode(), check=True)  # noqa: ASYNC221
+    (tmp_path / "written").touch()
+    assert await job == Verdict(True)
+    assert SECRET.encode() not in output
+    assert (home / ".cache/file").exists()
+
+
+async def test_an_operator_can_hide_more_and_show_what_jobs_need(tmp_path, home):
+    hidden, shown = write(tmp_path / "more/file"), write(home / ".ssh/known_hosts", "shown")
+    write(home / ".ssh/key")
+    isolation = Isolation(hide=(hidden.parent,), show=(shown,))
+    assert await output_of(tmp_path, f"cat {hidden} ~/.ssh/* 2>&-; true", isolation=isolation) == "shown"
+
+
+async def test_another_gates_files_are_hidden_while_it_runs(tmp_path):
+    other = write(tmp_path / "other/token")
+    script = (
+        "import sys, pathlib; from tollgate.private import declare_private\n"
+        "declare_private([pathlib.Path(sys.argv[1])]); input()"
+    )
+    with subprocess.Popen([sys.executable, "-c", script, other.parent], stdin=subprocess.PIPE) as gate:  # noqa: ASYNC220
+        await until(lambda: other.parent in private_paths())
+        await output_of(tmp_path, f"! test -e {other}")
+        gate.communicate(b"\n")
+    await until(lambda: other.parent not in private_paths())
+
+
+def break_bubblewrap(folder, monkeypatch):
+    write(folder / "bin/bwrap", "#!/bin/sh\necho 'bwrap: No permissions' >&2; exit 1\n").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{folder / 'bin'}:{os.environ['PATH']}")
+
+
+async def test_a_sandbox_that_fails_to_start_blames_no_change(tmp_path, monkeypatch):
+    break_bubblewrap(tmp_path, monkeypatch)
+    job, output = start(tmp_path, "true")
+    with pytest.raises(TollgateError, match="could not be started"):
+        await job
+    assert b"No permissions" in output
+
+
+def test_a_machine_that_cannot_isolate_is_told_the_setting_that_goes_without(tmp_path, monkeypatch):
+    break_bubblewrap(tmp_path, monkeypatch)
+    with pytest.raises(TollgateError, match=r"No permissions.*--no-isolation"):
+        shell_runner(tmp_path, "true").sandbox.check()
+    monkeypatch.setenv("PATH", str(Path(tmp_path / "nothing")))
+    with pytest.raises(TollgateError, match=r"install.*--no-isolation"):
+        shell_runner(tmp_path, "true")
