@@ -41,6 +41,7 @@ class Repo(Section, frozen=True, kw_only=True):
     dry_run: bool = False
     poll_seconds: Seconds = 1.0
     timeout_seconds: Seconds = 60.0
+    pushes_per_minute: Annotated[float, Meta(ge=1, le=10**6)] | None = None
     committer_name: Identity = "Tollgate"
     committer_email: Identity = "tollgate@localhost"
 

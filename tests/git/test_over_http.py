@@ -11,8 +11,10 @@ import pytest
 from aiohttp import web
 
 from tests.git.rig import approval
-from tollgate.config import Security
-from tollgate.errors import TollgateError
+from tollgate.audit.evidence import copy_origin
+from tollgate.config import Repo, Security
+from tollgate.errors import TollgateError, Unavailable
+from tollgate.git.mirror import Mirror
 from tollgate.git.origin import OriginDown, PushRefused
 from tollgate.git.server import _Server, serve_origin
 from tollgate.local.ports import reserve_ports, reserve_url
@@ -75,7 +77,9 @@ async def test_the_fence_tells_of_a_push_whose_reply_was_dropped(host, leaders, 
     assert (await leader.origin.land(leader.mark, "one", main.commit, steps))[0] == fence.commits
 
 
-async def test_a_password_reaches_the_host_and_no_command_line(host, leaders):
+@contextlib.asynccontextmanager
+async def serving_to(host, accounts):
+    """Yields the URL, and the command lines of this process's children as they were at each request."""
     command_lines = []
 
     @web.middleware
@@ -83,19 +87,50 @@ async def test_a_password_reaches_the_host_and_no_command_line(host, leaders):
         for child in psutil.Process().children(recursive=True):
             with contextlib.suppress(psutil.Error):
                 command_lines.append(" ".join(child.cmdline()))
-        if request.headers.get("Authorization") != "Basic " + base64.b64encode(b"gate:s3cret $@/%s").decode():
+        if base64.b64decode(request.headers.get("Authorization", "").removeprefix("Basic ")) not in accounts:
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": 'Basic realm="origin"'})
         return await handler(request)
 
     server, app, url = _Server(host.path), web.Application(middlewares=[sign_in]), reserve_url()
     app.add_routes([web.get("/info/refs", server.advertise), web.post("/{service}", server.exchange)])
     async with serve(app, url, Security()):
-        leader = await leaders.next(url=url.replace("://", "://gate:s3cret%20$%40%2F%25s@"))
+        yield url, command_lines
+
+
+@pytest.mark.parametrize(
+    ("in_url", "account"), [("gate:s3cret%20$%40%2F%25s", b"gate:s3cret $@/%s"), ("s3cret", b"s3cret:")]
+)
+async def test_a_password_reaches_the_host_and_no_command_line(host, leaders, tmp_path, in_url, account):
+    async with serving_to(host, [account]) as (url, command_lines):
+        signed = url.replace("://", f"://{in_url}@")
+        leader = await leaders.next(url=signed)
         assert (await leader.land(host.change("a"))).commit == host.main
+        copy = await asyncio.to_thread(copy_origin, signed, tmp_path / "audit")
         with pytest.raises(OriginDown, match="Authentication failed"):
             await leaders.next(url=url.replace("://", "://gate:wrong@"))
+    assert copy.line("rev-parse", "main") == host.main
     assert any("remote-http" in line for line in command_lines)
-    assert not [line for line in command_lines if "s3cret" in line]
+    assert not [line for line in (*command_lines, (copy.folder / "config").read_text()) if "s3cret" in line]
+
+
+async def test_each_command_signs_in_with_the_providers_token_of_that_moment(host, tmp_path):
+    accounts = [b"app:first"]
+
+    async def credentials():
+        if not accounts:
+            raise Unavailable("the App was uninstalled")
+        return tuple(accounts[0].decode().split(":"))
+
+    async with serving_to(host, accounts) as (url, _):
+        mirror = Mirror(tmp_path / "mirror", Repo(url=url), credentials)
+        await mirror.open()
+        await mirror.refresh()
+        accounts[0] = b"app:second"
+        assert (await mirror.refresh()).commit == host.main
+        accounts.clear()
+        with pytest.raises(OriginDown, match="the App was uninstalled"):
+            await mirror.refresh()
+        await mirror.close()
 
 
 async def test_a_silent_origin_is_given_up_on(leaders):

@@ -11,6 +11,7 @@ import msgspec
 from tollgate.audit.shell import Git
 from tollgate.client import Client
 from tollgate.errors import TollgateError
+from tollgate.sign_in import sign_in
 
 # The files of a saved run.
 EVENTS, CLIENTS, ORIGIN, WORKERS = "events.jsonl", "clients.jsonl", "origin.bundle", "workers"
@@ -75,7 +76,8 @@ async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:
 async def read_live(client: Client, origin: str, branch: str, scratch: Path) -> Evidence:
     """The gate keeps working meanwhile, so main is read before the record, and the origin copied after it."""
     ref = f"refs/heads/{branch}"
-    heads = Git.create(scratch / "empty").lines("ls-remote", "--heads", "--", _located(origin), ref)
+    access = sign_in(_located(origin))
+    heads = Git.create(scratch / "empty", access).lines("ls-remote", "--heads", "--", access.url, ref)
     events = [event async for page in read_events(client, 0) for event in page]
     git = copy_origin(origin, scratch)
     main = tip(git, branch)
@@ -87,8 +89,8 @@ async def read_live(client: Client, origin: str, branch: str, scratch: Path) -> 
 
 def copy_origin(origin: str, folder: Path) -> Git:
     """`origin` is a URL, or the path of a repository or a bundle."""
-    copy = folder / "origin.git"
-    Git.create(folder / "empty").run("clone", "--quiet", "--mirror", "--", _located(origin), str(copy))
+    copy, access = folder / "origin.git", sign_in(_located(origin))
+    Git.create(folder / "empty", access).run("clone", "--quiet", "--mirror", "--", access.url, str(copy))
     return Git(copy)
 
 

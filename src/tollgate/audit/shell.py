@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Self
 
 from tollgate.errors import TollgateError
+from tollgate.sign_in import SignIn
 
 TIMEOUT_SECONDS = 1800
 _ENVIRONMENT = {
@@ -17,13 +18,14 @@ _ENVIRONMENT = {
 
 
 class Git:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, access: SignIn | None = None) -> None:
         self.folder = folder.resolve()
+        self._environment = _ENVIRONMENT | (access.environment if access else {})
 
     @classmethod
-    def create(cls, folder: Path) -> Self:
+    def create(cls, folder: Path, access: SignIn | None = None) -> Self:
         folder.mkdir(parents=True, exist_ok=True)
-        git = cls(folder)
+        git = cls(folder, access)
         git.run("init", "--quiet", "--bare", "--template=", "--initial-branch=main")
         return git
 
@@ -34,7 +36,7 @@ class Git:
                 cwd=self.folder,
                 input=feed,
                 capture_output=True,
-                env=os.environ | _ENVIRONMENT,
+                env=os.environ | self._environment,
                 timeout=TIMEOUT_SECONDS,
             )
         except subprocess.TimeoutExpired:

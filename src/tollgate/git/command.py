@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Protocol
 
 from tollgate.errors import Unavailable
+from tollgate.sign_in import as_variables
 
 LOCAL_TIMEOUT_SECONDS = 1800.0
 # Variables that say how to reach a host. Git's others could redirect it to another repository.
@@ -60,10 +61,7 @@ def environment(settings: Mapping[str, str] | None = None, *, remote: bool = Fal
         "maintenance.auto": "false",
     }
     # Unlike arguments, these are hidden from other accounts, and a URL may hold a password.
-    for number, (key, value) in enumerate({**fixed, **(settings or {})}.items()):
-        variables[f"GIT_CONFIG_KEY_{number}"], variables[f"GIT_CONFIG_VALUE_{number}"] = key, value
-        variables["GIT_CONFIG_COUNT"] = str(number + 1)
-    return variables
+    return variables | as_variables({**fixed, **(settings or {})})
 
 
 def redact(text: str) -> str:

@@ -18,7 +18,7 @@ from tollgate.git import history
 from tollgate.git.command import GitFailed, environment, git, lock_files
 from tollgate.git.inspection import Inspected, Span, covered, describe, spans
 from tollgate.git.intake import Intake
-from tollgate.git.remote import DURABLE_REFS, PACKING, OriginDown, Remote
+from tollgate.git.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
 from tollgate.git.upkeep import Upkeep
 
 FENCE = "refs/tollgate/fence"
@@ -33,14 +33,15 @@ class Main(Struct, frozen=True):
 
 
 class Mirror:
-    def __init__(self, folder: Path, repo: Repo) -> None:
+    def __init__(self, folder: Path, repo: Repo, credentials: Credentials | None = None) -> None:
         self.repo = repo
         self.branch = f"refs/heads/{repo.branch}"
         self.upkeep = upkeep = Upkeep(folder, repo)
         self.git_dir, self.scratch, self.objects = upkeep.git_dir, upkeep.scratch, upkeep.objects
         self.open, self.close, self.repair, self.tidy = upkeep.open, upkeep.close, upkeep.repair, upkeep.tidy
         self._fetched, self._from_origin = upkeep.fetched, upkeep.from_origin
-        self._remote = Remote(repo, upkeep)
+        self._remote = Remote(repo, upkeep, credentials)
+        self.pace = self._remote.pace
         self.fetch = Intake(self._remote, upkeep).fetch
         self._refs_turn = asyncio.Lock()
         # By ref: what the origin has taken from us, and only `work` has.

@@ -3,14 +3,18 @@
 import re
 import shlex
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
-from urllib.parse import unquote
 
 from tollgate.config import Repo
-from tollgate.errors import Unavailable
+from tollgate.errors import TollgateError, Unavailable
 from tollgate.git.command import GitFailed, environment, git
+from tollgate.git.pace import Pace
 from tollgate.git.upkeep import Upkeep
+from tollgate.sign_in import sign_in
+
+# Gives the user and the password for the next command, such as a token that lasts an hour.
+Credentials = Callable[[], Awaitable[tuple[str, str]]]
 
 # A host may run hooks for each ref of a push, in silence. Gitea takes about 0.2 s.
 SECONDS_A_REF = 0.5
@@ -39,8 +43,6 @@ PACKING = {"pack.threads": "1", "pack.window": "3", "pack.compression": "1"}
 # locks on the origin, or half of an atomic push.
 _DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack', *sys.argv[1:]])"
 _DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
-_WITH_PASSWORD = re.compile(r"(https?://)([^/:]*):([^/]*)@([^/]*)(.*)")
-_SIGN_IN = '!printf %s "$TOLLGATE_SIGN_IN" #'
 _LOCAL_TROUBLE = re.compile(
     r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
     r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
@@ -52,8 +54,9 @@ class OriginDown(Unavailable):
 
 
 class Remote:
-    def __init__(self, repo: Repo, upkeep: Upkeep) -> None:
-        self._repo, self._upkeep = repo, upkeep
+    def __init__(self, repo: Repo, upkeep: Upkeep, credentials: Credentials | None) -> None:
+        self._repo, self._upkeep, self._credentials = repo, upkeep, credentials
+        self.pace = Pace(repo.pushes_per_minute)
 
     async def tip(self, branch: str) -> str | None:
         try:
@@ -76,12 +79,13 @@ class Remote:
         settings = PACKING | ({f"remote.{_NAME}.receivepack": _DETACHED_RECEIVER} if local else {})
         command = ("push", "--progress", "--porcelain", "--no-verify", _NAME, *arguments)
         refs = sum(":refs/" in each for each in arguments)
+        await self.pace.spend()
         await self._talk(self._upkeep.git_dir, command, settings, SECONDS_A_REF * refs)
 
     async def _talk(
         self, git_dir: Path, command: Sequence[str], settings: Mapping[str, str], extra_seconds: float = 0
     ) -> bytes:
-        env = _environment(self._repo.url, settings)
+        env = await self._environment(settings)
         try:
             return await git(git_dir, *command, env=env, timeout=self._repo.timeout_seconds + extra_seconds)
         except GitFailed as error:
@@ -89,16 +93,10 @@ class Remote:
                 await self._upkeep.repair()
             raise
 
-
-def _environment(url: str, settings: Mapping[str, str]) -> dict[str, str]:
-    """A password goes apart, as git puts the URL on its helpers' command lines for any account to read."""
-    secret, sign_in = {}, {}
-    if parts := _WITH_PASSWORD.fullmatch(url):
-        scheme, user, password, host, path = parts.groups()
-        url = f"{scheme}{host}{path}"
-        secret = {
-            "TOLLGATE_SIGN_IN": unquote(f"username={user}\npassword={password}\n", errors="surrogateescape")
-        }
-        # The empty one sets the account's own helpers aside.
-        sign_in = {"credential.helper": "", f"credential.{scheme}{host}.helper": _SIGN_IN}
-    return environment({**_SETTINGS, f"remote.{_NAME}.url": url, **sign_in, **settings}, remote=True) | secret
+    async def _environment(self, settings: Mapping[str, str]) -> dict[str, str]:
+        try:
+            access = sign_in(self._repo.url, await self._credentials() if self._credentials else None)
+        except TollgateError as error:
+            raise OriginDown(f"can't sign in to the origin: {error}") from None
+        settings = {**_SETTINGS, f"remote.{_NAME}.url": access.url, **access.settings, **settings}
+        return environment(settings, remote=True) | access.variables

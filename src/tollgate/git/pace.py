@@ -1,0 +1,43 @@
+"""Spaces pushes out, for a host that allows only so many a minute."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator
+
+# A push takes a varying time to reach the host, which must still never count one too many.
+MARGIN = 1.03
+
+
+class Pace:
+    """Turns are given in order of asking, so neither pins nor landings can starve the other."""
+
+    def __init__(self, pushes_per_minute: float | None) -> None:
+        self.gap_seconds = MARGIN * 60 / pushes_per_minute if pushes_per_minute else 0.0
+        self._line = asyncio.Lock()
+        self._holder: object = None
+        self._free_at = 0.0
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Waits until a push is allowed, and keeps it for this task, which can then fill it."""
+        if not self.gap_seconds or self._holder is asyncio.current_task():
+            yield
+            return
+        async with self._line:
+            await self._until_free()
+            self._holder = asyncio.current_task()
+            try:
+                yield
+            finally:
+                self._holder = None
+
+    async def spend(self) -> None:
+        """Call just before each push."""
+        async with self.turn():
+            await self._until_free()
+            self._free_at = time.monotonic() + self.gap_seconds
+
+    async def _until_free(self) -> None:
+        if (wait := self._free_at - time.monotonic()) > 0:
+            await asyncio.sleep(wait)

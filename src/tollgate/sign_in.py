@@ -1,0 +1,52 @@
+"""Hands git a password through its environment. A URL goes on command lines, which any account can read."""
+
+import re
+from collections.abc import Mapping
+from typing import NamedTuple
+from urllib.parse import unquote
+
+# A token may stand alone, in the user's place.
+_HTTP_URL = re.compile(r"(https?://)(?:([^/:]*)(?::([^/]*))?@)?([^/]*)(.*)")
+_HELPER = '!printf %s "$TOLLGATE_SIGN_IN" #'
+_ANY_PASSWORD = '!printf "password=\\n" #'
+
+
+class SignIn(NamedTuple):
+    # Without the secret.
+    url: str
+    # For git's configuration, in this order, and for its environment.
+    settings: dict[str, str]
+    variables: dict[str, str]
+
+    @property
+    def environment(self) -> dict[str, str]:
+        """For a command that has no other settings."""
+        return as_variables(self.settings) | self.variables
+
+
+def as_variables(settings: Mapping[str, str]) -> dict[str, str]:
+    """Git's configuration in the form that its environment takes."""
+    variables = {"GIT_CONFIG_COUNT": str(len(settings))} if settings else {}
+    for number, (key, value) in enumerate(settings.items()):
+        variables[f"GIT_CONFIG_KEY_{number}"], variables[f"GIT_CONFIG_VALUE_{number}"] = key, value
+    return variables
+
+
+def sign_in(url: str, credentials: tuple[str, str] | None = None) -> SignIn:
+    """`credentials` replace any that the URL holds."""
+    if not (parts := _HTTP_URL.fullmatch(url)):
+        return SignIn(url, {}, {})
+    scheme, user, password, host, path = parts.groups()
+    plain, scope = f"{scheme}{host}{path}", f"credential.{scheme}{host}"
+    user, password = credentials or (_decoded(user), _decoded(password))
+    if password is None:
+        # The account's own helpers come first, as they may know this user's password.
+        alone = {f"{scope}.username": user, f"{scope}.helper": _ANY_PASSWORD} if user else {}
+        return SignIn(plain, alone, {})
+    # The empty helper sets the account's own aside.
+    settings = {"credential.helper": "", f"{scope}.helper": _HELPER}
+    return SignIn(plain, settings, {"TOLLGATE_SIGN_IN": f"username={user}\npassword={password}\n"})
+
+
+def _decoded(text: str | None) -> str | None:
+    return text and unquote(text, errors="surrogateescape")

@@ -1,0 +1,27 @@
+import asyncio
+import itertools
+import time
+
+from tollgate.git.pace import Pace
+
+
+async def test_pushes_keep_their_distance_and_go_in_order_of_asking():
+    pace, sent = Pace(pushes_per_minute=1200), []
+
+    async def push(name, filling_seconds):
+        async with pace.turn():
+            await asyncio.sleep(filling_seconds)
+            await pace.spend()
+            sent.append((name, time.monotonic()))
+
+    await asyncio.gather(push("first", 0), push("slow to fill", 0.1), push("last", 0))
+    assert [name for name, _ in sent] == ["first", "slow to fill", "last"]
+    assert all(later - earlier >= 0.05 for (_, earlier), (_, later) in itertools.pairwise(sent))
+
+
+async def test_a_turn_that_is_not_used_costs_nothing():
+    pace = Pace(pushes_per_minute=1)
+    async with asyncio.timeout(30):
+        async with pace.turn():
+            pass
+        await pace.spend()
