@@ -24,9 +24,9 @@ async def test_a_commit_covers_what_lies_between_main_and_it(host, leader):
     empty = host.commit(host.first, {}, "")
     host.set_main(host.change("elsewhere"))
     assert await inspect(leader, child, parent, empty) == [
-        Inspected(child, (child, parent), ("README", "docs/é b.txt", "src/a.txt"), "Bo", "Title"),
-        Inspected(parent, (parent,), ("src/a.txt",), "Ada", "Add a"),
-        Inspected(empty, (empty,), (), "Ada", ""),
+        Inspected(child, (child, parent), ("README", "docs/é b.txt", "src/a.txt"), "Bo", "Title", host.first),
+        Inspected(parent, (parent,), ("src/a.txt",), "Ada", "Add a", host.first),
+        Inspected(empty, (empty,), (), "Ada", "", host.first),
     ]
 
 

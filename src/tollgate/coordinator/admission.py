@@ -1,7 +1,6 @@
 """Takes approvals in batches: inspect the commits, pin them on the origin, then record them."""
 
 import asyncio
-import contextlib
 import time
 from dataclasses import dataclass, field
 
@@ -16,10 +15,12 @@ from tollgate.core.model import Approval, Change
 from tollgate.core.requests import same_approval
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.git.inspection import Inspected
+from tollgate.git.intake import SECONDS_A_COMMIT
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin
 from tollgate.git.pins import pin_name
-from tollgate.tasks import race
+from tollgate.git.survey import survey_whole
+from tollgate.tasks import Background, race
 from tollgate.views import ApprovalRequest
 
 BATCH = 500
@@ -41,6 +42,8 @@ class _Applicant:
     parent: Change | None = None
     # Why it can't be compared with the origin's main. A repeat is answered all the same.
     obstacle: TollgateError | None = None
+    # Of a large change, once it has been checked.
+    paths: tuple[str, ...] | None = None
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -83,6 +86,9 @@ class Admission:
         self._archive, self._mirror, self._origin, self._assembler = archive, mirror, origin, assembler
         self._pins, self._lander = pins, lander
         self._to_fetch, self._to_admit = _Line(), _Line()
+        self._aside = Background()
+        # In order of arrival.
+        self._fetching: dict[_Applicant, asyncio.Task[None]] = {}
         self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
@@ -100,30 +106,60 @@ class Admission:
 
     async def run(self) -> None:
         try:
-            await race(self._keep_fetching(), self._keep_admitting())
+            await race(self._keep_fetching(), self._keep_admitting(), self._aside.run())
         finally:
             for applicant in self._unanswered:
                 applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
 
     async def _keep_fetching(self) -> None:
-        """Gets the next batch's commits while the last one is pinned, and makes sure of main."""
+        """Gets the next batch's commits while the last one is pinned, but does not wait out a slow fetch."""
         while True:
             batch, began = await self._to_fetch.take(), time.monotonic()
-            try:
-                if why := self._engine.gate.brakes.origin_down:
-                    raise Unavailable(why)
-                await asyncio.gather(self._lander.confirm_main(), self._prefetch(batch))
-            except TollgateError as error:
-                for applicant in batch:
-                    applicant.obstacle = error
-            self._to_admit.join(batch)
+            patience = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
+            await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=patience)
             if 1 < len(self._unanswered) < CROWD:
                 await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
 
-    async def _prefetch(self, batch: list[_Applicant]) -> None:
-        # Admitting finds any error again.
-        with contextlib.suppress(TollgateError):
-            await self._mirror.fetch(each.request.commit for each in batch)
+    async def _fetch(self, batch: list[_Applicant]) -> None:
+        """Makes sure of main too. Each goes on as soon as its own commit is here."""
+        fetches = {}
+        try:
+            if why := self._engine.gate.brakes.origin_down:
+                raise Unavailable(why)
+            fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
+            await self._lander.confirm_main()
+        except TollgateError as error:
+            for applicant in batch:
+                applicant.obstacle = error
+            self._to_admit.join(batch)
+            return
+        self._fetching |= fetches
+        while awaited := [self._fetching[each] for each in batch if each in self._fetching]:
+            await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
+            # A parent whose commit came with its child's must not be overtaken by that child.
+            ready = [
+                each
+                for each, fetch in self._fetching.items()
+                if fetch.done() or self._mirror.has(each.request.commit)
+            ]
+            for applicant in ready:
+                del self._fetching[applicant]
+            self._to_admit.join(ready)
+
+    async def _fetch_one(self, applicant: _Applicant) -> None:
+        try:
+            for problem in (await self._mirror.fetch([applicant.request.commit])).values():
+                raise problem
+        except TollgateError as error:
+            applicant.obstacle = applicant.obstacle or error
+
+    async def _survey(self, applicant: _Applicant, base: str) -> None:
+        """A change to very many files is checked outside its batch, and then joins another."""
+        try:
+            applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
+        except TollgateError as error:
+            applicant.obstacle = error
+        self._to_admit.join([applicant])
 
     async def _keep_admitting(self) -> None:
         while True:
@@ -138,24 +174,30 @@ class Admission:
                 self._engine.stir()
 
     async def _admit(self, batch: list[_Applicant]) -> None:
-        """Those left without an answer overlap with another of the batch, and go in the next."""
+        """Those left without an answer overlap with another of the batch, and go in the next.
+
+        A change that needs a longer check is taken out of `batch`.
+        """
         await self._answer_from_record(batch)
-        if not (batch := [each for each in batch if not each.answer.done()]):
+        if not (unanswered := [each for each in batch if not each.answer.done()]):
             return
         if not (main := self._assembler.main):
             raise Unavailable(self._engine.gate.brakes.origin_down or "main is being read: try again")
         if len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
-        results = await self._mirror.inspect([each.request.commit for each in batch], main)
+        results = await self._mirror.inspect([each.request.commit for each in unanswered], main)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys: set[str] = set()
         commits: set[str] = set()
-        for applicant, result in zip(batch, results, strict=True):
+        for applicant, result in zip(unanswered, results, strict=True):
             key = applicant.request.key
             if key in keys or key in self._state.keys or applicant.request.commit in commits:
                 continue
             if isinstance(result, TollgateError):
                 applicant.refuse(result)
+            elif result.paths is None and applicant.paths is None:
+                batch.remove(applicant)
+                self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
                 keys.add(key)
                 commits.update(result.covers)
@@ -197,7 +239,7 @@ class Admission:
             by=applicant.by,
             pull=applicant.pull,
             covers=found.covers,
-            paths=found.paths,
+            paths=found.paths or applicant.paths or (),
             needs=_unmet(applicant.parent),
         )
 

@@ -36,14 +36,14 @@ class Landed(Struct, frozen=True):
 
 
 def write_merge(objects: Objects, parent: str, step: LandingStep) -> str:
-    lines = [_one_line(f"{change.id}: {change.title or change.commit}") for change in step.changes]
+    lines = [one_line(f"{change.id}: {change.title or change.commit}") for change in step.changes]
     if len(lines) == 1:
         text = f"Merge change {lines[0]}"
     else:
         ids = ", ".join(str(change.id) for change in step.changes)
         text = f"Merge changes {ids}\n\n" + "\n".join(lines)
     parents = [parent, *(change.commit for change in step.changes)]
-    return objects.write_commit(step.tree, parents, f"{text}\n\n{_trailers(step)}")
+    return objects.write_commit(step.tree, parents, f"{text}\n\n{trailers(step)}")
 
 
 def write_squash(objects: Objects, parent: str, step: LandingStep, covers: Sequence[str]) -> str:
@@ -51,7 +51,7 @@ def write_squash(objects: Objects, parent: str, step: LandingStep, covers: Seque
     [change] = step.changes
     own = [commit for commit in reversed(covers) if len(objects.parents_of(commit)) < 2] or [change.commit]
     messages = [objects.message_of(commit).strip() for commit in own]
-    title = _one_line(change.title) or f"Squash change {change.id}"
+    title = one_line(change.title) or f"Squash change {change.id}"
     if len(own) == 1 and messages[0].partition("\n")[0] == title:
         text = messages[0]
     else:
@@ -59,25 +59,25 @@ def write_squash(objects: Objects, parent: str, step: LandingStep, covers: Seque
     # Nobody's text may pass for one of the gate's trailers.
     text = re.sub(r"(?im)^(?=\s*tollgate-)", "> ", "\n".join(text[:MOST_BODY].replace("\0", "").splitlines()))
     _, *others = dict.fromkeys(map(objects.author_of, own))
-    credits = "".join(_one_line(f"Co-authored-by: {name} <{email}>") + "\n" for name, email in others)
-    message = f"{text}\n\n{credits}{_trailers(step)}"
+    credits = "".join(one_line(f"Co-authored-by: {name} <{email}>") + "\n" for name, email in others)
+    message = f"{text}\n\n{credits}{trailers(step)}"
     return objects.write_commit(step.tree, [parent], message, author=objects.commit(own[0]).author)
 
 
 def parse_landed(commit: str, tree: str, message: str) -> Landed | None:
     """None for a commit that the gate did not make."""
-    trailers = message.rpartition("\n\n")[2]
-    changes = [LandedChange(int(number), oid, unquote(key)) for number, oid, key in _CHANGE.findall(trailers)]
-    build = _BUILD.search(trailers)
+    block = message.rpartition("\n\n")[2]
+    changes = [LandedChange(int(number), oid, unquote(key)) for number, oid, key in _CHANGE.findall(block)]
+    build = _BUILD.search(block)
     return Landed(commit, tree, int(build[1]), tuple(changes)) if build and changes else None
 
 
-def _trailers(step: LandingStep) -> str:
+def trailers(step: LandingStep) -> str:
     lines = [
         f"Tollgate-Change: {each.id} {each.commit} {quote(each.key, safe='')}\n" for each in step.changes
     ]
     return "".join([*lines, f"Tollgate-Build: {step.build}\n"])
 
 
-def _one_line(text: str) -> str:
+def one_line(text: str) -> str:
     return " ".join("".join(each if each.isprintable() else " " for each in text).split())

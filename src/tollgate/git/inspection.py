@@ -1,20 +1,22 @@
-"""What approving a commit would bring into main. A batch costs two runs of git."""
+"""What approving a commit would bring into main. A batch costs one run of git."""
 
+import asyncio
 from collections.abc import Mapping, Sequence
-from itertools import chain, islice, zip_longest
 
 from msgspec import Struct
 
-from tollgate.errors import Conflict, TollgateError
+from tollgate.errors import Conflict, TollgateError, Unavailable
 from tollgate.git.command import Run
-from tollgate.git.objects import Objects
+from tollgate.git.objects import MOST_TEXT, Objects
+from tollgate.git.survey import survey
 
 MOST_COVERED = 1000
 USUALLY_COVERED = 10
-MOST_PATHS = 100
-MOST_TEXT = 200
+# A change to more files and directories would hold up its batch.
+QUICKLY_SURVEYED = 5000
 # Each part is worked out without a pause for the event loop.
 MOST_AT_ONCE = 1000
+DESCRIBED_AT_ONCE = 20
 
 
 class Span(Struct, frozen=True):
@@ -28,9 +30,12 @@ class Inspected(Struct, frozen=True):
     commit: str
     # Newest first.
     covers: tuple[str, ...]
-    paths: tuple[str, ...]
+    # None for a large change, which `survey_whole` has yet to check.
+    paths: tuple[str, ...] | None
     author: str
     title: str
+    # What `paths` are compared with.
+    base: str
 
 
 async def covered(git: Run, commits: Sequence[str], main: str, limit: int = -1) -> dict[str, list[str]]:
@@ -74,18 +79,23 @@ def _span(
     return Span(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
 
 
-async def describe(git: Run, objects: Objects, found: Mapping[str, Span], main: str) -> dict[str, Inspected]:
-    bases = {
-        commit: min(span.forks) if len(span.forks) == 1 else await _merge_base(git, commit, main)
-        for commit, span in found.items()
-    }
-    results = {}
-    for commit, paths in (await _changed_paths(git, bases)).items():
-        title = objects.message_of(commit).strip().partition("\n")[0].strip()
-        author = objects.author_of(commit)[0]
-        results[commit] = Inspected(
-            commit, found[commit].covers, _sample(paths), author[:MOST_TEXT], title[:MOST_TEXT]
-        )
+async def describe(
+    git: Run, objects: Objects, found: Mapping[str, Span], main: str
+) -> dict[str, Inspected | TollgateError]:
+    results: dict[str, Inspected | TollgateError] = {}
+    for count, (commit, span) in enumerate(found.items(), 1):
+        base = min(span.forks) if len(span.forks) == 1 else await _merge_base(git, commit, main)
+        try:
+            paths = await survey(objects, base, commit, QUICKLY_SURVEYED)
+        except Unavailable:
+            raise
+        except TollgateError as refusal:
+            results[commit] = refusal
+        else:
+            author = objects.author_of(commit)[0][:MOST_TEXT]
+            results[commit] = Inspected(commit, span.covers, paths, author, objects.title_of(commit), base)
+        if count % DESCRIBED_AT_ONCE == 0:
+            await asyncio.sleep(0)
     return results
 
 
@@ -106,32 +116,3 @@ def _reach(graph: dict[str, list[str]], start: str) -> tuple[set[str], set[str]]
 
 async def _merge_base(git: Run, commit: str, main: str) -> str:
     return (await git("merge-base", commit, main)).decode().strip()
-
-
-async def _changed_paths(git: Run, bases: dict[str, str]) -> dict[str, list[bytes]]:
-    if not bases:
-        return {}
-    asked = "".join(f"{commit} {base}\n" for commit, base in bases.items()).encode()
-    output = await git("diff-tree", "--stdin", "--always", "-r", "-z", "--no-renames", stdin=asked)
-    paths: dict[str, list[bytes]] = {}
-    current: list[bytes] = []
-    fields = iter(output.split(b"\0")[:-1])
-    for field in fields:
-        if field.startswith(b":"):
-            current.append(next(fields))
-        else:
-            current = paths.setdefault(field.decode(), [])
-    return paths
-
-
-def _sample(paths: list[bytes]) -> tuple[str, ...]:
-    """One path from each directory before a second from any, and directories from all over the tree."""
-    if len(paths) > MOST_PATHS:
-        by_folder: dict[bytes, list[bytes]] = {}
-        for path in paths:
-            by_folder.setdefault(path.rpartition(b"/")[0], []).append(path)
-        folders = list(by_folder.values())
-        if len(folders) > MOST_PATHS:
-            folders = [folders[place * len(folders) // MOST_PATHS] for place in range(MOST_PATHS)]
-        paths = sorted(islice(filter(None, chain.from_iterable(zip_longest(*folders))), MOST_PATHS))
-    return tuple(path[:1000].decode(errors="replace") for path in paths)

@@ -11,6 +11,8 @@ from pygit2.enums import RepositoryOpenFlag
 from tollgate.config import Repo
 from tollgate.git.command import GitFailed, write_loose
 
+MOST_TEXT = 200
+
 
 class Objects:
     def __init__(self, git_dir: Path, repo: Repo) -> None:
@@ -46,13 +48,29 @@ class Objects:
         return [str(parent) for parent in self.commit(commit).parent_ids]
 
     def message_of(self, commit: str) -> str:
-        return self.commit(commit).raw_message.decode(errors="replace")
+        found = self.commit(commit)
+        return _decode(found.raw_message, found)
+
+    def title_of(self, commit: str) -> str:
+        return self.message_of(commit).strip().partition("\n")[0].strip()[:MOST_TEXT]
 
     def author_of(self, commit: str) -> tuple[str, str]:
-        author = self.commit(commit).author
-        return author.raw_name.decode(errors="replace"), author.raw_email.decode(errors="replace")
+        found = self.commit(commit)
+        return _decode(found.author.raw_name, found), _decode(found.author.raw_email, found)
+
+    def author_date_of(self, commit: str) -> bytes:
+        """All that follows the address. libgit2 would rewrite some dates and time zones."""
+        header = self.commit(commit).read_raw().partition(b"\nauthor ")[2].partition(b"\n")[0]
+        return header.rpartition(b">")[2]
+
+    def size_of(self, oid: bytes) -> int:
+        with self._repository() as repository:
+            return int(repository.odb.read_header(pygit2.Oid(raw=oid))[1])
 
     def read_tree(self, oid: bytes) -> bytes:
+        return self.read(oid)
+
+    def read(self, oid: bytes) -> bytes:
         with self._repository() as repository:
             content: bytes = repository.odb.read(pygit2.Oid(raw=oid))[1]
             return content
@@ -76,6 +94,12 @@ class Objects:
             unique = list(dict.fromkeys(parents))
             return str(repository.create_commit(None, author or committer, committer, message, root, unique))
 
+    def write_authored(self, tree: str, parent: str, author: bytes, message: bytes) -> str:
+        """`author` is a whole header's value. It and `message` are written as they are."""
+        links = f"tree {tree}\nparent {parent}\n".encode()
+        commit = b"%sauthor %s\ncommitter %s\n\n%s" % (links, author, self._signature().encode(), message)
+        return write_loose(self._git_dir, "commit", commit)
+
     def write_speculative(self, tree: str, parents: Sequence[str]) -> str:
         """A commit that never leaves this mirror. Nothing that it names is looked up."""
         signature = f"Tollgate <tollgate@localhost> {int(time.time())} +0000"
@@ -84,10 +108,13 @@ class Objects:
         return write_loose(self._git_dir, "commit", commit)
 
     def write_tag(self, name: str, commit: str, message: str) -> str:
-        tagger = "{} <{}> {} +0000".format(*self._committer, int(time.time()))
+        tagger = self._signature()
         return write_loose(
             self._git_dir, "tag", f"object {commit}\ntype commit\ntag {name}\ntagger {tagger}\n\n{message}\n"
         )
+
+    def _signature(self) -> str:
+        return "{} <{}> {} +0000".format(*self._committer, int(time.time()))
 
     @contextlib.contextmanager
     def _repository(self) -> Iterator[pygit2.Repository]:
@@ -98,3 +125,10 @@ class Objects:
         except (pygit2.GitError, OSError, KeyError, ValueError) as error:
             self.suspect = repr(error)
             raise GitFailed(f"the mirror can't read or write an object: {error}") from None
+
+
+def _decode(text: bytes, commit: pygit2.Commit) -> str:
+    try:
+        return text.decode(commit.message_encoding or "utf-8")
+    except (LookupError, ValueError):
+        return text.decode(errors="replace")

@@ -35,12 +35,14 @@ def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> 
         prefix, *ids = pending.pop()
         before, after = (set(_ENTRY.findall(read_tree(id))) if id else set() for id in ids)
         removed, added = _by_name(before - after), _by_name(after - before)
+        below = []
         for name in sorted(removed.keys() | added.keys()):
             sides = removed.get(name, ABSENT), added.get(name, ABSENT)
             yield Difference(prefix + name, name, *sides)
             old, new = (side.id if stat.S_ISDIR(side.mode) else b"" for side in sides)
             if old != new:
-                pending.append((prefix + name + b"/", old, new))
+                below.append((prefix + name + b"/", old, new))
+        pending += reversed(below)
 
 
 def _by_name(entries: set[bytes]) -> dict[bytes, Entry]:

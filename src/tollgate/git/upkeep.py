@@ -17,6 +17,7 @@ import structlog
 from tollgate.config import Repo
 from tollgate.git.command import GitFailed, git, init_bare, lock_files
 from tollgate.git.objects import Objects
+from tollgate.tasks import Background
 
 log = structlog.get_logger()
 
@@ -44,7 +45,8 @@ class Upkeep:
         self._kept_bytes = 0
         self._branch = f"refs/heads/{repo.branch}"
         self._tidy_turn = asyncio.Lock()
-        self._tidier: asyncio.Task[None] | None = None
+        self._background = Background()
+        self.start, self.close = self._background.start, self._background.close
         self._sound_at = 0.0
 
     async def open(self) -> None:
@@ -53,12 +55,7 @@ class Upkeep:
         self.remove_partial_packs()
         for lock in lock_files(self.fetched):
             lock.unlink(missing_ok=True)
-        self._tidier = asyncio.create_task(self._keep_tidy())
-
-    async def close(self) -> None:
-        if self._tidier:
-            self._tidier.cancel()
-            await asyncio.wait([self._tidier])
+        self.start(self._keep_tidy())
 
     def remove_partial_packs(self) -> None:
         """Git leaves one at each failed fetch, which would keep a full disk full."""
