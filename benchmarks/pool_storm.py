@@ -91,6 +91,8 @@ class Leader:
         print(f"lost build {build}: {why}")
         self.lost.append(build)
 
+    build_aborted = build_lost
+
     def hang_limit(self, shard):
         return UNLEARNT
 

@@ -7,6 +7,7 @@ FAILURES = {
     "timeout": "its tests ran out of time",
     "conflict": "it conflicts with what has landed",
     "parent": "a change that it depends on did not land",
+    "unbuildable": "it can't be checked out, or its job keeps destroying its own run",
 }
 MOST_LISTED = 5
 
@@ -16,6 +17,12 @@ def listed(items: Sequence[str]) -> str:
     if len(items) > MOST_LISTED:
         items = [*items[:MOST_LISTED], f"{len(items) - MOST_LISTED} more"]
     return " and ".join(filter(None, [", ".join(items[:-1]), *items[-1:]]))
+
+
+def duration(seconds: float) -> str:
+    if seconds < 100:
+        return f"{max(seconds, 0):.0f}s"
+    return f"{seconds / 60:.0f}m" if seconds < 6000 else f"{seconds / 3600:.1f}h"
 
 
 def named_changes(ids: Sequence[int]) -> str:

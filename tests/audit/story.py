@@ -133,6 +133,21 @@ class Story:
         self.record("build_ended", build=id, state="failed", reason="conflict")
         return id
 
+    def abort(self, change: int, tries: int = 3, *, control: bool = True) -> int:
+        """Returns the last of that many builds that could not be checked out. A `control` passes before it."""
+        candidate, files = self.builds[first := self.plan(change)]
+        planned = {key: value for key, value in self.last("planned").items() if key not in ("index", "at")}
+        self.record("assembled", candidate=candidate, tree=self.tree(files))
+        id = first
+        for _ in range(tries - 1):
+            self.record("build_ended", build=id, state="lost", aborted_on="left")
+            if control:
+                self.build(kind="main")
+            self.builds[id := len(self.builds) + 1] = self.builds[first]
+            self.record(**planned | {"build": id})
+        self.record("build_ended", build=id, state="failed", reason="unbuildable", aborted_on="left")
+        return id
+
     def orphan(self, change: int) -> int:
         id = self.plan(change)
         self.last("extended")["lacks_parent"] = True

@@ -46,6 +46,7 @@ def busy_day(story: Story) -> None:
     story.reject(rival, story.conflict(rival))
     story.reject(orphan, story.orphan(orphan))
     story.tell("read", child, {}, 200, state="merged", build=len(story.builds) - 2, merged_as=story.main)
+    story.reject(unbuildable := story.approve(), story.abort(unbuildable))
     arriving = story.approve()
     story.files = story.files | story.edits[arriving]
     pushed = story.commit(story.files, story.main, story.commits[arriving])
@@ -415,8 +416,32 @@ def lands_while_paused(story):
     story.merge(story.approve())
 
 
+@caught_by("paused")
+def takes_the_end_of_a_deadly_change_for_the_end_of_an_admins_pause(story):
+    story.record("paused", reason="freeze")
+    story.record("paused", reason="deadly", change=(deadly := story.approve()))
+    story.record("withdrawn", change=deadly, note="")
+    story.merge(story.approve())
+
+
+@caught_by("unbuildable")
+def fails_a_change_for_two_lost_builds(story):
+    story.reject(change := story.approve(), story.abort(change, tries=2))
+
+
+@caught_by("unbuildable")
+def fails_a_change_on_a_machine_that_passes_nothing(story):
+    story.reject(change := story.approve(), story.abort(change, control=False))
+
+
 @caught_by("workers")
 def lands_with_too_few_workers(story):
+    story.record("pause_changed", reason="in any words", kind="too_few_workers")
+    story.merge(story.approve())
+
+
+@caught_by("workers")
+def lands_with_too_few_workers_under_format_1(story):
     story.record("pause_changed", reason="too few workers: 1 live, 2 needed")
     story.merge(story.approve())
 

@@ -15,6 +15,7 @@ class Recorder:
         self.results = defaultdict(list)
         self.symptoms = defaultdict(list)
         self.lost = {}
+        self.aborted = {}
         self.limit = UNLEARNT
         self.refused = set()
         self.quorum = asyncio.Event()
@@ -44,6 +45,10 @@ class Recorder:
     def build_lost(self, build, why, machine):
         assert build in self.started and build not in self.lost
         self.lost[build] = (why, machine)
+
+    def build_aborted(self, build, why, machine):
+        self.build_lost(build, why, None)
+        self.aborted[build] = machine
 
     def hang_limit(self, shard):
         return self.limit

@@ -43,7 +43,12 @@ LISTED = {
         ("a failure under a failing main blames nobody", "build.started_index >= state.blame_from", "True"),
         ("a timeout must repeat", "len(hung_on) > 1", "hung_on"),
         ("a timeout must repeat elsewhere", "len(set(hung_on)) >= min(2, machines)", "True"),
-        ("blame needs a green main", 'state.health == "green"', "True"),
+        ("blame needs a green main", 'state.health != "green"', "False"),
+        (
+            "unbuildable needs a try after its machines passed",
+            "losses.is_confirmed(state, build, machines)",
+            "True",
+        ),
         ("blame needs a pass that started later", "state.control_index >= build.started_index", "True"),
         ("blame needs a pass that ended later", "state.last_pass_index > build.ended_index", "True"),
     ],
@@ -99,7 +104,12 @@ LISTED = {
         ("a pass of some shards clears nothing", " and not build.only", ""),
         ("a new main is untested", "state.blame_from = False, 0", "state.blame_from = True, 0"),
     ],
+    "core/losses.py": [
+        ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
+        ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
+    ],
     "core/ledger.py": [
+        ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
         ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
     ],

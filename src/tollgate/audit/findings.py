@@ -30,6 +30,7 @@ CHECKS = {
     "prefix": 3,
     "conflict": 3,
     "parent": 3,
+    "unbuildable": 3,
     "void": 4,
     "shards": 4,
     "ran": 4,

@@ -30,6 +30,8 @@ class Candidate:
     tree: str | None = None
     broken: str | None = None
     voided: bool = False
+    # The endings of its chain builds that could not be checked out, or that destroyed their own run.
+    aborts: list[Event] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -92,8 +94,12 @@ class History:
         self.era = Era()
         self.epoch = 0
         self.configured: Event | None = None
+        # An admin's pause, and the change whose builds take machines down. Bare main is change 0.
         self.paused: Event | None = None
+        self.paused_over: int | None = None
         self.short_of_workers = False
+        # By machine: the index of the latest start of a shard that passed there.
+        self.passed_on: dict[str, int] = {}
         # Each time that main was found moved: the record's index, and the commits before and after.
         self.outside_moves: list[tuple[int, str | None, str]] = []
         self.restores: list[Event] = []
@@ -128,6 +134,7 @@ class History:
     def _on_main_moved(self, event: Event) -> None:
         self.outside_moves.append((event["index"], self.main, event["commit"]))
         self._see_main(event["commit"])
+        self.paused_over = self.paused_over or None
         self._begin_era(event["root"], event["tree"])
 
     def _on_restored(self, event: Event) -> None:
@@ -186,10 +193,17 @@ class History:
     def _on_shard_ended(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and build.state == "running":
             build.results.append(event)
+            if build.started and event["result"]["outcome"] == "passed":
+                for seat in build.started["seats"]:
+                    if seat["worker"] == event["result"]["worker"]:
+                        latest = max(self.passed_on.get(seat["machine"], 0), build.started["index"])
+                        self.passed_on[seat["machine"]] = latest
 
     def _on_build_ended(self, event: Event) -> None:
         if build := self.builds.get(event["build"]):
             build.endings.append(event)
+            if event.get("aborted_on") and build.candidate and build.planned["kind"] == "chain":
+                build.candidate.aborts.append(event)
 
     def _on_landing_intended(self, event: Event) -> None:
         self.intents[event["landing"]["id"]] = event["landing"]
@@ -212,13 +226,18 @@ class History:
         self._see_main(event["commits"][-1])
 
     def _on_paused(self, event: Event) -> None:
-        self.paused = event
+        if event.get("change") is None:
+            self.paused = event
+        else:
+            self.paused_over = event["change"]
 
     def _on_resumed(self, event: Event) -> None:
-        self.paused = None
+        self.paused = self.paused_over = None
 
     def _on_pause_changed(self, event: Event) -> None:
-        self.short_of_workers = (event["reason"] or "").startswith("too few workers")
+        # A record of format 1 has only the sentence.
+        of_format_1 = not event.get("kind") and (event["reason"] or "").startswith("too few workers")
+        self.short_of_workers = event.get("kind") == "too_few_workers" or of_format_1
 
     def _see_main(self, commit: str) -> None:
         self.main, self.first_main = commit, self.first_main or commit
@@ -233,5 +252,5 @@ class History:
         change = self.changes.setdefault(id, Change(id))
         change.state, change.ending, change.build, change.merged_as = state, event, build, merged_as
         self.queue.pop(id, None)
-        if self.paused and self.paused.get("change") == id:
-            self.paused = None
+        if self.paused_over == id:
+            self.paused_over = None

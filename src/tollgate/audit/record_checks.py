@@ -9,6 +9,7 @@ from tollgate.audit.history import Build, History
 from tollgate.errors import TollgateError
 
 TRIMMED = "the record's start was trimmed"
+LEAST_ABORTS = 3
 
 
 def replay(events: Sequence[Event], findings: Findings) -> History:
@@ -127,6 +128,9 @@ class _Checker:
         if history.main:
             self._require("same-base", landing["base"] == history.main, f"{name} is not on top of main")
         urgent = all(id not in history.changes or history.changes[id].urgent for id in ids)
+        self._require(
+            "paused", history.paused_over is None, f"{name} began while builds were taking machines down"
+        )
         self._require("paused", urgent or not history.paused, f"{name} began while an admin's pause held")
 
     def _landing(self, event: Event) -> None:
@@ -164,12 +168,27 @@ class _Checker:
             self._require("prefix", event["main"] == history.main, f"{what} while main was another commit")
         if not (build := self._build(event["build"])) or not build.candidate:
             return
-        cause = build.candidate.broken or any(r["outcome"] != "passed" for r in self._own_results(build))
+        aborted = bool(build.endings) and build.endings[0] in build.candidate.aborts
+        if aborted:
+            self._unbuildable(build.candidate.aborts, what)
+        cause = (
+            aborted
+            or build.candidate.broken
+            or any(r["outcome"] != "passed" for r in self._own_results(build))
+        )
         failed = build.state == "failed" and build.planned["kind"] == "chain" and cause
         self._require("failed", failed, f"{what}, which is no chain build with a failure of its own")
         self._exact("prefix", build, [id], what)
         if build.candidate.broken == "parent":
             self._lost_parent(id, what)
+
+    def _unbuildable(self, aborts: list[Event], what: str) -> None:
+        passed_on = self._history.passed_on
+        proven = any(passed_on.get(abort["aborted_on"], 0) > abort["index"] for abort in aborts)
+        shown = len(aborts) >= LEAST_ABORTS and proven
+        self._require(
+            "unbuildable", shown, f"{what} as unbuildable, without retries on a machine that runs other trees"
+        )
 
     def _lost_parent(self, id: int, what: str) -> None:
         changes = self._history.changes

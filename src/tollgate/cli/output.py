@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 import click
 import msgspec
 
+from tollgate import reasons
+
 # C0 and C1 controls but tab and newline, and the marks that reorder text.
 CONTROLS = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
 COLOURS = re.compile(r"\x1b\[[0-9;]*m")
@@ -43,11 +45,7 @@ def print_table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
 
 
 def duration(seconds: float | None) -> str | None:
-    if seconds is None:
-        return None
-    if seconds < 100:
-        return f"{max(seconds, 0):.0f}s"
-    return f"{seconds / 60:.0f}m" if seconds < 6000 else f"{seconds / 3600:.1f}h"
+    return None if seconds is None else reasons.duration(seconds)
 
 
 @contextlib.contextmanager

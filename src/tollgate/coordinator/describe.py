@@ -89,6 +89,9 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
             test = f", at {result.test}" if result.test else ""
             summary = f"Build {build.id} of main alone {what} in job {job}, shard {result.shard}{test}"
             return MainFailure(build=build.id, job=job, shard=result.shard, test=result.test, summary=summary)
+        if build.aborted_on:
+            summary = f"Build {build.id} of main alone could not be run: {build.note}"
+            return MainFailure(build=build.id, job="", shard=0, test=None, summary=summary)
     return None
 
 

@@ -86,6 +86,10 @@ class _PoolReports:
         self._engine.stir()
         self._gate.build_lost(self._engine.now(), build, why, machine)
 
+    def build_aborted(self, build: int, why: str, machine: str) -> None:
+        self._engine.stir()
+        self._gate.build_aborted(self._engine.now(), build, why, machine)
+
     def hang_limit(self, shard: int) -> HangLimit:
         return self._gate.hang_limit(shard)
 
@@ -191,6 +195,7 @@ class Leader:
             "main_red": state.health == "red",
             "queued": len(state.queue),
             "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
+            "stalled": bool(self._stall()),
             "window": engine.gate.policy.window,
             "live_builds": len(state.live_builds),
             "workers_live": self.pool.live,
@@ -199,6 +204,9 @@ class Leader:
             "merges": self._assembler.merges,
             "slowest_step_seconds": engine.slowest_step_seconds,
         }
+
+    def _stall(self) -> str | None:
+        return self.engine.gate.stall(self.engine.now(), self.engine.trouble or self._assembler.trouble)
 
     def _notices(self) -> list[str]:
         notices = [self._host_problem, self._assembler.trouble, *(self.bridge.notices if self.bridge else ())]

@@ -5,9 +5,10 @@ from typing import assert_never
 
 import msgspec
 
+from tollgate.core import losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
-from tollgate.core.model import Build, Candidate, Change, ChangeState
+from tollgate.core.model import Build, Candidate, Change, ChangeState, ShardResult
 from tollgate.core.state import State
 
 REMEMBERED_TIMEOUTS = 100
@@ -17,9 +18,7 @@ def apply(state: State, record: r.Record) -> None:
     state.index += 1
     match record:
         case r.ShardEnded():
-            state.builds[record.build].results.append(result := record.result)
-            if result.outcome == "passed" and result.silence is not None:
-                state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
+            _end_shard(state, state.builds[record.build], record.result)
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
         case r.Extended():
@@ -77,6 +76,7 @@ def apply(state: State, record: r.Record) -> None:
             state.outside_push = (record.commit, record.at) if from_outside else None
             state.recovered_landing = None
             state.main = record.commit
+            _end_pause_over(state, r.MAIN)
             _new_root(state, record.root, record.tree, f"main was moved to {record.commit[:12]} from outside")
             for id, covers in record.covers.items():
                 _uncover(state, change := state.changes[id])
@@ -97,9 +97,10 @@ def apply(state: State, record: r.Record) -> None:
             state.next_change = max(state.next_change, record.next_change)
             state.next_build = max(state.next_build, record.next_build)
         case r.Paused():
-            state.paused, state.paused_over, state.paused_by = record.reason, record.change, record.by
+            _pause(state, record)
         case r.Resumed():
-            state.paused = state.paused_over = None
+            state.paused = state.paused_over = state.paused_anyway = None
+            state.resumed_index = state.index
         case r.PauseChanged():
             state.paused_at = state.paused_at if state.shown_pause else record.at
             state.shown_pause = record.reason
@@ -175,6 +176,8 @@ def _void(state: State, tops: Iterable[int], why: str) -> None:
 
 def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change:
     change = state.changes[id]
+    if state.queue[0] == id:
+        state.progress_at = at
     del state.queue[state.position(change)]
     change.state, change.ended_at = ending, at
     _uncover(state, change)
@@ -184,9 +187,24 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
         state.trend.add_verdict(change, at)
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
-    if state.paused_over == id:
-        state.paused = state.paused_over = None
+    _end_pause_over(state, id)
     return change
+
+
+def _pause(state: State, record: r.Paused) -> None:
+    """An admin's pause and one over deadly builds each hold until their own end."""
+    if record.change is None and state.paused_over is not None:
+        state.paused_anyway = (record.reason, record.by)
+        return
+    if record.change is not None and state.paused is not None and state.paused_over is None:
+        state.paused_anyway = (state.paused, state.paused_by)
+    state.paused, state.paused_over, state.paused_by = record.reason, record.change, record.by
+
+
+def _end_pause_over(state: State, change: int) -> None:
+    if state.paused_over == change:
+        state.paused, state.paused_by = state.paused_anyway or (None, "")
+        state.paused_over = state.paused_anyway = None
 
 
 def _meet_needs(state: State, merged: set[int]) -> None:
@@ -271,11 +289,24 @@ def _count_attempt(state: State, build: Build) -> None:
         build.attempt = state.attempts[tree] = state.attempts.get(tree, 0) + 1
 
 
+def _end_shard(state: State, build: Build, result: ShardResult) -> None:
+    build.results.append(result)
+    if result.outcome == "passed":
+        if result.silence is not None:
+            state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
+        if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
+            state.proven_at[machine] = max(state.proven_at[machine], build.started_index)
+
+
 def _end_build(state: State, record: r.BuildEnded) -> None:
     build = state.builds[record.build]
     build.state, build.reason, build.note = record.state, record.reason, record.note
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     state.live_builds.discard(build.id)
+    if record.aborted_on:
+        earlier = losses.aborts(state, state.candidates[build.candidate], build.kind)
+        build.aborted_on, build.witnesses = record.aborted_on, len(losses.witnesses(state, earlier))
+        state.proven_at.setdefault(record.aborted_on, 0)
     state.trend.add_build(build, record.at)
     if build.state == "passed" and not build.only:
         state.control_index = max(state.control_index, build.started_index)
@@ -301,6 +332,9 @@ def _evict(state: State, record: r.Archived) -> None:
     trees = {state.root.tree, *(state.candidates[build.candidate].tree for build in state.builds.values())}
     for tree in state.attempts.keys() - trees:
         del state.attempts[tree]
+    if state.proven_at:
+        for machine in state.proven_at.keys() - {build.aborted_on for build in state.builds.values()}:
+            del state.proven_at[machine]
 
 
 def _trim_trunk(state: State) -> None:

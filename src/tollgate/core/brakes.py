@@ -1,6 +1,7 @@
-"""Every reason for merging to pause. But for an admin's, a new leader finds them out again."""
+"""Every reason for merging to pause. A new leader works out again all that are not in the state."""
 
 from tollgate.config import Config
+from tollgate.core.model import PauseKind
 from tollgate.core.state import State
 
 MAX_BACKOFF_SECONDS = 30.0
@@ -45,19 +46,24 @@ class Brakes:
 
     @property
     def reason(self) -> str | None:
+        return pause[1] if (pause := self.pause) else None
+
+    @property
+    def pause(self) -> tuple[PauseKind, str] | None:
+        """The most pressing of the pauses that hold, with its reason in words."""
         state = self._state
         if state.paused is not None:
-            return state.paused
+            return "admin" if state.paused_over is None else "deadly_builds", state.paused
         if self.origin_down:
-            return self.origin_down
+            return "origin", self.origin_down
         if not self.pool_counted:
-            return "the new leader is counting the workers"
+            return "counting_workers", "the new leader is counting the workers"
         if self.workers < self.min_workers:
-            return f"too few workers: {self.workers} live, {self.min_workers} needed"
+            return "too_few_workers", f"too few workers: {self.workers} live, {self.min_workers} needed"
         if self.refusal:
-            return f"the origin refused to take change {self._refused_head}: {self.refusal}"
+            return "push_refused", f"the origin refused to take change {self._refused_head}: {self.refusal}"
         if state.health == "red":
-            return "main itself fails its tests: promote a fix, or push one"
+            return "red_main", "main itself fails its tests: promote a fix, or push one"
         if self._config.repo.dry_run:
-            return "dry run: changes are built, and none is landed or failed"
+            return "dry_run", "dry run: changes are built, and none is landed or failed"
         return None

@@ -25,6 +25,8 @@ class Dispatch(Struct, frozen=True):
     only: tuple[int, ...] = ()
     # How many times the learnt limit for hangs it gets.
     patience: int = 1
+    # Machines that should each run one of its shards, if they are free.
+    prefer: tuple[str, ...] = ()
 
 
 class Release(Struct, frozen=True):

@@ -27,6 +27,14 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             ]
             if because_of:
                 facts.append(f"The other side of the conflict comes from {named_changes(because_of)}.")
+        elif change.reason == "unbuildable":
+            because_of, said = (), ()
+            aborted = [each for each in state.chain_builds(candidate) if each.aborted_on]
+            machines = listed(sorted({each.aborted_on or "" for each in aborted}))
+            facts = [
+                f"Build {build.id} could not be run: {build.note}",
+                f"So it went with {len(aborted)} builds of this tree on {machines}, where others pass.",
+            ]
         else:
             # A partner that never landed was not in the deciding build, so the policy's guess was wrong.
             if any(id in state.changes and state.changes[id].state != "merged" for id in because_of):

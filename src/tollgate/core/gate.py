@@ -4,26 +4,25 @@ Tell it what happened through the methods below, then call `step`. Store the ste
 acting on its effects or answering anyone. If they can't be stored, throw the gate away.
 """
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 
 from tollgate.config import Config
-from tollgate.core import main_health, rules
+from tollgate.core import losses, main_health, rules, stalls
 from tollgate.core import records as r
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Effect
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import MAX_SYMPTOMS, Build, Candidate, Seat, ShardResult, Symptom
+from tollgate.core.model import MAX_SYMPTOMS, Build, Seat, ShardResult, Symptom
 from tollgate.core.planner import Planner
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
 from tollgate.policy.base import MakePolicy
 
 RECORDS_BETWEEN_MEMORIES = 500
-# So many deaths under one candidate's builds are no accident.
-DEADLY_LOSSES = 5
 # The last builds of bare main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
 # After these the policy is made anew.
@@ -37,6 +36,11 @@ class Ready(Struct):
     wake_at: float | None
     # What the policy raised, for the log. It has been made anew.
     policy_error: Exception | None = None
+
+
+class _PolicyRaised(Exception):
+    def __init__(self, error: Exception) -> None:
+        self.error = error
 
 
 class Gate:
@@ -62,6 +66,7 @@ class Gate:
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)
+        self._policy_error: Exception | None = None
         self._main_is_fresh = False
         self._archived: r.Archived | None = None
         # The changes that were explained since the last batch was chosen for the archive.
@@ -227,29 +232,31 @@ class Gate:
             self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
 
     def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:
+        """`machine` is set if it went away under the build."""
         state, build = self.state, self.state.builds.get(build_id)
         if build is None or not build.live:
             return
-        self._at(now).end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
-        candidate = state.candidates[build.candidate]
-        if machine and build.kind == "chain" and state.paused is None and candidate.parent is not None:
-            deaths = self._deaths(candidate.id)
-            if len(deaths) % DEADLY_LOSSES == 0 and len(set(deaths)) >= min(3, self.brakes.machines):
-                change = self._first_deadly(candidate).change
-                reason = f"the builds of change {change} keep taking workers down: withdraw it, or resume"
-                self._ledger.write(r.Paused(now, reason, change))
+        ledger, candidate = self._at(now), state.candidates[build.candidate]
+        ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
+        if not machine or build.kind == "scout" or candidate.void or state.paused_over is not None:
+            return
+        if pause := losses.deadly_pause(state, candidate, self.brakes.machines, now):
+            ledger.write(pause)
+            # Builds that have yet to start would take more machines down.
+            for other in state.live():
+                if pause.change == r.MAIN or pause.change in state.members(other):
+                    ledger.cancel(other, pause.reason)
 
-    def _first_deadly(self, candidate: Candidate) -> Candidate:
-        """The changes behind a deadly one die with it, and theirs may be the only builds that are retried."""
-        for ahead in list(self.state.lineage(candidate, self.state.root.depth))[1:]:
-            if len(self._deaths(ahead.id)) < 2 or self.state.passed(ahead):
-                break
-            candidate = ahead
-        return candidate
-
-    def _deaths(self, candidate_id: int) -> list[str]:
-        builds = self.state.builds_of(self.state.candidates[candidate_id])
-        return [build.lost_machine for build in builds if build.lost_machine]
+    def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:
+        """That machine could not check the tree out, or the job destroyed its own run there."""
+        build = self.state.builds.get(build_id)
+        if build is None or build.state != "running":
+            return
+        if losses.fails_as_unbuildable(self.state, build, machine, self.brakes.machines):
+            ending = r.BuildEnded(now, build_id, "failed", "unbuildable", why, aborted_on=machine)
+        else:
+            ending = r.BuildEnded(now, build_id, "lost", note=why, aborted_on=machine)
+        self._at(now).end(ending)
 
     # Deciding.
 
@@ -263,12 +270,14 @@ class Gate:
             brakes.forget_stale_refusal(now)
             try:
                 wakes += self._plan()
-            except Exception as raised:
-                error, self._policy_is_stale = raised, True
+            except _PolicyRaised as raised:
+                error, self._policy_is_stale = raised.error, True
                 wakes.append(now + 1)
             wakes += [ledger.dispatch_due(), brakes.retry_at if brakes.retry_at > now else None]
-        if brakes.reason != state.shown_pause:
-            ledger.write(r.PauseChanged(now, brakes.reason))
+        self._policy_error = error
+        kind, reason = brakes.pause or (None, None)
+        if reason != state.shown_pause:
+            ledger.write(r.PauseChanged(now, reason, kind))
         ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error)
         if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
             ready.wake_at = now
@@ -278,6 +287,7 @@ class Gate:
         """What the events since the last step gave, without planning. A step must still follow."""
         self._note_records()
         ledger = self._ledger
+        ledger.require_sound()
         records, effects = ledger.records, ledger.effects
         ledger.records, ledger.effects, self._noted = [], [], 0
         return records, effects
@@ -297,12 +307,14 @@ class Gate:
             main_health.end_search(planner)
             self._note_records()
             self._unobserved.clear()
-            self.policy = self._make_policy(self._config, state, self.policy.memory)
+            with self._in_policy():
+                self.policy = self._make_policy(self._config, state, self.policy.memory)
             self._policy_is_stale = False
         else:
-            for record in unobserved:
-                self.policy.observe(record)
-            self._remember()
+            with self._in_policy():
+                for record in unobserved:
+                    self.policy.observe(record)
+                self._remember()
         if self._archived:
             self._ledger.write(self._unrevised(self._archived))
             self._archived = None
@@ -312,9 +324,19 @@ class Gate:
         if state.health == "red":
             main_health.search_fix(planner)
             return [retest_at]
-        wake_at = self.policy.plan(planner)
+        with self._in_policy():
+            wake_at = self.policy.plan(planner)
         # The policy may have cancelled the build that was going to clear main.
         return [wake_at, main_health.watch_main(planner, self.brakes)]
+
+    @contextlib.contextmanager
+    def _in_policy(self) -> Iterator[None]:
+        """A policy may raise, and is then made anew. An error of the core that it called ends the term."""
+        try:
+            yield
+        except Exception as error:
+            self._ledger.require_sound()
+            raise _PolicyRaised(error) from error
 
     def _remember(self) -> None:
         index, window = self._remembered
@@ -323,6 +345,12 @@ class Gate:
         if window != self.policy.window or overdue or self._archived:
             self._ledger.write(r.Learned(self._ledger.now, self._config.queue.policy, self.policy.memory))
             self._remembered = (self.state.index, self.policy.window)
+
+    def stall(self, now: float, trouble: str | None = None) -> str | None:
+        """Why the front of the queue has not moved for a few run times, if it has not."""
+        if self._policy_error:
+            trouble = f"the policy keeps raising {self._policy_error!r}: see the leader's log"
+        return stalls.stall(self.state, self.brakes, now, trouble)
 
     # Housekeeping.
 

@@ -1,19 +1,28 @@
 """The only way to change the state: write a record. It also gathers the effects that follow from one."""
 
+import functools
 import heapq
+from collections.abc import Callable
+from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
+from tollgate.core import losses
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, Effect, Release
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
 from tollgate.core.model import Build, Reason
-from tollgate.core.rules import hung_machine
+from tollgate.core.rules import Refused, hung_machine
 from tollgate.core.state import State
+from tollgate.errors import TollgateError
 
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3
 MAX_RETRY_SECONDS = 30.0
 AVOIDED_MACHINES = 2
+
+
+class BrokenInvariant(Exception):
+    """The core raised, so its state may differ from its record. The term must end."""
 
 
 class Ledger:
@@ -25,9 +34,23 @@ class Ledger:
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(build.unfinished for build in state.live())
         self._delayed: list[tuple[float, int]] = []
+        self._broken_by: Exception | None = None
+
+    def broken(self, error: Exception) -> BrokenInvariant:
+        """Nothing more is written or let out, even if whoever gets this exception swallows it."""
+        self._broken_by = self._broken_by or error
+        return BrokenInvariant(f"the gate's core raised {self._broken_by!r}")
+
+    def require_sound(self) -> None:
+        if self._broken_by:
+            raise self.broken(self._broken_by) from self._broken_by
 
     def write(self, record: r.Record) -> None:
-        apply(self.state, record)
+        self.require_sound()
+        try:
+            apply(self.state, record)
+        except Exception as error:
+            raise self.broken(error) from error
         self.records.append(record)
         match record:
             case r.Planned():
@@ -82,14 +105,54 @@ class Ledger:
     def _dispatch_now(self, build: Build) -> None:
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
-        machines = (other.lost_machine or hung_machine(other) for other in self.state.builds_of(candidate))
+        machines = (
+            other.lost_machine or other.aborted_on or hung_machine(other)
+            for other in self.state.builds_of(candidate)
+        )
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
-        workers, patience = len(build.shard_numbers), candidate.patience
+        patience, prefer = candidate.patience, tuple[str, ...]()
         if build.kind == "main":
             patience = min(PATIENCE_FACTOR ** (1 + self.state.main_failures), MOST_PATIENCE)
+            prefer = tuple(
+                machine for machine in losses.machines_to_prove(self.state) if machine not in avoid
+            )
         self.effects.append(
             Dispatch(
-                build.id, candidate.tree, workers, build.attempt, build.priority, avoid, build.only, patience
+                build.id,
+                candidate.tree,
+                len(build.shard_numbers),
+                build.attempt,
+                build.priority,
+                avoid,
+                build.only,
+                patience,
+                prefer,
             )
         )
+
+
+class _Writer(Protocol):
+    _ledger: Ledger
+
+
+Writer = TypeVar("Writer", bound=_Writer)
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+
+def fatal_errors(
+    verb: Callable[Concatenate[Writer, Arguments], Result],
+) -> Callable[Concatenate[Writer, Arguments], Result]:
+    """For a verb whose caller outlives its errors: all but a refusal end the term."""
+
+    @functools.wraps(verb)
+    def guarded(self: Writer, /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
+        try:
+            return verb(self, *args, **kwargs)
+        except (Refused, TollgateError):
+            raise
+        except Exception as error:
+            raise self._ledger.broken(error) from error
+
+    return guarded

@@ -17,7 +17,17 @@ from msgspec import Struct, field
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
-Reason = Literal["tests", "conflict", "parent", "timeout"]
+Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable"]
+PauseKind = Literal[
+    "admin",
+    "deadly_builds",
+    "origin",
+    "counting_workers",
+    "too_few_workers",
+    "push_refused",
+    "red_main",
+    "dry_run",
+]
 Outcome = Literal["passed", "failed", "timeout"]
 
 # The most symptoms that are kept of one shard.
@@ -162,6 +172,10 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     note: str = ""
     # The machine that went away under it.
     lost_machine: str | None = None
+    # The machine that could not check its tree out, or on which its job destroyed its own run.
+    aborted_on: str | None = None
+    # How many machines had by then aborted this tree and gone on to pass another.
+    witnesses: int = 0
 
     @property
     def live(self) -> bool:

@@ -8,7 +8,7 @@ from tollgate.core import rules
 from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
-from tollgate.core.ledger import Ledger
+from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
@@ -56,10 +56,12 @@ class Planner:
         """How many more whole builds would start without waiting for workers."""
         return self.free_workers // self.shards
 
+    @fatal_errors
     def failures(self, candidate: Candidate) -> list[Build]:
         """The failed builds that could reject the candidate's change, oldest first."""
         return rules.failures(self.state, candidate, self._brakes.machines)
 
+    @fatal_errors
     def extend(self, parent: Candidate, change: Change) -> Candidate:
         """`parent` plus `change`: the one that exists, or a new one. Nothing is merged until it is needed."""
         state = self.state
@@ -75,6 +77,7 @@ class Planner:
         if not (candidate.tree or candidate.broken):
             self._ledger.effects.append(Assemble(candidate.id))
 
+    @fatal_errors
     def start(
         self,
         candidate: Candidate,
@@ -117,10 +120,12 @@ class Planner:
             self.assemble(candidate)
         return build
 
+    @fatal_errors
     def cancel(self, build: Build, why: str) -> None:
         if build.live:
             self._ledger.cancel(build, why)
 
+    @fatal_errors
     def cancel_above(self, candidate: Candidate, why: str) -> None:
         """Cancels every chain build on top of `candidate`, but not its own."""
         for above in self.state.subtree(candidate):
@@ -128,6 +133,7 @@ class Planner:
                 for build in self.state.chain_builds(above):
                     self.cancel(build, why)
 
+    @fatal_errors
     def land(self, builds: Sequence[Build]) -> bool:
         """Begins to land these passes, each on top of the last. False: not now, so propose it again."""
         state, brakes = self.state, self._brakes
@@ -146,6 +152,7 @@ class Planner:
             self._ledger.effects.append(Push(landing))
         return bool(steps)
 
+    @fatal_errors
     def reject(self, build: Build) -> bool:
         """Fails the head of the queue by this build. False: not now, so propose it again."""
         state, brakes = self.state, self._brakes
@@ -166,6 +173,7 @@ class Planner:
         self._ledger.cancel_void()
         return True
 
+    @fatal_errors
     def explain(self, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:
         """Says why a change fails, before its verdict or after. The last word stays with it for good.
 

@@ -6,7 +6,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from tollgate.core.model import Approval, BuildKind, Landing, Reason, Seat, ShardResult, Symptom
+from tollgate.core.model import Approval, BuildKind, Landing, PauseKind, Reason, Seat, ShardResult, Symptom
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
 FORMAT = 1
@@ -173,6 +173,7 @@ class BuildEnded(Fact, frozen=True):
     reason: Reason | None = None
     note: str = ""
     lost_machine: str | None = None
+    aborted_on: str | None = None
 
 
 class LandingIntended(Fact, frozen=True):
@@ -190,8 +191,12 @@ class LandingCancelled(Fact, frozen=True):
     why: str
 
 
+# In place of a change's id: bare main.
+MAIN = 0
+
+
 class Paused(Fact, frozen=True):
-    """Merging stops until an admin resumes it, or until `change`, if one is named, ends."""
+    """Merging stops until an admin resumes it, or until a `change` that is named ends, or `MAIN` moves."""
 
     reason: str
     change: int | None = None
@@ -206,6 +211,7 @@ class PauseChanged(Fact, frozen=True):
     """What `status` gives as the reason for a pause, whatever its cause."""
 
     reason: str | None
+    kind: PauseKind | None = None
 
 
 class Drained(Fact, frozen=True):

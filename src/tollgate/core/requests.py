@@ -3,7 +3,7 @@
 import msgspec
 
 from tollgate.core import records as r
-from tollgate.core.ledger import Ledger
+from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Approval, Change
 from tollgate.errors import Conflict
 
@@ -20,6 +20,7 @@ class Requests:
         self._ledger.now = record.at
         self._ledger.write(record)
 
+    @fatal_errors
     def repeat(self, now: float, commit: str, key: str, by: str = "") -> Change | None:
         """The change that this approval repeats, if any. Archived keys are the caller's to look up."""
         state = self._state
@@ -46,11 +47,13 @@ class Requests:
             needs.update(id for id in self._state.holders.get(commit, ()) if changes[id].commit == commit)
         return tuple(sorted(id for id in needs if id not in changes or changes[id].state != "merged"))
 
+    @fatal_errors
     def approve(self, now: float, approval: Approval) -> Change:
         """`repeat` must have found nothing."""
         self._write(r.Approved(now, msgspec.structs.replace(approval, needs=self.needs(approval))))
         return self._state.changes[approval.id]
 
+    @fatal_errors
     def withdraw(self, now: float, change: Change, note: str = "withdrawn on request", by: str = "") -> None:
         if change.state == "withdrawn":
             return
@@ -63,6 +66,7 @@ class Requests:
         self._write(r.Withdrawn(now, change.id, note, by))
         self._ledger.cancel_void()
 
+    @fatal_errors
     def promote(self, now: float, change: Change, *, urgent: bool = False, by: str = "") -> None:
         _require_queued(change)
         if self._state.landing:
@@ -71,13 +75,16 @@ class Requests:
         self._write(r.Promoted(now, changes, urgent, by))
         self._ledger.cancel_void()
 
+    @fatal_errors
     def pause(self, now: float, reason: str, by: str = "") -> None:
         self._write(r.Paused(now, reason, by=by))
 
+    @fatal_errors
     def resume(self, now: float, by: str = "") -> None:
         if self._state.paused is not None:
             self._write(r.Resumed(now, by))
 
+    @fatal_errors
     def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:
         if drained != (machine in self._state.drained):
             self._write(r.Drained(now, machine, drained, by))

@@ -5,6 +5,7 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 
 from collections.abc import Sequence
 
+from tollgate.core import losses
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
 from tollgate.core.state import State
 
@@ -83,6 +84,7 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         for build in state.chain_builds(candidate)
         if build.state == "failed" and (candidate.broken or build.started_index >= state.blame_from)
         if not _was_only_slow(state, build)
+        if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
     hung_on = [machine for build in failed if (machine := hung_machine(build))]
     if len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines):
@@ -116,8 +118,13 @@ def main_is_cleared(state: State, candidate: Candidate, machines: int) -> bool:
     """Whether main and the test system are known to have worked when this candidate failed."""
     if candidate.broken:
         return True
+    if state.health != "green":
+        return False
+    failed = failures(state, candidate, machines)
+    if unbuildable := [build for build in failed if build.reason == "unbuildable"]:
+        return all(losses.is_confirmed(state, build, machines) for build in unbuildable)
     # An outage may strike as a build starts, or at any moment of its run.
-    return state.health == "green" and any(
+    return any(
         state.control_index >= build.started_index and state.last_pass_index > build.ended_index
-        for build in failures(state, candidate, machines)
+        for build in failed
     )

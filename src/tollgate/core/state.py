@@ -62,10 +62,18 @@ class State(Struct, kw_only=True):
     # The end of the last pass: it still worked then.
     last_pass_index: int = 0
 
+    # For each machine that aborted a build: the latest start of a shard that passed there.
+    proven_at: dict[str, int] = field(default_factory=dict)
+    # When the first change of the queue last ended.
+    progress_at: float = 0.0
+
     paused: str | None = None
     paused_by: str = ""
     # The change whose builds keep taking machines down, if that is why.
     paused_over: int | None = None
+    # The reason and the author of an admin's pause that holds meanwhile, and outlasts that one.
+    paused_anyway: tuple[str, str] | None = None
+    resumed_index: int = 0
     shown_pause: str | None = None
     # When merging last stopped, whatever the cause.
     paused_at: float = 0.0

@@ -21,7 +21,10 @@ class PoolListener(Protocol):
         """May be late or repeated. Report `build_started` first."""
 
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        """`machine` is set if a worker went away, and None if it reported an error of its own."""
+        """`machine` is set if a worker went away, and None if a cell or a server is at fault."""
+
+    def build_aborted(self, build: int, why: str, machine: str) -> None:
+        """That machine could not check the tree out, or the job destroyed its own run there."""
 
     def hang_limit(self, shard: int) -> HangLimit:
         """By the passes of that shard that were reported so far."""

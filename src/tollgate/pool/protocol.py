@@ -55,6 +55,8 @@ class Held(Message, frozen=True, kw_only=True):
     ending: Ending | None = None
     # Why the worker could not run it.
     error: str | None = None
+    # The tree or its job may be the cause of `error`. If not, a server was out of reach.
+    aborted: bool = False
 
 
 class Report(Message, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """Which workers exist, where they are attached, and which are free. No step but `summary` scans them."""
 
 from collections import OrderedDict
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -102,10 +102,13 @@ class Roster:
             machine.free[worker.name] = worker
         self._recount(machine)
 
-    def take(self, count: int, avoid: Set[str], *, strictly: bool = False) -> list[Worker] | None:
+    def take(
+        self, count: int, avoid: Set[str], *, strictly: bool = False, prefer: Sequence[str] = ()
+    ) -> list[Worker] | None:
         """`count` free workers on as few machines as may be, or none.
 
         It waits for machines outside `avoid`. Unless `strictly`, not if those could never hold the build.
+        Each machine in `prefer` gives one worker, if it has one free.
         """
         if self._free < count:
             return None
@@ -114,7 +117,10 @@ class Roster:
             avoided = []
         if self._free - sum(machine.counted_free for machine in avoided) < count:
             return None
-        taken: list[Worker] = []
+        wanted = (self._machines[name] for name in prefer if name in self._machines)
+        taken = [next(iter(machine.free.values())) for machine in wanted if machine.counted_free][:count]
+        for worker in taken:
+            self.mark(worker, busy=True)
         while needed := count - len(taken):
             machine = self._best_fit(needed, avoid) or self._best_fit(needed, set())
             if machine is None:

@@ -193,13 +193,17 @@ class Scheduler:
         """Copies of one tree go to different machines. A copy waits for one if the other seems to hang."""
         dispatch, count = request.dispatch, len(request.shards)
         doubtful = self._health.doubtful(self.roster.live_machines) if dispatch.attempt > 1 else ()
-        shunned = {*dispatch.avoid, *doubtful}
+        shunned = {*dispatch.avoid, *doubtful} - {*dispatch.prefer}
         copies = self._by_tree.get(dispatch.tree, ())
         used = {seat.machine for copy in copies for seat in copy.seats.values()}
-        if used and (workers := self.roster.take(count, shunned | used, strictly=True)):
+        if (
+            used
+            and not dispatch.prefer
+            and (workers := self.roster.take(count, shunned | used, strictly=True))
+        ):
             return workers
         hanging = {machine for copy in copies for machine in copy.silent_on}
-        return self.roster.take(count, shunned | hanging)
+        return self.roster.take(count, shunned | hanging, prefer=dispatch.prefer)
 
     def _index(self, placement: Placement, tree: str) -> None:
         if not placement.tree:
@@ -350,7 +354,13 @@ class Scheduler:
             self._listener.symptom_seen(placement.build, symptom)
         if held.error is not None:
             self._blame(placement, seat.machine, held.error)
-            self._lose(placement, f"worker {seat.worker}: {held.error}", None)
+            why = f"worker {seat.worker}: {held.error}"
+            if held.aborted:
+                placement.lost = True
+                self._unseen_until.pop(placement, None)
+                self._listener.build_aborted(placement.build, why, seat.machine)
+            else:
+                self._lose(placement, why, None)
         elif ending := held.ending:
             placement.ended.add(shard)
             if ending.outcome != "passed":

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Symptom
+from tollgate.errors import Unavailable
 from tollgate.pool.link import describe
 from tollgate.pool.protocol import Held, Limit, Order, Report, Start
 from tollgate.worker.history import History
@@ -122,7 +123,7 @@ class Node:
             if not self._stopped:
                 await asyncio.sleep(self._rest_seconds)
             self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
-            self._amend(error=describe(error)[:ERROR_CHARACTERS])
+            self._amend(error=describe(error)[:ERROR_CHARACTERS], aborted=not isinstance(error, Unavailable))
         finally:
             shard.log.close()
             if not shipment.done():

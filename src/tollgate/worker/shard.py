@@ -143,7 +143,7 @@ class Shard:
         except TimeoutError:
             if not deadline.expired():
                 raise
-            raise TollgateError(f"no checkout after {order.prepare_seconds:g} s") from None
+            raise FetchFailed(f"no checkout after {order.prepare_seconds:g} s") from None
         if tree != assignment.tree:
             raise TollgateError(f"the checkout holds tree {tree}, not {assignment.tree}")
         return runner

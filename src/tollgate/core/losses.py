@@ -1,0 +1,113 @@
+"""Lost builds blame nobody, but not for ever. These are the two ways in which retrying them ends.
+
+A build is *aborted* if its worker could not check the tree out, or the job destroyed its own run. A tree is
+unbuildable if several machines abort it, those machines then pass another tree, and it is aborted once more.
+A build is *deadly* if its machine went away under it. Enough of those pause the gate.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+from tollgate.core.model import Build, Candidate
+from tollgate.core.records import Paused
+from tollgate.core.state import State
+
+UNBUILDABLE_ABORTS = 3
+# Retries avoid the machine of the last try. So after this many, the pool has no other to offer.
+ABORTS_ON_ONE_MACHINE = 6
+# A machine that has passed nothing after so many builds of bare main is no witness.
+CONTROL_BUILDS = 3
+DEADLY_LOSSES = 5
+
+
+def aborts(state: State, candidate: Candidate, kind: str) -> list[Build]:
+    """The candidate's aborted builds of one kind, since the last that passed."""
+    found: list[Build] = []
+    for build in state.builds_of(candidate):
+        if build.kind == kind and build.state == "passed":
+            found.clear()
+        elif build.kind == kind and build.aborted_on:
+            found.append(build)
+    return found
+
+
+def _are_several(witnesses: int, tries: int, machines: int) -> bool:
+    return witnesses >= (1 if tries >= ABORTS_ON_ONE_MACHINE else max(1, min(2, machines)))
+
+
+def witnesses(state: State, aborted: Sequence[Build]) -> set[str]:
+    """The machines that aborted one of these builds, and have since started a shard that passed."""
+    return {
+        machine
+        for build in aborted
+        if (machine := build.aborted_on) and state.proven_at.get(machine, 0) > build.ended_index
+    }
+
+
+def _unproven(state: State, aborted: Sequence[Build]) -> set[str]:
+    """The machines that may yet become witnesses."""
+    controls = [
+        build.id
+        for build in state.builds_of(state.root)
+        if build.kind == "main" and build.state in ("passed", "failed", "lost")
+    ]
+    recent = (build for build in aborted if sum(id > build.id for id in controls) < CONTROL_BUILDS)
+    return {build.aborted_on for build in recent if build.aborted_on} - witnesses(state, aborted)
+
+
+def fails_as_unbuildable(state: State, build: Build, machine: str, machines: int) -> bool:
+    """Whether this build, aborted just now on `machine`, has failed and is not merely lost."""
+    earlier = aborts(state, state.candidates[build.candidate], build.kind)
+    found = {machine, *witnesses(state, earlier), *_unproven(state, earlier)}
+    tries = len(earlier) + 1
+    return tries >= UNBUILDABLE_ABORTS and _are_several(len(found), tries, machines)
+
+
+def is_confirmed(state: State, build: Build, machines: int) -> bool:
+    """Whether it was aborted after enough machines had become witnesses, so that no outage explains it."""
+    tries = len(aborts(state, state.candidates[build.candidate], "chain"))
+    return _are_several(build.witnesses, tries, machines)
+
+
+def stands(state: State, build: Build, machines: int) -> bool:
+    """Whether a failure as unbuildable counts: it is confirmed, or its machines are still being tried.
+
+    Otherwise the policy sees no failure and builds again, which confirms it or finds a better machine.
+    """
+    if is_confirmed(state, build, machines):
+        return True
+    aborted = aborts(state, state.candidates[build.candidate], "chain")
+    proven, unproven = len(witnesses(state, aborted)), len(_unproven(state, aborted))
+    enough = partial(_are_several, tries=len(aborted), machines=machines)
+    return enough(proven + unproven) and not enough(proven)
+
+
+def machines_to_prove(state: State) -> list[str]:
+    """Where a build of bare main should run, to tell whether the head is at fault or those machines are."""
+    head = state.child(state.root, state.queue[0]) if state.queue else None
+    return sorted(_unproven(state, aborts(state, head, "chain"))) if head else []
+
+
+def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) -> Paused | None:
+    """The pause that is due, if too many machines have gone away under the candidate's builds."""
+    deaths = _deaths(state, candidate)
+    if len(deaths) < DEADLY_LOSSES or len(set(deaths)) < min(3, machines):
+        return None
+    # The changes behind a deadly one die with it, and theirs may be the only builds that are retried.
+    while candidate is not state.root:
+        ahead = state.candidates[candidate.parent or 0]
+        passed = ahead is state.root or state.passed(ahead)
+        if passed or len(_deaths(state, ahead)) < 2:
+            break
+        candidate = ahead
+    if candidate is state.root:
+        return None
+    reason = f"the builds of change {candidate.change} keep taking workers down: withdraw it, or resume"
+    return Paused(now, reason, candidate.change)
+
+
+def _deaths(state: State, candidate: Candidate) -> list[str]:
+    builds = state.builds_of(candidate)
+    return [
+        each.lost_machine for each in builds if each.lost_machine and each.ended_index > state.resumed_index
+    ]

@@ -1,0 +1,89 @@
+"""Says when the front of the queue has not moved for a few run times, and why."""
+
+from tollgate.core import rules
+from tollgate.core.brakes import Brakes
+from tollgate.core.model import Build
+from tollgate.core.state import State
+from tollgate.reasons import duration
+
+STALLED_AFTER_RUNS = 3
+LEAST_STALL_SECONDS = 30.0
+# Until a build has passed, nothing is known of how long a run takes.
+ASSUMED_RUN_SECONDS = 1200.0
+# So many lost builds in a row are a stall, however little time they took.
+STALLED_AFTER_LOSSES = 5
+
+
+def seconds_without_progress(state: State, now: float) -> float:
+    """For how long the first change has been first."""
+    return max(0.0, now - max(state.progress_at, state.head.approved_at)) if state.head else 0.0
+
+
+def stall(state: State, brakes: Brakes, now: float, trouble: str | None = None) -> str | None:
+    """`trouble` is what keeps builds from being planned or prepared, if the caller knows of anything."""
+    if state.head is None:
+        return None
+    head = state.child(state.root, state.head.id)
+    builds = state.chain_builds(head) if head else []
+    if any(build.state == "failed" for build in builds) and not any(build.live for build in builds):
+        # Its verdict waits for these.
+        builds = [build for build in state.builds_of(state.root) if build.kind == "main"]
+    run, seconds = state.trend.run_seconds or ASSUMED_RUN_SECONDS, seconds_without_progress(state, now)
+    lost = _lost_in_a_row(builds)
+    if seconds < max(STALLED_AFTER_RUNS * run, LEAST_STALL_SECONDS) and not _keeps_losing(lost, builds, now):
+        return None
+    why = f"merging is paused: {brakes.reason}" if brakes.reason else trouble
+    why = why or _cause(state, builds, lost, now)
+    if why is None and head and rules.failures(state, head, brakes.machines):
+        why = "it has failed, and its verdict waits for a pass that shows that main is not at fault"
+    why = why or "it has no build"
+    return f"change {state.head.id} has been first in the queue for {duration(seconds)}: {why}"
+
+
+def _lost_in_a_row(builds: list[Build]) -> list[Build]:
+    lost: list[Build] = []
+    for build in builds:
+        if build.state == "lost":
+            lost.append(build)
+        elif build.state in ("passed", "failed"):
+            lost.clear()
+    return lost
+
+
+def _keeps_losing(lost: list[Build], builds: list[Build], now: float) -> bool:
+    """Not once a retry has lasted well beyond the tries that were lost."""
+    if len(lost) < STALLED_AFTER_LOSSES:
+        return False
+    longest = max((each.ended_at or 0) - (each.started_at or each.ended_at or 0) for each in lost)
+    ages = (now - each.started_at for each in builds if each.live and each.started_at is not None)
+    return all(age < 2 * longest + LEAST_STALL_SECONDS for age in ages)
+
+
+def _cause(state: State, builds: list[Build], lost: list[Build], now: float) -> str | None:
+    if state.landing:
+        return "the push to main has not ended"
+    whose = "builds of main alone" if builds and builds[0].kind == "main" else "of its builds"
+    losses = (
+        f"{len(lost)} {whose} in a row were lost. The last, build {lost[-1].id}: {lost[-1].note}"
+        if lost
+        else None
+    )
+    if _keeps_losing(lost, builds, now):
+        return losses
+    if build := next((each for each in builds if each.live), None):
+        return ". ".join(filter(None, [_describe_live(build, now), losses]))
+    if any(each.kind == "chain" and each.state == "passed" for each in builds):
+        return "it has passed, and has not been pushed"
+    return losses
+
+
+def _describe_live(build: Build, now: float) -> str:
+    name = f"build {build.id}" + (", of main alone," if build.kind == "main" else "")
+    if build.started_at is None:
+        return f"{name} waits for {'free workers' if build.attempt else 'its merge'}"
+    ended = {result.shard for result in build.results}
+    silent = {symptom.shard for symptom in build.symptoms if symptom.test is None} - ended
+    shard = min(silent or set(build.shard_numbers) - ended)
+    state = "has gone silent" if silent else "has not ended"
+    running = duration(now - build.started_at)
+    return f"{name} has run for {running}, and its shard {shard} on {build.seat(shard).machine} {state}"
