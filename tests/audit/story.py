@@ -134,7 +134,7 @@ class Story:
         return id
 
     def abort(self, change: int, tries: int = 3, *, control: bool = True) -> int:
-        """Returns the last of that many builds that could not be checked out. A `control` passes before it."""
+        """The last of that many builds that could not be checked out. A `control` passes before it."""
         candidate, files = self.builds[first := self.plan(change)]
         planned = {key: value for key, value in self.last("planned").items() if key not in ("index", "at")}
         self.record("assembled", candidate=candidate, tree=self.tree(files))
