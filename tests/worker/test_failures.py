@@ -1,5 +1,6 @@
 import os
 
+from tollgate.config import Job
 from tollgate.worker.failures import FailureWatch, first_junit_failure
 
 REPORT = """<testsuites><testsuite><testcase classname="a" name="fine"/>
@@ -7,16 +8,31 @@ REPORT = """<testsuites><testsuite><testcase classname="a" name="fine"/>
 <testcase classname="pkg.b" name="broken"><failure message="no"/></testcase></testsuite></testsuites>"""
 
 
+def watching(**job):
+    reported = []
+    return FailureWatch(Job(command="x", **job), reported.append), reported
+
+
 def test_a_line_is_matched_across_reads_and_without_its_colours():
-    watch = FailureWatch(r"^FAILED (?P<test>\S+)$")
-    assert watch.feed(b"ok\n\x1b[31mFAILED\x1b[0m tests/") is None
-    assert watch.feed(b"a.py\r\n")["test"] == "tests/a.py"
+    watch, _ = watching(failure_pattern=r"^FAILED (?P<test>\S+)$")
+    watch.feed(b"ok\n\x1b[31mFAILED\x1b[0m tests/")
+    assert not watch.failed
+    watch.feed(b"a.py\r\n")
+    assert (watch.failed, watch.first_test) == (True, "tests/a.py")
 
 
 def test_a_last_line_needs_no_newline():
-    watch = FailureWatch("^FAILED")
-    assert watch.feed(b"\xff\xfe\nFAILED") is None
-    assert watch.feed(b"")
+    watch, _ = watching(failure_pattern="^FAILED")
+    watch.feed(b"\xff\xfe\nFAILED")
+    assert not watch.failed
+    watch.feed(b"")
+    assert watch.failed
+
+
+def test_an_operators_pattern_reports_every_test_and_fails_nothing():
+    watch, reported = watching(test_pattern=r"^not ok \d+ - (?P<test>.+)")
+    watch.feed(b"not ok 1 - a b\nok 2 - c\n[3/3]\r\x1b[Knot ok 3 - d\n")
+    assert (reported, watch.first_test, watch.failed) == (["a b", "d"], "a b", False)
 
 
 def test_junit_names_the_first_failure_and_skips_what_it_cannot_read(tmp_path):

@@ -32,6 +32,7 @@ from tollgate.local.manifest import Shape
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
+from tollgate.worker.presets import PRESETS
 from tollgate.worker.sandbox import origin_secret
 
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
@@ -47,6 +48,11 @@ COUNT = click.IntRange(1, 50_000)
 )
 @branch_option
 @click.option("--job", help="The shell command that tests a checkout. Exit status 0 is a pass.")
+@click.option(
+    "--test-output",
+    type=click.Choice(list(PRESETS)),
+    help="The tool whose output names the job's failed tests, as they happen.",
+)
 @click.option("--workers", type=COUNT, help="Worker nodes.  [default: 4, or one build's worth if more]")
 @click.option("--shards", type=int, help="Workers that run the job side by side.  [default: 1]")
 @click.option("--coordinators", type=click.IntRange(1, 9), help="Coordinators.  [default: 1]")
@@ -78,6 +84,7 @@ def up(
     repo: str | None,
     branch: str | None,
     job: str | None,
+    test_output: str | None,
     shards: int | None,
     policy: str | None,
     config_file: Path | None,
@@ -100,7 +107,7 @@ def up(
         repo, job = str(folder / "origin.git"), STARTER_JOB if job is None else job
     overrides = {
         "repo": _given({"url": repo and resolve_repo(repo), "branch": branch}),
-        "jobs": _given({"command": job, "shards": shards}),
+        "jobs": _given({"command": job, "shards": shards, "test_output": test_output}),
         "queue": _given({"policy": policy}),
         "security": _given({"isolate_jobs": isolation}),
     }

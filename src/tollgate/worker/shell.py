@@ -48,19 +48,25 @@ class ShellRunner(Runner):
         self._running_flag.touch()
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
-        job = asyncio.create_task(self._run_job(log, stop))
+        watch = FailureWatch(self.assignment.job, self.report_failure)
+        job = asyncio.create_task(self._run_job(log, watch, stop))
         try:
-            verdict = await asyncio.shield(job)
+            passed = await asyncio.shield(job)
         finally:
             stop.set()
             while not job.done():
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.wait([job])
-        if not verdict.passed and not verdict.test and (reports := self.assignment.job.junit):
-            return Verdict(False, await asyncio.to_thread(first_junit_failure, self._checkout, reports))
-        return verdict
+        if passed:
+            return Verdict(True)
+        if watch.first_test or not (reports := self.assignment.job.junit):
+            return Verdict(False, watch.first_test)
+        return Verdict(
+            False, await asyncio.to_thread(first_junit_failure, self._checkout, reports, watch.preset)
+        )
 
-    async def _run_job(self, log: LogSink, stop: asyncio.Event) -> Verdict:
+    async def _run_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+        environment = self.sandbox.environment() | self._variables()
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         with contextlib.ExitStack() as pipe:
@@ -73,11 +79,11 @@ class ShellRunner(Runner):
                     self.sandbox.launcher(self._checkout, shared=[self.cache.git_dir]),
                     given.job.command,
                     self._checkout,
-                    self.sandbox.environment() | self._variables(),
+                    watch.preset.adapt(environment) if watch.preset else environment,
                     given.lease_seconds,
                     write_end,
                 )
-            reading = asyncio.create_task(self._read(output, log, stop))
+            reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             try:
                 await race(job.reassure(given.lease_seconds / BEATS_PER_LEASE), stop.wait())
@@ -86,26 +92,25 @@ class ShellRunner(Runner):
                     await asyncio.to_thread(kill_strays, self._checkout)
                 self._running_flag.unlink(missing_ok=True)
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
-            if reading.done() and (early := reading.result()):
-                return early
+            if reading.done():
+                reading.result()
         if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
-            return Verdict(ending == reaper.PASSED)
+            return ending == reaper.PASSED and not watch.failed
         raise TollgateError(CUT_SHORT[ending])
 
-    async def _read(self, output: asyncio.StreamReader, log: LogSink, stop: asyncio.Event) -> Verdict | None:
-        pattern = self.assignment.job.failure_pattern
-        watch, early = FailureWatch(pattern) if pattern else None, None
+    async def _read(
+        self, output: asyncio.StreamReader, log: LogSink, watch: FailureWatch, stop: asyncio.Event
+    ) -> None:
         while True:
             data = await output.read(READ_BYTES)
             log(data)
-            if watch and not early and (match := watch.feed(data)):
-                early = Verdict(False, match.groupdict().get("test"))
+            watch.feed(data)
+            if watch.failed:
                 stop.set()
             if not data:
                 break
             # A job that floods its output must not hold up the heartbeats.
             await asyncio.sleep(0)
-        return early
 
     def _variables(self) -> dict[str, str]:
         given = self.assignment

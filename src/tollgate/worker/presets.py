@@ -1,0 +1,124 @@
+"""The values of `test_output`: how each tool names a failed test in its output and in its JUnit reports.
+
+Both give one test the same name, so a name has only the parts that both hold.
+"""
+
+import os
+import re
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+
+class Preset(ABC):
+    """Reads the output of one job, a line at a time."""
+
+    @abstractmethod
+    def name_in_line(self, line: str) -> str | None: ...
+
+    @abstractmethod
+    def name_in_report(self, report: Path, classname: str, name: str) -> str: ...
+
+    def adapt(self, environment: dict[str, str]) -> dict[str, str]:
+        return environment
+
+
+class Pytest(Preset):
+    """`tests/test_sum.py::TestSum::test_adds[1-2]`"""
+
+    _PLUGIN_FOLDER = Path(__file__).with_name("pytest_plugin")
+    _PLUGIN_LINE = "[tollgate] FAILED "
+    _ID = r"(?P<test>[^\s:]+::[^\s\[]+(?:\[.*?\])?)"
+    _LINES = (
+        # With -v, then with -v and xdist, then in the closing summary, for a test or a file.
+        re.compile(rf"{_ID}(?: <- \S+)? (?:FAILED|ERROR)(?: |$)"),
+        re.compile(rf"\[gw\d+\](?: \[[^\]]*\]| [\d.]+\w+)? (?:FAILED|ERROR) {_ID}(?: <- \S+)? *$"),
+        re.compile(rf"(?:FAILED|ERROR) {_ID}(?: - |$)"),
+        re.compile(r"ERROR (?P<test>\S+\.py)(?: - |$)"),
+    )
+
+    def __init__(self) -> None:
+        self._has_plugin = False
+
+    def name_in_line(self, line: str) -> str | None:
+        if line.startswith(self._PLUGIN_LINE):
+            self._has_plugin = True
+            return line.removeprefix(self._PLUGIN_LINE)
+        # Pytest's own lines name a file from the current folder, and may be quoted from a test's output.
+        if self._has_plugin:
+            return None
+        return next((match["test"] for form in self._LINES if (match := form.match(line))), None)
+
+    def name_in_report(self, report: Path, classname: str, name: str) -> str:
+        # A file that could not be imported has no class name.
+        module, names = (classname.split("."), [name]) if classname else (name.split("."), [])
+        while len(module) > 1 and module[-1][:1].isupper():
+            names.insert(0, module.pop())
+        return "::".join(["/".join(module) + ".py", *names])
+
+    def adapt(self, environment: dict[str, str]) -> dict[str, str]:
+        path = os.pathsep.join(filter(None, [environment.get("PYTHONPATH"), str(self._PLUGIN_FOLDER)]))
+        # The plugin would take the job for a run inside a test.
+        kept = {name: value for name, value in environment.items() if name != "PYTEST_CURRENT_TEST"}
+        return kept | {"PYTHONPATH": path}
+
+
+class Bazel(Preset):
+    """`//pkg:sum_test`"""
+
+    _LABEL = r"(@{0,2}[^\s/]*//\S+)"
+    _LINE = re.compile(rf"(?:FAIL|FAILED|TIMEOUT): {_LABEL}|{_LABEL} +(?:\(.*cached\) )?(?:FAILED|TIMEOUT)\b")
+
+    def name_in_line(self, line: str) -> str | None:
+        return (match[1] or match[2]) if (match := self._LINE.match(line)) else None
+
+    def name_in_report(self, report: Path, classname: str, name: str) -> str:
+        # The report's folder names the target. So does the one test case that Bazel itself writes.
+        _, in_testlogs, folder = str(report.parent).rpartition("testlogs/")
+        target = re.sub(r"[/_](shard|run)_\d.*", "", folder if in_testlogs else name)
+        package, _, target = target.rpartition("/")
+        return f"//{package}:{target}" if in_testlogs or not classname else f"{classname}.{name}"
+
+
+class Go(Preset):
+    """`TestSum`, without its subtest, and without its package, which is printed only after its last test.
+
+    A package that fails with no failed test, as when it does not compile, is named itself.
+    """
+
+    _TEST = re.compile(r'--- FAIL: ([^\s/]+)|\{.*"Action":"fail".*"Test":"([^"/]+)')
+    _PACKAGE = re.compile(r'FAIL\t(\S+)|\{.*"Action":"fail","Package":"([^"]+)"')
+
+    def __init__(self) -> None:
+        self._test_failed = False
+
+    def name_in_line(self, line: str) -> str | None:
+        if match := self._TEST.match(line):
+            self._test_failed = True
+            return match[1] or match[2]
+        if match := self._PACKAGE.match(line):
+            explained, self._test_failed = self._test_failed, False
+            return None if explained else match[1] or match[2]
+        return None
+
+    def name_in_report(self, report: Path, classname: str, name: str) -> str:
+        return name.partition("/")[0]
+
+
+class Gradle(Preset):
+    """`SumTest > adds`: the outermost class without its package, which Gradle leaves out, and the test."""
+
+    _LINE = re.compile(r"(?:Gradle Test [^>]*> )*([^\s>].*?) > (.+) FAILED *$")
+    # The name of a parameterized test may hold the separator, in brackets.
+    _SEPARATOR = re.compile(r" > (?![^\[]*\])")
+
+    def name_in_line(self, line: str) -> str | None:
+        if match := self._LINE.match(line):
+            return self.name_in_report(Path(), match[1], match[2])
+        return None
+
+    def name_in_report(self, report: Path, classname: str, name: str) -> str:
+        outermost = re.sub(r"^(\w+\.)+|\$.*", "", classname)
+        return f"{outermost} > {self._SEPARATOR.split(name)[-1]}"
+
+
+PRESETS: dict[str, type[Preset]] = {"pytest": Pytest, "bazel": Bazel, "go": Go, "gradle": Gradle}

@@ -1,0 +1,143 @@
+"""Failed tests, from real pytest runs and from `outputs/`: what Go 1.26, Gradle 9.3 and Bazel 6.6 printed."""
+
+import asyncio
+import sys
+from pathlib import Path
+from typing import get_args, get_type_hints
+
+import pytest
+
+from tests.pool.rig import until
+from tests.worker.jobs import shell_runner
+from tollgate.config import Job
+from tollgate.worker.failures import FailureWatch, first_junit_failure
+from tollgate.worker.presets import PRESETS
+from tollgate.worker.runner import Verdict
+
+GO = {"TestSum", "TestTable", "TestPanics", "example.com/m/c"}
+BAZEL = {f"//pkg:{name}" for name in ("sum_test", "sharded", "slow", "retried", "unbuilt")}
+GRADLE = {"SumTest > deep", "SumTest > adds", "TableTest > row[0: a > b]"}
+SUITE = """
+import os, pathlib, pytest, time
+
+@pytest.fixture
+def broken(): raise OSError
+
+class TestSum:
+    @pytest.mark.parametrize("text", ["a - b::c"])
+    def test_adds(self, text): assert not print("FAILED tests/quoted.py::test_text") is None
+
+def test_set_up(broken): pass
+
+@pytest.mark.xfail
+def test_known(): assert False
+
+def test_waits():
+    while not pathlib.Path(os.environ["TOLLGATE_CHECKOUT"], "go").exists(): time.sleep(0.02)
+"""
+FAILED = ["tests/test_a.py::TestSum::test_adds[a - b::c]", "tests/test_a.py::test_set_up"]
+PYTEST = f"{sys.executable} -m pytest -p no:cacheprovider -p no:asyncio"
+
+
+def run_pytest(folder, command, suite=SUITE, test_output="pytest"):
+    runner = shell_runner(folder, command, test_output=test_output, junit="report.xml")
+    checkout, reported, output = runner.dir / "checkout", [], bytearray()
+    (checkout / "tests").mkdir(exist_ok=True)
+    (checkout / "pytest.ini").touch()
+    (checkout / "tests/test_a.py").write_text(suite)
+    runner.report_failure = reported.append
+    return asyncio.create_task(runner.run(output.extend)), checkout, reported, output
+
+
+def test_every_preset_can_be_configured():
+    assert set(get_args(get_args(get_type_hints(Job)["test_output"])[0])) == PRESETS.keys()
+
+
+@pytest.mark.parametrize(
+    ("output", "names"),
+    [
+        ("go", GO),
+        ("go-v", GO),
+        ("go-json", GO),
+        ("gradle", GRADLE),
+        ("bazel", BAZEL),
+        ("bazel-curses", BAZEL),
+    ],
+)
+def test_a_tools_output_names_exactly_its_failed_tests(output, names):
+    reported = []
+    watch = FailureWatch(Job(command="x", test_output=output.partition("-")[0]), reported.append)
+    watch.feed((Path(__file__).parent / f"outputs/{output}.txt").read_bytes())
+    assert set(reported) == names
+    assert (watch.first_test, watch.failed) == (reported[0], False)
+
+
+@pytest.mark.parametrize(
+    ("preset", "report", "classname", "name", "in_output"),
+    [
+        ("go", "report.xml", "example.com/m/a", "TestTable/two_words", "TestTable"),
+        ("gradle", "report.xml", "com.ex.SumTest$Inner", "deep", "SumTest > deep"),
+        ("gradle", "report.xml", "com.ex.TableTest", "row[0: a &gt; b]", "TableTest > row[0: a > b]"),
+        ("bazel", "report.xml", "", "pkg/sharded_shard_1/2", "//pkg:sharded"),
+        ("bazel", "testlogs/pkg/sharded/shard_1_of_2/test.xml", "com.ex.SumTest", "adds", "//pkg:sharded"),
+        ("pytest", "report.xml", "", "tests.test_a", "tests/test_a.py"),
+    ],
+)
+def test_a_report_names_a_test_as_the_output_does(tmp_path, preset, report, classname, name, in_output):
+    (tmp_path / report).parent.mkdir(parents=True, exist_ok=True)
+    (tmp_path / report).write_text(f'<testcase classname="{classname}" name="{name}"><failure/></testcase>')
+    assert first_junit_failure(tmp_path, "**/*.xml", PRESETS[preset]()) == in_output
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        *(
+            f"{PYTEST} {options}"
+            for options in ("", "-q", "-v", "-n 1", "-q -n 1", "-v -n 1", "-s --color=yes")
+        ),
+        f"cd tests && {PYTEST} -v",
+        # These lose the plugin.
+        f"PYTHONPATH=. {PYTEST} -v",
+        f"PYTHONPATH=. {PYTEST} -v -n 1",
+    ],
+    ids=lambda command: command.replace(PYTEST, "pytest"),
+)
+async def test_pytest_reports_each_failure_while_it_goes_on(tmp_path, command):
+    job, checkout, reported, output = run_pytest(tmp_path, command)
+    await until(lambda: len(reported) >= len(FAILED) or job.done())
+    assert (reported, job.done()) == (FAILED, False), output
+    (checkout / "go").touch()
+    assert await job == Verdict(False, FAILED[0])
+    assert b"1 failed" in output and b"1 passed" in output
+
+
+@pytest.mark.parametrize(
+    ("command", "preset"),
+    [(f"PYTHONPATH=. {PYTEST} -q --tb=no", "pytest"), (f"{PYTEST} --junitxml=report.xml", None)],
+    ids=["summary", "report"],
+)
+async def test_pytests_summary_and_its_report_give_the_same_name(tmp_path, command, preset):
+    job, *_ = run_pytest(tmp_path, f"touch go; {command}", test_output=preset)
+    assert await job == Verdict(False, FAILED[0])
+
+
+async def test_a_file_that_pytest_cannot_import_is_named(tmp_path):
+    job, *_ = run_pytest(tmp_path, PYTEST, "import nothing_like_this")
+    assert await job == Verdict(False, "tests/test_a.py")
+
+
+async def test_only_the_exit_status_decides(tmp_path):
+    job, _, reported, _ = run_pytest(tmp_path, f"touch go; {PYTEST} || true")
+    assert (await job, reported) == (Verdict(True), FAILED)
+
+
+async def test_the_preset_changes_neither_a_listing_nor_a_run_inside_a_test(tmp_path):
+    inner = (
+        f"import subprocess\ndef test_inner(): print(subprocess.getoutput('{PYTEST} -q --tb=no inner.py'))"
+    )
+    command = f"echo 'def test_no(): 1/0' > inner.py; {PYTEST} --collect-only -q; {PYTEST} -qs"
+    job, _, _, output = run_pytest(tmp_path, command, inner)
+    assert await job == Verdict(True)
+    assert output.startswith(b"tests/test_a.py::test_inner\n") and b"1 failed" in output
+    assert b"[tollgate]" not in output
