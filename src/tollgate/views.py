@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Reason
 from tollgate.core.trend import Period
 
+MOST_RETRIED = 1000
+
 Text = Annotated[str, Meta(max_length=1000)]
 Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
 # Only a suspect is ever `failing`.
@@ -24,6 +26,14 @@ class ApprovalRequest(Request, frozen=True):
     title: Text | None = None
     ref: Annotated[Ref, Meta(description="Where the commit came from. Only shown.")] | None = None
     after: Annotated[int, Meta(ge=1, lt=2**53, description="A change that must land first.")] | None = None
+
+
+class RetryRequest(Request, frozen=True):
+    changes: Annotated[
+        list[Annotated[int, Meta(ge=1, lt=2**53)]], Meta(min_length=1, max_length=MOST_RETRIED)
+    ]
+    key: Annotated[str, Meta(min_length=1, max_length=128, description="Makes the request safe to repeat.")]
+    alone: Annotated[bool, Meta(description="Leave out the changes that failed because these did.")] = False
 
 
 class PromoteRequest(Request, frozen=True):
@@ -131,6 +141,86 @@ class Story(Struct, kw_only=True):
 class ChangePage(Struct, kw_only=True):
     changes: list[ChangeView]
     total: int
+    # About how many old changes are left out, while this leader builds its index of the history.
+    unindexed: int = 0
+
+
+class Retried(Struct, kw_only=True):
+    # The new changes, parents first.
+    changes: list[ChangeView]
+    # Why any others of the stack were refused, in sentences.
+    skipped: list[str]
+
+
+class Flake(Struct, kw_only=True):
+    test: str
+    # It failed so often on good code, in the `runs` builds that ended since its first flake.
+    failures: int
+    runs: int
+    # How many of those were on a tree that also passed. In the others, all the changes went on to merge.
+    same_tree_passed: int
+    # The change under test when it first flaked. Null if it has flaked only on main alone.
+    since_change: int | None
+    first_build: int
+    last_build: int
+    first_at: float
+    last_at: float
+    # The builds that it failed or got cancelled, their worker time, and the delay to their changes.
+    wasted_runs: int
+    worker_seconds: float
+    wait_seconds: float
+
+
+class Flakes(Struct, kw_only=True):
+    # Worst first.
+    flakes: list[Flake]
+    unindexed: int
+
+
+class WorkerTime(Struct, kw_only=True):
+    total: float
+    # Builds that decided a change, and did not hang.
+    useful: float = 0.0
+    scouts: float = 0.0
+    # Other builds of changes: cancelled, lost, repeated or not needed.
+    discarded: float = 0.0
+    hung: float = 0.0
+    # Builds of main alone.
+    main: float = 0.0
+
+
+class Usage(Struct, kw_only=True):
+    # A project, or a day in UTC.
+    name: str
+    merged: int
+    failed: int
+    # From approval to verdict.
+    wait_p50_seconds: float | None
+    wait_p99_seconds: float | None
+    wait_max_seconds: float | None
+    worker_seconds: WorkerTime
+
+
+class Delay(Struct, kw_only=True):
+    cause: str
+    summary: str
+    # How many queued changes it has held up, for how long in all, and what share of their waiting that is.
+    changes: int
+    wait_seconds: float
+    share: float
+
+
+class Report(Struct, kw_only=True):
+    # Worst first.
+    slow_now: list[Delay]
+    since: float
+    total: Usage
+    # Latest first.
+    days: list[Usage]
+    # Most worker time first.
+    projects: list[Usage]
+    more_projects: int
+    unindexed: int
 
 
 class Workers(Struct, kw_only=True):

@@ -62,6 +62,37 @@ async def approve(
 
 
 @click.command()
+@click.argument("changes", metavar="ID...", type=click.IntRange(min=1), nargs=-1, required=True)
+@click.option("--alone", is_flag=True, help="Leave out the changes that failed because these did.")
+@click.option("--wait", is_flag=True, help="Wait for the verdicts. Exits 0 only if all merged.")
+@gate_command
+async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -> None:
+    """Approve the commits of ended changes again, as new changes at the back of the queue.
+
+    A stack goes in one go: name any change in it. Its failed parents come along, and so do the changes that
+    failed because it did.
+    """
+    async with gate.client(patience=120) as client:
+        reply = await client.call(
+            "POST", "/v1/retries", {"changes": changes, "key": uuid.uuid4().hex, "alone": alone}
+        )
+    made = reply["changes"]
+    for change in () if gate.as_json else made:
+        say(f"Approved {change['commit'][:12]} again as change {change['id']}: {change['title']}")
+    for refusal in reply["skipped"]:
+        say(refusal, err=True)
+    if wait:
+        made = [await _verdict(gate, change, math.inf) for change in made]
+    if gate.as_json:
+        print_json(made)
+    elif wait:
+        for change in made:
+            _print_change(gate, change)
+    if reply["skipped"] or (wait and any(change["state"] != "merged" for change in made)):
+        raise SystemExit(1)
+
+
+@click.command()
 @change_argument
 @gate_command
 async def withdraw(gate: Gate, change: int) -> None:

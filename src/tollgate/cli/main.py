@@ -20,8 +20,10 @@ SECTIONS = {
     "Merge changes": {
         "approve": ("changes", "Queue a commit for main."),
         "withdraw": ("changes", "Take an approval back."),
+        "retry": ("changes", "Approve ended changes again."),
         "status": ("queries", "Show the gate and its queue."),
         "show": ("queries", "Explain one change."),
+        "search": ("history", "Find changes in the queue and in all history."),
         "logs": ("logs", "Print the job output of a change."),
     },
     "Run the gate": {
@@ -31,6 +33,8 @@ SECTIONS = {
         "machines": ("admin", "List the worker machines."),
         "drain": ("admin", "Give a machine no new builds."),
         "undrain": ("admin", "Put a machine back in service."),
+        "flakes": ("history", "List the flaky tests, and what they cost."),
+        "report": ("history", "Show why the queue is slow, and where time goes."),
         "audit": ("audit", "Check the five promises against git."),
     },
     "Deploy": {

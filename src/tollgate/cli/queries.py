@@ -35,11 +35,11 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
         return
     click.echo()
     if ended:
-        print_table(["id", "verdict", "waited", "author", "title"], map(_ended_row, changes))
+        print_table(["id", "verdict", "waited", "author", "title"], map(ended_row, changes))
     else:
         print_table(["#", "id", "phase", "waited", "expected", "author", "title"], map(_queued_row, changes))
     if more := page["total"] - len(changes):
-        say(f"... and {more:,} more: see --limit and --author.")
+        say(f"... and {more:,} more: see --limit and --author, or `tollgate search`.")
 
 
 @click.command()
@@ -99,7 +99,7 @@ def _queued_row(change: Mapping[str, Any]) -> list[object]:
     return [change["position"], change["id"], phase, _waited(change), expected(change), *_names(change)]
 
 
-def _ended_row(change: Mapping[str, Any]) -> list[object]:
+def ended_row(change: Mapping[str, Any]) -> list[object]:
     verdict = ": ".join(filter(None, [change["state"], change["reason"]]))
     return [change["id"], verdict, _waited(change), *_names(change)]
 

@@ -1,6 +1,7 @@
 """What has ended leaves the state for rows in the store, so that start-up and memory ignore history."""
 
 import hashlib
+import math
 import zlib
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
@@ -14,6 +15,8 @@ from tollgate.core.records import FORMAT
 from tollgate.core.state import State
 from tollgate.errors import TollgateError
 from tollgate.store.interface import Store, Term
+
+KEPT_PATHS = 8
 
 
 class ChangeRow(Struct, frozen=True):
@@ -70,10 +73,15 @@ def _row(kind: str, id: int) -> str:
     return f"{kind}/{id:012}"
 
 
+def kept_paths(change: Change) -> tuple[str, ...]:
+    """An even sample, which is enough to tell its project."""
+    return change.paths[:: max(1, math.ceil(len(change.paths) / KEPT_PATHS))]
+
+
 def change_rows(state: State, change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
     rows[_row("change", change.id)] = pack(
-        ChangeRow(msgspec.structs.replace(change, paths=(), candidates=[]))
+        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), candidates=[]))
     )
     return rows
 
@@ -93,7 +101,7 @@ class Archive:
     async def changes(self, ids: Sequence[int]) -> list[Change]:
         """Those that exist, in the order asked."""
         found = {id: self._state.changes[id] for id in ids if id in self._state.changes}
-        rows = await self._get(_row("change", id) for id in ids if id not in found)
+        rows = await self.packed_changes(id for id in ids if id not in found)
         found |= {change.id: change for change in (unpack(row, ChangeRow).change for row in rows)}
         return [found[id] for id in ids if id in found]
 
@@ -105,11 +113,16 @@ class Archive:
     async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
         state = self._state
         found = {id: BuildRow.of(state, state.builds[id]) for id in ids if id in state.builds}
-        rows = await self._get(
-            _row(kind, id) for id in ids if id not in found for kind in ("decider", "build")
-        )
+        rows = await self.packed_builds(id for id in ids if id not in found)
         found |= {row.build.id: row for row in (unpack(row, BuildRow) for row in rows)}
         return [found[id] for id in ids if id in found]
+
+    async def packed_changes(self, ids: Iterable[int]) -> list[bytes]:
+        """The rows that the store has, for `unpack`."""
+        return await self._get(_row("change", id) for id in ids)
+
+    async def packed_builds(self, ids: Iterable[int]) -> list[bytes]:
+        return await self._get(_row(kind, id) for id in ids for kind in ("decider", "build"))
 
     async def events(self, after: int, limit: int) -> list[dict[str, Any]]:
         page = await self._store.read(after, limit)

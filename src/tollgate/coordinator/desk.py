@@ -8,8 +8,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from tollgate.config import Config
 from tollgate.coordinator.admission import Admission
 from tollgate.coordinator.archive import Archive, BuildRow
+from tollgate.coordinator.delays import slow_now
 from tollgate.coordinator.describe import describe_build, describe_change, main_failure, pause_reason
 from tollgate.coordinator.engine import Engine
+from tollgate.coordinator.history.search import Search
+from tollgate.coordinator.history.service import History
+from tollgate.coordinator.retry import Retry
 from tollgate.core.main_health import likely_fix
 from tollgate.core.model import Change
 from tollgate.core.requests import LandingUnderWay
@@ -24,6 +28,10 @@ from tollgate.views import (
     ChangePage,
     ChangeView,
     EventPage,
+    Flakes,
+    Report,
+    Retried,
+    RetryRequest,
     Status,
     Story,
     Trends,
@@ -33,8 +41,6 @@ from tollgate.views import (
 CONFIRM_SECONDS = 5.0
 # A withdrawal or a promotion waits this long for a push under way, and is then refused.
 LANDING_SECONDS = 5.0
-# The list of ended changes reaches back this many approvals.
-RECENT_CHANGES = 2000
 STORY_BUILDS = 100
 # For what the gate does of its own accord.
 THE_GATE = Caller("", "admin")
@@ -49,6 +55,7 @@ class Desk:
         archive: Archive,
         admission: Admission,
         pool: Pool,
+        history: History,
         *,
         may_answer: asyncio.Event,
         outcome_known: asyncio.Event,
@@ -61,6 +68,7 @@ class Desk:
             admission,
             pool,
         )
+        self._history = history
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
         self._may_answer, self._outcome_known, self._notices = may_answer, outcome_known, notices
         # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
@@ -128,6 +136,12 @@ class Desk:
         async with self._confirmed():
             change, created = await self._admission.submit(request, by.name, pull)
             return self._view(change), created
+
+    async def retry(self, request: RetryRequest, by: Caller) -> Retried:
+        retry = Retry(request, self._state, self._archive, self._history)
+        async with self._confirmed():
+            await retry.choose()
+            return await retry.approve(lambda approval: self.approve(approval, by))
 
     async def change(self, id: int) -> ChangeView:
         if id not in self._state.changes and id < self._state.next_change:
@@ -205,24 +219,42 @@ class Desk:
         )
 
     async def changes(
-        self, author: str | None = None, offset: int = 0, limit: int = 100, ended: bool = False
+        self,
+        author: str | None = None,
+        offset: int = 0,
+        limit: int = 100,
+        ended: bool | None = False,
+        query: str = "",
     ) -> ChangePage:
+        """With `ended` as None, the queued ones come first and the ended ones follow."""
         async with self._confirmed():
-            state = self._state
-            if ended:
-                found = await self._recently_ended(RECENT_CHANGES if author else offset + limit)
-            else:
-                found = [state.changes[id] for id in state.queue]
-            if author:
-                found = [change for change in found if author.casefold() in change.author.casefold()]
-            return ChangePage(changes=list(map(self._view, found[offset : offset + limit])), total=len(found))
+            search, state = Search.parse(query, author or ""), self._state
+            queued = [] if ended else [state.changes[id] for id in state.queue]
+            if search.narrows:
+                queued = list(filter(search.matches, queued))
+            page = ChangePage(
+                changes=list(map(self._view, queued[offset : offset + limit])), total=len(queued)
+            )
+            if ended is not False:
+                skipped, room = max(0, offset - len(queued)), limit - len(page.changes)
+                ids, total, page.unindexed = await self._history.search(search, skipped, room)
+                # One may have ended since it was listed as queued.
+                listed = {view.id for view in page.changes}
+                page.changes += map(
+                    self._view, await self._archive.changes([id for id in ids if id not in listed])
+                )
+                page.total += total
+            return page
 
-    async def _recently_ended(self, count: int) -> list[Change]:
-        queued, newest = set(self._state.queue), self._state.next_change - 1
-        ids = [
-            id for id in range(newest, max(0, newest - len(queued) - RECENT_CHANGES), -1) if id not in queued
-        ]
-        return await self._archive.changes(ids[:count])
+    async def flakes(self, limit: int) -> Flakes:
+        async with self._confirmed():
+            return await self._history.flakes(limit)
+
+    async def report(self, days: int, limit: int) -> Report:
+        async with self._confirmed():
+            now = self._engine.now()
+            delays = slow_now(self._gate, pause_reason(self._config, self._gate), now)
+            return await self._history.report(now, days, limit, delays)
 
     async def story(self, id: int) -> Story:
         async with self._confirmed():

@@ -6,6 +6,7 @@ import time
 
 import structlog
 
+from tollgate.coordinator.history.indexer import follow_as_standby
 from tollgate.coordinator.leader import Leader, Premises
 from tollgate.coordinator.reach import Stranded, make_way
 from tollgate.coordinator.snapshots import load_state
@@ -38,7 +39,8 @@ class Election:
 
     async def run(self) -> None:
         while True:
-            await self._lead(await race(self._win(), self._keep_mirror_warm()))
+            indexing = follow_as_standby(self._premises.config, self._premises.folder, self._store)
+            await self._lead(await race(self._win(), self._keep_mirror_warm(), indexing))
 
     def _announce(self, leader: Leader | None, other: Term | None) -> None:
         if (leader, other) != (self.leader, self.other):

@@ -19,6 +19,8 @@ from tollgate.coordinator.archive import Archive
 from tollgate.coordinator.assembler import Assembler
 from tollgate.coordinator.desk import Desk
 from tollgate.coordinator.engine import Clock, Engine
+from tollgate.coordinator.history.indexer import Indexer
+from tollgate.coordinator.history.service import History
 from tollgate.coordinator.lander import Lander
 from tollgate.coordinator.metrics import Metrics
 from tollgate.coordinator.snapshots import Snapshots
@@ -118,6 +120,7 @@ class Leader:
             engine, archive, mirror, origin, self._assembler, self._takeover.pins, self._lander
         )
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
+        self._indexer = Indexer(config, premises.folder, store, state)
         self._metrics = premises.metrics
         self._host_problem: str | None = None
         self.desk = Desk(
@@ -127,6 +130,7 @@ class Leader:
             archive,
             self._admission,
             self.pool,
+            History(self._indexer),
             may_answer=self._takeover.may_answer,
             outcome_known=self._lander.outcome_known,
             notices=self._notices,
@@ -144,6 +148,7 @@ class Leader:
             self._assembler.keep_merging(),
             self._assembler.keep_dispatching(),
             self._snapshots.run(),
+            self._indexer.run(),
             self._check_host(),
             *([self.bridge.run()] if self.bridge else []),
         )

@@ -33,10 +33,21 @@ class Name(Parameters, frozen=True):
 
 
 class Page(Parameters, frozen=True):
-    state: Literal["queued", "ended"] = "queued"
-    author: str = ""
+    state: Literal["queued", "ended", "all"] = "queued"
+    q: Annotated[
+        str, Meta(max_length=256, description="Words of a title or an author, a commit, or an id.")
+    ] = ""
+    author: Annotated[str, Meta(max_length=256)] = ""
     offset: Index = 0
     limit: Annotated[int, Meta(ge=0, le=1000)] = 100
+
+
+class Top(Parameters, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
+
+
+class Span(Top, frozen=True):
+    days: Annotated[int, Meta(ge=1, le=90, description="Days in UTC, of which today is the last.")] = 7
 
 
 class LogPlace(Id, frozen=True):
@@ -96,8 +107,15 @@ async def approve(desk: Desk, _: Parameters, body: views.ApprovalRequest, by: Ca
 
 @route("GET /v1/changes", READ, views.ChangePage)
 async def list_changes(desk: Desk, page: Page, _: None) -> object:
-    """The queue from its front, or the changes that ended lately, newest approval first."""
-    return await desk.changes(page.author, page.offset, page.limit, page.state == "ended")
+    """Search the queue, front first, or all that ever ended, latest first, or one and then the other."""
+    ended = {"queued": False, "ended": True, "all": None}[page.state]
+    return await desk.changes(page.author, page.offset, page.limit, ended, page.q)
+
+
+@route("POST /v1/retries", APPROVE, views.Retried)
+async def retry(desk: Desk, _: Parameters, body: views.RetryRequest, by: Caller) -> object:
+    """Approve ended changes again, with their failed parents and the changes that failed because of them."""
+    return await desk.retry(body, by)
 
 
 @route("GET /v1/changes/{id}", READ, views.ChangeView)
@@ -178,6 +196,18 @@ async def undrain(desk: Desk, path: Name, _: None, by: Caller) -> object:
 async def get_trends(desk: Desk, _: Parameters, __: None) -> object:
     """Verdicts, waits and worker time over the last day."""
     return await desk.trends()
+
+
+@route("GET /v1/flakes", READ, views.Flakes)
+async def list_flakes(desk: Desk, top: Top, _: None) -> object:
+    """The flaky tests, worst first."""
+    return await desk.flakes(top.limit)
+
+
+@route("GET /v1/report", READ, views.Report)
+async def get_report(desk: Desk, span: Span, _: None) -> object:
+    """Why the queue is slow now, and waits and worker time by day and by project."""
+    return await desk.report(span.days, span.limit)
 
 
 @route("GET /v1/events", READ, views.EventPage)

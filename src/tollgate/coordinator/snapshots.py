@@ -39,7 +39,7 @@ def snapshot_lines(state: State) -> Iterator[bytes]:
             yield msgspec.json.encode({table: part})
 
 
-async def _load_snapshot(store: Store) -> State:
+async def load_snapshot(store: Store) -> State:
     if not (snapshot := await store.load_snapshot()):
         return State()
     lines = io.BytesIO(await asyncio.to_thread(zlib.decompress, snapshot))
@@ -55,7 +55,7 @@ async def _load_snapshot(store: Store) -> State:
 
 async def load_state(store: Store, through: float = math.inf) -> State:
     """Reads on until it has the record `through`, or the last."""
-    state = await _load_snapshot(store)
+    state = await load_snapshot(store)
     while state.index < through and (page := await store.read(state.index, PAGE)):
         for index, data in page:
             if index != state.index + 1:

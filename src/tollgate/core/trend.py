@@ -17,8 +17,21 @@ class Period(Struct, gc=False):
     wait_seconds_sum: float = 0.0
     wait_seconds_max: float = 0.0
     worker_seconds: float = 0.0
-    # The part that went to builds that were cancelled or lost.
+    # The part that went to cancelled, lost and hung builds, and the part that other scouts took.
     wasted_seconds: float = 0.0
+    scout_seconds: float = 0.0
+
+
+def worker_seconds(build: Build) -> float:
+    """Of a build that has run and ended. A shard that finished early gave its worker back."""
+    seconds = max(0.0, (build.ended_at or 0.0) - (build.started_at or 0.0))
+    return seconds * build.unfinished + sum(min(result.seconds, seconds) for result in build.results)
+
+
+def has_hung(build: Build) -> bool:
+    """It ran out of time, or was stopped after it had gone silent."""
+    silent = any(symptom.test is None for symptom in build.symptoms)
+    return build.reason == "timeout" or (silent and build.state == "cancelled")
 
 
 class Trend(Struct):
@@ -34,9 +47,10 @@ class Trend(Struct):
         if build.started_at is None:
             return
         seconds = max(0.0, at - build.started_at)
-        held = seconds * len(build.seats)
-        wasted = held if build.state in ("cancelled", "lost") else 0.0
-        self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted))
+        held = worker_seconds(build)
+        wasted = held if build.state in ("cancelled", "lost") or has_hung(build) else 0.0
+        scouted = held - wasted if build.kind == "scout" else 0.0
+        self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted, scout_seconds=scouted))
         if build.state == "passed" and not build.only:
             usual = self.run_seconds or seconds
             self.run_seconds = usual + RUN_TIME_WEIGHT * (seconds - usual)
@@ -61,3 +75,4 @@ class Trend(Struct):
         last.wait_seconds_max = max(last.wait_seconds_max, part.wait_seconds_max)
         last.worker_seconds += part.worker_seconds
         last.wasted_seconds += part.wasted_seconds
+        last.scout_seconds += part.scout_seconds

@@ -1,0 +1,1 @@
+"""Questions about all that has ended: search, flaky tests and the report."""

@@ -1,0 +1,227 @@
+"""An index of ended changes and builds, in a SQLite file of this coordinator's own.
+
+It is only a cache of the archive. It decides nothing, and is built again if it is lost or out of date.
+"""
+
+import asyncio
+import contextlib
+import sqlite3
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+
+from tollgate.config import Queue
+from tollgate.coordinator.archive import BuildRow, kept_paths
+from tollgate.coordinator.describe import because_of
+from tollgate.core.model import Change
+from tollgate.core.trend import has_hung, worker_seconds
+from tollgate.errors import Unavailable
+from tollgate.policy.scouted.projects import projects_of
+
+T = TypeVar("T")
+Table = Literal["endings", "builds"]
+
+# So many digits of a hash tell it from all others.
+DIGITS = 16
+READERS = 2
+# A row is final once it comes from the archive. Until then a crash may undo it, or a policy may add to it.
+SCHEMA = """
+CREATE TABLE progress (name TEXT PRIMARY KEY, total INTEGER, done BLOB);
+INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
+
+CREATE TABLE endings (
+    id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, waited REAL, tip TEXT,
+    build INTEGER, blames_others INTEGER, project TEXT, title TEXT, author TEXT
+);
+CREATE INDEX endings_by_time ON endings (ended_at);
+CREATE INDEX endings_unmerged ON endings (id) WHERE state != 'merged';
+CREATE INDEX endings_provisional ON endings (id) WHERE NOT final;
+CREATE VIRTUAL TABLE words USING fts5(
+    title, author, content=endings, content_rowid=id, columnsize=0, tokenize='trigram case_sensitive 1'
+);
+CREATE TABLE commits (digits TEXT, change INTEGER, PRIMARY KEY (digits, change)) WITHOUT ROWID;
+CREATE TABLE children (parent INTEGER, change INTEGER, PRIMARY KEY (parent, change)) WITHOUT ROWID;
+
+CREATE TABLE builds (
+    id INTEGER PRIMARY KEY, final INTEGER, change INTEGER, kind TEXT, state TEXT, hung INTEGER,
+    base TEXT, tree TEXT, started_at REAL, ended_at REAL, worker_seconds REAL
+);
+CREATE INDEX builds_by_time ON builds (ended_at);
+CREATE INDEX builds_by_change ON builds (change);
+CREATE INDEX builds_passed ON builds (tree) WHERE state = 'passed';
+CREATE INDEX builds_provisional ON builds (id) WHERE NOT final;
+CREATE TABLE failures (build INTEGER, test TEXT, ahead_runs TEXT, PRIMARY KEY (build, test)) WITHOUT ROWID;
+"""
+UNNAMED_TEST = "(a test that the job did not name)"
+
+
+class Catalog:
+    """Its work is done in threads. Writes go one at a time, and never hold up a read."""
+
+    def __init__(self, path: Path, settings: Queue) -> None:
+        self._path, self._settings = path, settings
+        self._version = zlib.crc32(repr((SCHEMA, settings.projects, settings.project_depth)).encode()) >> 1
+        self._writer, self._readers = ThreadPoolExecutor(1), ThreadPoolExecutor(READERS)
+        self._connection: sqlite3.Connection | None = None
+        self._closed = False
+
+    async def open(self, *, afresh: bool = False) -> dict[Table, bytearray]:
+        """Returns, for each table, a byte for each id: 1 if it needs no more work."""
+        return await self._in(self._writer, lambda: self._open(afresh))
+
+    def close(self) -> None:
+        self._closed = True
+        self._writer.submit(self._close)
+        self._writer.shutdown(wait=False)
+        self._readers.shutdown(wait=False)
+
+    async def read(self, query: Callable[[sqlite3.Connection], T]) -> T:
+        def run() -> T:
+            with contextlib.closing(sqlite3.connect(self._path)) as db:
+                db.execute("BEGIN")
+                return query(db)
+
+        return await self._in(self._readers, run)
+
+    async def add_changes(self, changes: Callable[[], Sequence[Change]], done: bytes | None) -> None:
+        """`changes` is called in the thread. They are final if `done` is given, which is stored with them."""
+
+        def write() -> None:
+            with self._writing("endings", done) as db:
+                self._add_changes(db, changes(), final=done is not None)
+
+        await self._in(self._writer, write)
+
+    async def add_builds(
+        self, rows: Callable[[], Sequence[BuildRow]], done: bytes | None, oldest: int
+    ) -> None:
+        """The same for builds. Those below the id `oldest` are past their retention, and go."""
+
+        def write() -> None:
+            with self._writing("builds", done) as db:
+                _add_builds(db, rows(), final=done is not None)
+                db.execute("DELETE FROM builds WHERE id < ?", [oldest])
+                db.execute("DELETE FROM failures WHERE build < ?", [oldest])
+
+        await self._in(self._writer, write)
+
+    async def _in(self, threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
+        if self._closed:
+            raise Unavailable("this coordinator no longer leads: try again")
+        try:
+            return await asyncio.get_running_loop().run_in_executor(threads, work)
+        except (sqlite3.Error, OSError) as error:
+            raise CatalogError(error) from error
+
+    def _open(self, afresh: bool) -> dict[Table, bytearray]:
+        self._close()
+        if afresh:
+            for suffix in ("", "-wal", "-shm"):
+                Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        db = self._connection = sqlite3.connect(self._path)
+        db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
+        if afresh:
+            db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {self._version}; COMMIT")
+        elif db.execute("PRAGMA user_version").fetchone()[0] != self._version:
+            return self._open(afresh=True)
+        with db:
+            _remove_changes(db, "NOT final")
+            db.execute("DELETE FROM failures WHERE build IN (SELECT id FROM builds WHERE NOT final)")
+            db.execute("DELETE FROM builds WHERE NOT final")
+        rows = db.execute("SELECT name, done FROM progress")
+        return {name: bytearray(zlib.decompress(done) if done else b"") for name, done in rows}
+
+    def _close(self) -> None:
+        if self._connection:
+            self._connection.close()
+
+    @contextlib.contextmanager
+    def _writing(self, table: Table, done: bytes | None) -> Iterator[sqlite3.Connection]:
+        assert self._connection is not None
+        with self._connection as db:
+            yield db
+            if done is not None:
+                db.execute("UPDATE progress SET done = ? WHERE name = ?", [zlib.compress(done, 1), table])
+
+    def _add_changes(self, db: sqlite3.Connection, changes: Sequence[Change], *, final: bool) -> None:
+        these = f"id IN ({','.join(str(change.id) for change in changes)})"
+        _remove_changes(db, these)
+        _insert(db, "endings", [self._ending(change, final) for change in changes])
+        db.execute(
+            f"INSERT INTO words (rowid, title, author) SELECT id, title, author FROM endings WHERE {these}"
+        )
+        db.execute("UPDATE progress SET total = total + ? WHERE name = 'endings'", [len(changes)])
+        _insert(db, "commits", [(each[:DIGITS], change.id) for change in changes for each in hashes(change)])
+        orphans = [change for change in changes if change.reason == "parent"]
+        _insert(db, "children", [(parent, change.id) for change in orphans for parent in because_of(change)])
+
+    def _ending(self, change: Change, final: bool) -> tuple[Any, ...]:
+        projects = Counter(
+            name for path in kept_paths(change) for name in projects_of([path], self._settings)
+        )
+        ended_at = change.ended_at or 0.0
+        return (
+            *(change.id, final, change.state, ended_at, max(0.0, ended_at - change.approved_at)),
+            *(change.commit[:DIGITS], change.build, bool(because_of(change))),
+            *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
+        )
+
+
+class CatalogError(Unavailable):
+    def __init__(self, error: Exception) -> None:
+        super().__init__(f"this coordinator can't use its index of the history: {error}")
+        # A full or read-only disk gives a subclass. Building the file again would not help there.
+        self.damaged = type(error) is sqlite3.DatabaseError or "no such table" in str(error)
+
+
+def searched_text(change: Change) -> tuple[str, str]:
+    """Its title with its ref, and its author."""
+    ref = (change.ref or "").removeprefix("refs/").removeprefix("heads/").removeprefix("remotes/")
+    return f"{change.title} {ref}".casefold().replace("\0", " "), change.author.casefold().replace("\0", " ")
+
+
+def hashes(change: Change) -> set[str]:
+    return {change.commit, *change.covers, change.merged_as or change.commit}
+
+
+def _insert(db: sqlite3.Connection, table: str, rows: Sequence[tuple[Any, ...]]) -> None:
+    """One statement for all: `executemany` would wait for the interpreter's lock after every row."""
+    if rows:
+        columns = ", ".join(f"json_extract(value, '$[{column}]')" for column in range(len(rows[0])))
+        statement = f"INSERT OR REPLACE INTO {table} SELECT {columns} FROM json_each(?)"
+        db.execute(statement, [msgspec.json.encode(rows).decode()])
+
+
+def _remove_changes(db: sqlite3.Connection, where: str) -> None:
+    old = f"SELECT 'delete', id, title, author FROM endings WHERE {where}"
+    db.execute(f"INSERT INTO words (words, rowid, title, author) {old}")
+    removed = db.execute(f"DELETE FROM endings WHERE {where}").rowcount
+    db.execute("UPDATE progress SET total = total - ? WHERE name = 'endings'", [removed])
+
+
+def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool) -> None:
+    builds, failures = [], []
+    for row in rows:
+        if (build := row.build).started_at is None:
+            continue
+        # A pass of some shards says nothing about a test in another.
+        tree = None if build.only and build.state == "passed" else (row.tree or "")[:DIGITS]
+        builds.append(
+            (
+                *(build.id, final, build.change, build.kind, build.state, has_hung(build)),
+                *(build.base[:DIGITS], tree, build.started_at, build.ended_at, worker_seconds(build)),
+            )
+        )
+        tests = {each.test for each in build.symptoms if each.test}
+        tests |= {each.test for each in build.results if each.test and each.outcome == "failed"}
+        if build.reason == "tests" and not tests:
+            tests = {UNNAMED_TEST}
+        failures += [(build.id, test, row.ahead_runs) for test in tests]
+    _insert(db, "builds", builds)
+    _insert(db, "failures", failures)

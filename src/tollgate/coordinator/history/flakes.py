@@ -1,0 +1,73 @@
+"""Which tests are flaky, and what they have cost.
+
+A failure is a flake if the code that it ran on proved good: the same tree passed in some build, or every
+change in the build went on to merge as it was. No policy's opinion is asked.
+"""
+
+import sqlite3
+
+from tollgate.core.state import RED_AFTER_FAILURES
+from tollgate.views import Flake
+
+# A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
+FALLOUT_SECONDS = 1.0
+
+FLAKES = """
+WITH red AS (
+    SELECT base FROM builds AS b WHERE change IS NULL AND state = 'failed' GROUP BY base
+    HAVING count(*) >= :red OR NOT EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree)
+), judged AS (
+    SELECT f.test, f.ahead_runs, b.*,
+        b.state = 'passed'
+            OR EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree) AS same_tree,
+        CASE WHEN own.state = 'merged' THEN own.id WHEN NOT own.blames_others THEN (
+            SELECT min(again.id) FROM commits JOIN endings AS again ON again.id = commits.change
+            WHERE digits = own.tip AND again.tip = own.tip AND again.state = 'merged' AND again.id > own.id
+        ) END AS merged
+    FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build LEFT JOIN endings AS own ON own.id = b.change
+    WHERE b.base NOT IN red
+), flaked AS (
+    SELECT *, state = 'failed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
+    WHERE same_tree OR merged AND NOT EXISTS (
+        SELECT 1 FROM json_each(ahead_runs) AS run CROSS JOIN endings AS ahead INDEXED BY endings_unmerged
+        WHERE ahead.state != 'merged'
+            AND ahead.id BETWEEN json_extract(run.value, '$[0]') AND json_extract(run.value, '$[1]')
+    )
+), fallout AS (
+    SELECT f.id, f.test, count(*) AS runs,
+        sum(c.worker_seconds) AS work, sum(c.ended_at - c.started_at) AS wait
+    FROM flaked AS f CROSS JOIN builds AS c INDEXED BY builds_by_time
+    WHERE f.in_chain AND c.ended_at BETWEEN f.ended_at AND f.ended_at + :fallout
+        AND c.state = 'cancelled' AND c.kind = 'chain' AND c.change > f.change
+    GROUP BY f.id, f.test
+), costed AS (
+    SELECT f.*, f.wasted + coalesce(o.runs, 0) AS runs,
+        f.wasted * f.worker_seconds + coalesce(o.work, 0) AS work,
+        coalesce(o.wait, 0) + f.in_chain * max(0, coalesce(
+            (SELECT min(started_at) FROM builds WHERE change = f.change AND kind = 'chain' AND id > f.id),
+            (SELECT started_at FROM builds WHERE id = (SELECT build FROM endings WHERE id = f.merged)),
+            f.started_at
+        ) - f.started_at) AS wait,
+        first_value(f.change) OVER (PARTITION BY f.test ORDER BY f.change IS NULL, f.id) AS since_change
+    FROM flaked AS f LEFT JOIN fallout AS o USING (id, test)
+)
+SELECT test, count(*) AS failures, sum(same_tree) AS same_tree_passed, since_change,
+    min(id) AS first_build, max(id) AS last_build, min(ended_at) AS first_at, max(ended_at) AS last_at,
+    sum(runs) AS wasted_runs, sum(work) AS worker_seconds, sum(wait) AS wait_seconds
+FROM costed GROUP BY test ORDER BY wasted_runs DESC, failures DESC, wait_seconds DESC, test LIMIT :limit
+"""
+RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state IN ('passed', 'failed')"
+
+
+def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
+    """Worst first."""
+    db.row_factory = sqlite3.Row
+    rows = db.execute(
+        FLAKES, {"red": RED_AFTER_FAILURES, "fallout": FALLOUT_SECONDS, "limit": limit}
+    ).fetchall()
+    # One pass over the builds, from the newest, counts those since each test's first flake.
+    runs_since, runs, below = {}, 0, 2**62
+    for first in sorted({row["first_build"] for row in rows}, reverse=True):
+        runs_since[first] = runs = runs + db.execute(RUNS_BETWEEN, [first, below]).fetchone()[0]
+        below = first
+    return [Flake(**row, runs=max(row["failures"], runs_since[row["first_build"]])) for row in rows]

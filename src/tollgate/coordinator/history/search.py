@@ -1,0 +1,92 @@
+"""Finds changes by title, author, commit or id: queued ones in the state, and ended ones in the catalog."""
+
+import re
+import sqlite3
+from typing import NamedTuple, Self
+
+from tollgate.coordinator.history.catalog import DIGITS, hashes, searched_text
+from tollgate.core.model import Change
+
+# Fewer digits than these would match by chance in a long history.
+COMMIT = re.compile(r"[0-9a-f]{6,64}")
+ID = re.compile(r"#?([0-9]{1,15})")
+# The text index holds runs of three characters. Anything shorter takes a scan.
+INDEXED_LENGTH = 3
+
+
+class Word(NamedTuple):
+    """It matches a change in any of the ways that it can be read."""
+
+    text: str | None
+    commit: str | None
+    id: int | None
+
+
+class Search(NamedTuple):
+    """A change must match all the words, and `author` must be part of its author's name."""
+
+    words: tuple[Word, ...]
+    author: str
+
+    @classmethod
+    def parse(cls, query: str, author: str) -> Self:
+        texts, words = dict.fromkeys(query.casefold().replace("\0", " ").split()), []
+        for text in texts:
+            id = ID.fullmatch(text)
+            only_id = id and len(texts) == 1 and len(text) < INDEXED_LENGTH
+            commit = text[:DIGITS] if COMMIT.fullmatch(text) else None
+            words.append(Word(None if only_id else text, commit, int(id[1]) if id else None))
+        return cls(tuple(words), author.casefold().replace("\0", " "))
+
+    @property
+    def narrows(self) -> bool:
+        return bool(self.words or self.author)
+
+    def matches(self, change: Change) -> bool:
+        title, author = searched_text(change)
+        return self.author in author and all(
+            word.id == change.id
+            or (word.text and (word.text in title or word.text in author))
+            or (word.commit and any(each.startswith(word.commit) for each in hashes(change)))
+            for word in self.words
+        )
+
+    def ended(self, db: sqlite3.Connection, offset: int, limit: int) -> tuple[list[int], int]:
+        """One page of ids, latest ending first, and the total. A change that is asked for by id leads."""
+        page, order = {"offset": offset, "limit": limit}, "ended_at DESC, id DESC LIMIT :limit OFFSET :offset"
+        if not self.narrows:
+            (total,) = db.execute("SELECT total FROM progress WHERE name = 'endings'").fetchone()
+            return [id for (id,) in db.execute(f"SELECT id FROM endings ORDER BY {order}", page)], total
+        where, values = self._conditions()
+        (total,) = db.execute(f"SELECT count(*) FROM endings WHERE {where}", values).fetchone()
+        values |= page | {"named": self.words[0].id if self.words else None}
+        found = db.execute(
+            f"SELECT id FROM endings WHERE {where} ORDER BY id IS :named DESC, {order}", values
+        )
+        return [id for (id,) in found], total
+
+    def _conditions(self) -> tuple[str, dict[str, object]]:
+        conditions, values = [], dict[str, object]()
+        for n, word in enumerate(self.words):
+            values |= {f"id{n}": word.id, f"commit{n}": word.commit, f"text{n}": word.text}
+            by_commit = f"SELECT change FROM commits WHERE digits BETWEEN :commit{n} AND :commit{n} || 'g'"
+            ids = f"SELECT :id{n} UNION ALL {by_commit}"
+            if not word.text:
+                conditions.append(f"id IN ({ids})")
+            elif len(word.text) < INDEXED_LENGTH:
+                conditions.append(f"(id = :id{n} OR instr(title, :text{n}) OR instr(author, :text{n}))")
+            else:
+                values[f"text{n}"] = _phrase(word.text)
+                conditions.append(f"id IN ({ids} UNION ALL SELECT rowid FROM words(:text{n}))")
+        if len(self.author) >= INDEXED_LENGTH:
+            values["author"] = f"author: {_phrase(self.author)}"
+            conditions.append("id IN (SELECT rowid FROM words(:author))")
+        elif self.author:
+            values["author"] = self.author
+            conditions.append("instr(author, :author)")
+        return " AND ".join(conditions), values
+
+
+def _phrase(text: str) -> str:
+    """Quoted, so that nothing in it is read as the index's own syntax."""
+    return '"' + text.replace('"', '""') + '"'

@@ -1,0 +1,82 @@
+"""The leader's answers about the history. Each brings the catalog up to date first."""
+
+import sqlite3
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+from tollgate.coordinator.history.catalog import DIGITS, CatalogError
+from tollgate.coordinator.history.flakes import flaky_tests
+from tollgate.coordinator.history.indexer import Indexer
+from tollgate.coordinator.history.search import Search
+from tollgate.coordinator.history.usage import DAY_SECONDS, usage
+from tollgate.errors import Unavailable
+from tollgate.views import Delay, Flakes, Report
+
+T = TypeVar("T")
+
+# While the catalog is being built, an answer waits this long for it, and then says what it lacks.
+PATIENCE_SECONDS = 2.0
+
+
+class Attempts(NamedTuple):
+    """What became of the ended changes that covered one commit."""
+
+    # Those that approved this very commit, oldest first.
+    ids: list[int]
+    # One that brought it into main.
+    merged_in: int | None
+    # The changes that failed because one of `ids` did not land.
+    children: list[int]
+
+
+class History:
+    def __init__(self, indexer: Indexer) -> None:
+        self._indexer = indexer
+
+    async def search(self, search: Search, offset: int, limit: int) -> tuple[list[int], int, int]:
+        """A page of ended changes' ids, how many match in all, and how many could not be searched yet."""
+        unindexed = await self._indexer.refresh("endings", patience=PATIENCE_SECONDS if search.narrows else 0)
+        return *await self._read(lambda db: search.ended(db, offset, limit)), unindexed
+
+    async def flakes(self, limit: int) -> Flakes:
+        unindexed = await self._indexer.refresh("endings", "builds", patience=PATIENCE_SECONDS)
+        return Flakes(flakes=await self._read(lambda db: flaky_tests(db, limit)), unindexed=unindexed)
+
+    async def report(self, now: float, days: int, limit: int, slow_now: list[Delay]) -> Report:
+        unindexed = await self._indexer.refresh("endings", "builds", patience=PATIENCE_SECONDS)
+        since = (now // DAY_SECONDS - days + 1) * DAY_SECONDS
+        total, by_day, by_project = await self._read(lambda db: usage(db, since))
+        return Report(
+            since=since,
+            slow_now=slow_now,
+            total=total,
+            days=by_day,
+            projects=by_project[:limit],
+            more_projects=len(by_project[limit:]),
+            unindexed=unindexed,
+        )
+
+    async def require_changes_from(self, id: int) -> None:
+        """The catalog is built from the newest back, so the count of what it lacks bounds their ids."""
+        if await self._indexer.refresh("endings", patience=PATIENCE_SECONDS) >= id:
+            raise Unavailable("this leader is still indexing the history: try again shortly")
+
+    async def attempts(self, commit: str) -> Attempts:
+        def query(db: sqlite3.Connection) -> Attempts:
+            covering = (
+                "SELECT id, tip = digits, state FROM commits JOIN endings ON id = change WHERE digits = ?"
+            )
+            rows = sorted(db.execute(covering, [commit[:DIGITS]]))
+            ids = [id for id, is_tip, _ in rows if is_tip]
+            children = db.execute(f"SELECT change FROM children WHERE parent IN ({','.join(map(str, ids))})")
+            merged_in = next((id for id, _, state in rows if state == "merged"), None)
+            return Attempts(ids, merged_in, [id for (id,) in children])
+
+        return await self._read(query)
+
+    async def _read(self, query: Callable[[sqlite3.Connection], T]) -> T:
+        try:
+            return await self._indexer.catalog.read(query)
+        except CatalogError as error:
+            self._indexer.note(error)
+            raise

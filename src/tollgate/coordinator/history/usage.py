@@ -1,0 +1,68 @@
+"""Waits and worker time, by day and by project."""
+
+import math
+import sqlite3
+import time
+from collections import defaultdict
+
+import msgspec
+
+from tollgate.views import Usage, WorkerTime
+
+DAY_SECONDS = 86_400
+NO_PROJECT, TOP_LEVEL, MAIN_ALONE = "(not known)", "(top level)", "(main alone)"
+
+PROJECT = f"coalesce(iif(project = '', '{TOP_LEVEL}', project), '{NO_PROJECT}')"
+WAITS = f"""
+SELECT CAST(ended_at / {DAY_SECONDS} AS INTEGER), {PROJECT}, sum(state = 'merged'), json_group_array(waited)
+FROM endings WHERE ended_at >= ? AND state != 'withdrawn' GROUP BY 1, 2
+"""
+# The third column names a field of `WorkerTime`.
+WORK = f"""
+SELECT CAST(b.ended_at / {DAY_SECONDS} AS INTEGER), iif(b.change IS NULL, '{MAIN_ALONE}', {PROJECT}), CASE
+    WHEN hung THEN 'hung' WHEN kind = 'scout' THEN 'scouts' WHEN kind = 'main' THEN 'main'
+    WHEN e.build = b.id THEN 'useful' ELSE 'discarded' END, sum(worker_seconds)
+FROM builds AS b LEFT JOIN endings AS e ON e.id = b.change WHERE b.ended_at >= ? GROUP BY 1, 2, 3
+"""
+
+
+class _Tally:
+    def __init__(self) -> None:
+        self.merged = 0
+        self.waits: list[float] = []
+        self.work: defaultdict[str, float] = defaultdict(float)
+
+    def usage(self, name: str) -> Usage:
+        waits = sorted(self.waits)
+        p50, p99, most = (
+            waits[math.ceil(share * len(waits)) - 1] if waits else None for share in (0.5, 0.99, 1)
+        )
+        return Usage(
+            name=name,
+            merged=self.merged,
+            failed=len(waits) - self.merged,
+            wait_p50_seconds=p50,
+            wait_p99_seconds=p99,
+            wait_max_seconds=most,
+            worker_seconds=WorkerTime(total=sum(self.work.values()), **self.work),
+        )
+
+
+def usage(db: sqlite3.Connection, since: float) -> tuple[Usage, list[Usage], list[Usage]]:
+    """In all, by UTC day with the latest first, and by project with the costliest first."""
+    whole, days, projects = _Tally(), defaultdict[int, _Tally](_Tally), defaultdict[str, _Tally](_Tally)
+    for day, project, merged, text in db.execute(WAITS, [since]):
+        waits = msgspec.json.decode(text)
+        for tally in (whole, days[day], projects[project]):
+            tally.merged += merged
+            tally.waits += waits
+    for day, project, use, seconds in db.execute(WORK, [since]):
+        for tally in (whole, days[day], projects[project]):
+            tally.work[use] += seconds
+    by_day = [
+        days[day].usage(time.strftime("%Y-%m-%d", time.gmtime(day * DAY_SECONDS)))
+        for day in sorted(days, reverse=True)
+    ]
+    by_project = [tally.usage(name) for name, tally in projects.items()]
+    by_project.sort(key=lambda each: (-each.worker_seconds.total, -each.merged - each.failed, each.name))
+    return whole.usage("all"), by_day, by_project

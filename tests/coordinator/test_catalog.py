@@ -1,0 +1,129 @@
+"""The index of the history is a cache: whatever happens to it, answers follow the archive."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from tests.coordinator.rig import until
+from tests.coordinator.test_history import all_archived, three_endings
+from tollgate.coordinator.history import indexer, service
+from tollgate.errors import Conflict
+from tollgate.tokens import Caller
+from tollgate.views import RetryRequest
+
+
+async def found(site, query=""):
+    page = await site.ask(lambda desk: desk.changes(ended=True, query=query))
+    assert (page.total, page.unindexed) == (len(page.changes), 0)
+    return [change.id for change in page.changes]
+
+
+async def retry(site, *ids, key="once", alone=False):
+    request = RetryRequest(changes=list(ids), key=key, alone=alone)
+    return (await site.ask(lambda desk: desk.retry(request, Caller("ann", "approver")))).changes
+
+
+def catalog_file(site):
+    return site.folder / site.current.term.name / indexer.FILE
+
+
+async def elect_with_catalog(site, source):
+    """The rig gives each leader a new disk. Its catalog is opened at the first question."""
+    await site.elect()
+    for file in source.parent.glob(f"{source.name}*"):
+        shutil.copy(file, catalog_file(site).parent)
+
+
+async def test_archiving_and_a_new_leader_change_no_answer(site, request):
+    await site.elect()
+    merged, failed, withdrawn = await three_endings(site)
+
+    async def answers():
+        report = await site.ask(lambda desk: desk.report(2, 10))
+        return await found(site), await found(site, failed.commit[:8]), report.total, report.projects
+
+    before = await answers()
+    assert before[:2] == ([failed.id, merged.id, withdrawn.id], [failed.id])
+    request.getfixturevalue("eager_snapshots")
+    await all_archived(site)
+    assert await answers() == before
+    await elect_with_catalog(site, catalog_file(site))
+    assert await answers() == before
+    await site.elect()
+    catalog_file(site).write_bytes(b"not a database" * 1000)
+    assert await answers() == before
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_a_new_leader_indexes_the_newest_first_and_says_how_much_it_lacks(site, monkeypatch):
+    await site.elect()
+    await three_endings(site)
+    await all_archived(site)
+    monkeypatch.setattr(indexer, "BATCH", 1)
+    monkeypatch.setattr(service, "PATIENCE_SECONDS", 0)
+    await site.elect()
+    page = await site.ask(lambda desk: desk.changes(ended=True))
+    assert ([change.id for change in page.changes], page.unindexed) == ([3], 2)
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_a_standby_indexes_the_archive_and_another_store_voids_that(site, tmp_path, monkeypatch):
+    await site.elect()
+    await three_endings(site)
+    await all_archived(site)
+    monkeypatch.setattr(indexer, "STANDBY_SECONDS", 0.01)
+    follower = asyncio.create_task(indexer.follow_as_standby(site.config, tmp_path / "standby", site.store))
+    reader = indexer.Catalog(tmp_path / "standby" / indexer.FILE, site.config.queue)
+    await until(lambda: (tmp_path / "standby" / indexer.FILE).exists())
+    while not await reader.read(_has_three_endings):
+        await asyncio.sleep(0.01)
+    follower.cancel()
+    await asyncio.wait([follower])
+    reader.close()
+
+    other = indexer.Indexer(site.config, tmp_path / "standby", EmptyStore(), indexer.State())
+    assert await service.History(other).search(service.Search.parse("", ""), 0, 10) == ([], 0, 0)
+    other.catalog.close()
+
+
+def _has_three_endings(db):
+    ready = db.execute("PRAGMA user_version").fetchone()[0]
+    return ready and db.execute("SELECT count(*) FROM endings").fetchone()[0] == 3
+
+
+class EmptyStore:
+    async def get(self, keys):
+        return [None] * len(keys)
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_an_archived_stack_is_retried_once_however_often_the_request_is_sent(site):
+    await site.elect()
+    site.farm.held = True
+    parent = await site.approve(site.host.change("P"))
+    child = await site.approve(site.host.change("C"), after=parent.id)
+    grandchild = await site.approve(site.host.change("G"), after=child.id)
+    with pytest.raises(Conflict, match="still queued"):
+        await retry(site, parent.id)
+    await site.ask(lambda desk: desk.withdraw(parent.id))
+    site.farm.held = False
+    assert (await site.verdict(grandchild.id)).because_of == (parent.id, child.id)
+    await all_archived(site)
+    await site.elect()
+
+    with pytest.raises(Conflict, match="change 1, which was withdrawn"):
+        await retry(site, grandchild.id)
+    site.farm.held = True
+    assert [change.id for change in await retry(site, parent.id, key="first", alone=True)] == [4]
+    made = await retry(site, parent.id)
+    assert [(change.id, change.after, change.approved_by) for change in made] == [
+        (4, None, "ann"), (5, 4, "ann"), (6, 5, "ann"),
+    ]  # fmt: skip
+    site.farm.held = False
+    await site.verdict(6)
+    assert [(change.id, change.state) for change in await retry(site, parent.id)] == [
+        (4, "merged"), (5, "merged"), (6, "merged"),
+    ]  # fmt: skip
+    assert site.titles() == ["P", "C", "G"]
+    await site.check()
