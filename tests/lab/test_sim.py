@@ -46,14 +46,15 @@ def test_the_fix_for_a_red_main_is_promoted_and_nobody_is_blamed():
     )
     play = Play([*changes(120, 40), bad, Approve(at=2 * RUN, id="fix", edits=((999, 1, 0),))])
     assert play.to_the_end().failed == 0
-    assert play.sim.referee.endings["fix"].at <= 3.1 * RUN
+    assert play.sim.endings["fix"].at <= 3.1 * RUN
 
 
 def test_the_referee_sees_a_landing_without_a_pass(monkeypatch):
     monkeypatch.setattr(rules, "has_passed", lambda build: bool(build.results))
     play = Play(changes(3, 100, {2: defect(0.5)}), Queue(policy="classic"))
     play.sim.run()
-    assert "the tree of c2 landed without a pass" in play.sim.referee.violations
+    (violation,) = play.sim.violations
+    assert "counts as passed, and not all its shards did" in violation
 
 
 def test_the_referee_sees_a_verdict_without_a_failure(monkeypatch):

@@ -30,14 +30,13 @@ def _recall_in_many_steps(monkeypatch):
     monkeypatch.setattr(policy, "RECALLED_PER_STEP", 50)
 
 
-def test_a_new_leader_cancels_no_more_than_the_old_one_would_have():
-    calm, play = long_queue(), long_queue(Fault(at=2 * RUN, kind="kill", target="leader", seconds=1))
-    for each in (calm, play):
-        each.to_the_end()
-        assert each.failed == sorted([*BROKEN, *CONFLICTING])
+def test_a_new_leader_cancels_nothing_as_it_takes_over():
+    play = long_queue(Fault(at=2 * RUN, kind="kill", target="leader", seconds=1))
+    play.to_the_end()
+    assert play.failed == sorted([*BROKEN, *CONFLICTING])
     assert not cancelled_chain_builds(play, 2, "does not merge there")
     assert not cancelled_chain_builds(play, 2, "back in the chain")
-    assert cancelled_chain_builds(play, 2) <= cancelled_chain_builds(calm, 2) + 20
+    assert cancelled_chain_builds(play, 2) == cancelled_chain_builds(play, 2.1)
 
 
 def test_a_new_leader_that_finds_a_push_under_way_goes_on():

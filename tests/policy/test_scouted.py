@@ -124,7 +124,7 @@ def test_a_flake_storm_is_followed_in_and_out_and_fails_nobody():
     storm = [FlakeRate(at=2 * RUN, rate=0.2), FlakeRate(at=5 * RUN, rate=0.02)]
     play = Play([*changes(1000, 100), *storm], flake_rate=0.02)
     assert (height := play.until(5).policy.rates.flake_rate) > 0.12
-    assert len(play.sim.referee.endings) > 250
+    assert len(play.sim.endings) > 250
     assert play.until(10).policy.rates.flake_rate < height / 2
     report = play.to_the_end()
     assert report.failed == 0

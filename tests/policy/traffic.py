@@ -62,12 +62,12 @@ class Play:
 
     def to_the_end(self):
         report = self.sim.run()
-        assert report.clean, (report, self.sim.referee.violations)
+        assert report.clean, (report, self.sim.violations)
         return report
 
     @property
     def failed(self) -> list[int]:
-        return [self.sim.ids[name] for name, end in self.sim.referee.endings.items() if end.state == "failed"]
+        return [self.sim.ids[name] for name, end in self.sim.endings.items() if end.state == "failed"]
 
     def chain_builds(self, *, live: bool = False) -> list[Build]:
         return [build for build in self.builds if build.kind == "chain" and (build.live or not live)]

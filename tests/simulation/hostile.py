@@ -68,9 +68,9 @@ class Hostile:
             candidate = planner.extend(candidate, chance.choice(list(state.changes.values())))
         if planner.room > -2:
             kind = chance.choice(("chain", "chain", "scout", "main"))
-            planner.start(
-                candidate, kind, chance.randrange(-5, 5), "why not", fail_fast=chance.random() < 0.5
-            )
+            only = chance.choice(((), (), (), (0,), (1,), (0, 2)))
+            fail_fast = chance.random() < 0.5
+            planner.start(candidate, kind, chance.randrange(-5, 5), "why not", fail_fast=fail_fast, only=only)
 
     def _build_front(self, planner: Planner) -> None:
         chance, candidate = self._chance, self._state.root

@@ -9,19 +9,23 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
+from structlog.testing import capture_logs
 
 from tests.simulation.hostile import Hostile
 from tests.simulation.origin import Patch
-from tests.simulation.workers import Run
-from tests.simulation.world import Leader, World
-from tollgate.config import Config, Job, Queue, Repo
-from tollgate.core.effects import Dispatch
+from tests.simulation.world import World
+from tollgate.config import Config, Queue, Repo
+from tollgate.config import Job as JobConfig
+from tollgate.core.model import ShardResult, Symptom
+from tollgate.core.records import Planned, Record
 from tollgate.errors import TollgateError
+from tollgate.lab.sim.workers import Job, Run
+from tollgate.lab.sim.world import Leader
 from tollgate.policy.registry import POLICIES
 
 POLICY_NAMES = (*sorted(POLICIES), "hostile")
 STORM_EVENTS = 800
-CALM_ROUNDS = 1000
+CALM_ROUNDS, CALM_ROUND_SECONDS = 1000, 10
 # In the calm, something must happen within this much time.
 PATIENCE_SECONDS = 300
 
@@ -29,7 +33,7 @@ PATIENCE_SECONDS = 300
 def draw_config(chance: random.Random, policy: str) -> Config:
     return Config(
         repo=Repo(url="origin", merge_method=chance.choice(("merge", "merge", "merge", "squash"))),
-        jobs=(Job(command="test", shards=chance.randint(1, 3)),),
+        jobs=(JobConfig(command="test", shards=chance.randint(1, 3)),),
         queue=Queue(
             policy=policy if policy in POLICIES else "classic",
             max_carry=chance.choice((1, 2, 16)),
@@ -52,7 +56,9 @@ class Simulation:
         self._bad_rate = chance.choice((0, 0.1, 0.3))
         self._outage = False
         self._old_leaders: list[Leader] = []
-        self._old_orders: list[Dispatch] = []
+        # By build: how many shards its jobs had, whichever of them it runs.
+        self._shards: dict[int, int] = {}
+        self.world.on_record = self._note
         self._keys: list[tuple[str, str]] = []
 
     def run(self) -> Counter[str]:
@@ -60,9 +66,12 @@ class Simulation:
         self._storm()
         self._settle_down()
         self._drain()
-        self.world.take_snapshot()
-        self.world.referee.drained()
+        self.world.check_drained()
         return self.world.referee.seen
+
+    def _note(self, record: Record) -> None:
+        if isinstance(record, Planned):
+            self._shards[record.build] = record.shards
 
     def _storm(self) -> None:
         chance, world = self._chance, self.world
@@ -73,6 +82,7 @@ class Simulation:
             self._run_shard: 30,
             self._report: 30,
             self._serve_origin: 12,
+            self._tick: 2,
             world.report_pool: 2,
         }
         mishaps = (
@@ -82,6 +92,8 @@ class Simulation:
                 self._report_stale,
                 self._misaddress,
                 self._lose_worker,
+                self._cut_off_worker,
+                self._show_symptom,
                 self._resize_pool,
                 self._toggle_outage,
             ),
@@ -113,7 +125,7 @@ class Simulation:
         for relation in ("on", "only_with", "repairs", "conflicts_with"):
             if recent and chance.random() < (0.3 if relation == "only_with" else 0.1):
                 setattr(patch, relation, chance.choice(recent))
-        self._origin.patches[patch.name] = patch
+        self._origin.add(patch)
         return patch
 
     def _any_change(self) -> int | None:
@@ -152,9 +164,9 @@ class Simulation:
 
     def _crash(self) -> None:
         self._old_leaders.append(self.world.leader)
-        self._old_orders += self._workers.waiting.values()
         self.world.step(keep=lambda count: self._chance.randint(0, count))
         if self._chance.random() < 0.7:
+            self.world.hear_workers()
             self.world.report_pool()
 
     def _wake_old_leader(self) -> None:
@@ -163,8 +175,8 @@ class Simulation:
             if leader.push:
                 self.world.referee.seen["push by an old leader"] += 1
                 self.world.push(leader)
-        if self._old_orders:
-            self._workers.place(self._old_orders.pop(), self.world.time)
+        if self._old_leaders:
+            self._chance.choice(self._old_leaders[-2:]).place()
 
     def _reconfigure(self) -> None:
         chance, config = self._chance, self.world.config
@@ -173,7 +185,7 @@ class Simulation:
             config,
             **chance.choice(
                 (
-                    {"jobs": (Job(command=chance.choice(("test", "more")), shards=drawn.shards),)},
+                    {"jobs": (JobConfig(command=chance.choice(("test", "more")), shards=drawn.shards),)},
                     {"repo": msgspec.structs.replace(drawn.repo, dry_run=chance.random() < 0.3)},
                     {"queue": msgspec.structs.replace(drawn.queue)},
                 )
@@ -233,78 +245,110 @@ class Simulation:
     # Workers.
 
     def _place(self) -> None:
-        for run in self._workers.place_waiting(self.world.time):
-            if self._calm or self._chance.random() < 0.8:
-                self.world.report_start(run)
+        self.world.leader.place()
+        if self._calm or self._chance.random() < 0.8:
+            self.world.hear_workers()
 
-    def _end_shard(self, run: Run, shard: int) -> None:
-        culprit, now = self._origin.culprit(self._origin.trees[run.tree]), self.world.time
+    def _fate(self, run: Run, shard: int) -> tuple[str, str | None]:
+        """An outcome, or "kills", and the failed test."""
+        culprit, shards = self._origin.culprit(self._origin.trees[run.tree]), self._shards[run.build]
         # One shard holds the test that a bad patch breaks.
-        if culprit and shard == int(culprit.name[1:]) % len(run.seats):
-            if culprit.effect == "kills":
-                run.lost, run.lost_machine = True, run.seats[shard].machine
-            else:
-                run.end(shard, "timeout" if culprit.effect == "hangs" else "failed", now, culprit.name)
-        elif self._outage or self._chance.random() < self._flake_rate / len(run.seats):
+        if culprit and shard == int(culprit.name[1:]) % shards:
+            return {"breaks": "failed", "hangs": "timeout"}.get(culprit.effect, "kills"), culprit.name
+        if self._outage or self._chance.random() < self._flake_rate / shards:
             outcome = self._chance.choice(("failed", "failed", "timeout"))
-            run.end(shard, outcome, now, self._chance.choice((None, "flaky", "other flaky")))
+            return outcome, self._chance.choice((None, "flaky", "other flaky"))
+        return "passed", None
+
+    def _end_job(self, job: Job) -> None:
+        outcome, test = self._fate(job.run, job.shard)
+        if outcome == "kills":
+            self._workers.restart(job.node)
         else:
-            run.end(shard, "passed", now)
+            self.world.end(job, outcome, test)
 
     def _run_shard(self) -> None:
-        if runs := [run for run in self._workers.runs if run.unfinished]:
+        if runs := self._workers.runs:
             run = self._chance.choice(runs[: self._chance.choice((3, 100))])
-            self._end_shard(run, self._chance.choice(run.unfinished))
+            self._end_job(self._chance.choice([job for job in self._workers.jobs if job.run is run]))
 
-    def _send(self, run: Run, *, everything: bool = False) -> None:
-        world = self.world
-        if world.report_start(run) or everything:
-            for shard, result in run.results.items():
-                if everything or shard not in run.acknowledged:
-                    world.report_result(run, result)
-            if run.lost:
-                world.report_loss(run)
+    def _show_symptom(self) -> None:
+        """It is only a hint, so it need not be borne out."""
+        if jobs := self._workers.jobs:
+            job = self._chance.choice(jobs)
+            test = self._chance.choice((None, "flaky", *self._origin.trees[job.run.tree]))
+            symptom = Symptom(job.shard, self.world.time - job.began_at, test)
+            self._workers.show(job, (*job.held.symptoms, symptom))
 
     def _report(self) -> None:
-        """Whatever is not picked here is late or lost. A worker sends it again until it is stored."""
-        news = [run for run in self._workers.runs if run.lost or len(run.results) > len(run.acknowledged)]
-        if news:
-            self._send(self._chance.choice(news))
+        """Whatever is not picked here is late."""
+        news = list(self._workers.unheard.values())
+        self.world.leader.hear([node for node in news if self._chance.random() < 0.5])
+
+    def _tick(self) -> None:
+        self.world.leader.tick(self._chance.choice((0.1, 1, 3)))
 
     def _any_run(self) -> Run | None:
         recent = list(self._workers.history.values())[-15:]
         return self._chance.choice(self._chance.choice(recent)) if recent else None
 
     def _report_stale(self) -> None:
-        """A run that may have been stopped long ago goes on, and says everything once more."""
-        if run := self._any_run():
-            for shard in run.unfinished:
-                self._end_shard(run, shard)
-            self._send(run, everything=True)
-            if run not in self._workers.runs:
-                # The pool answers for a placement that it has given up.
-                self.world.gate.build_lost(self.world.now, run.build, "no such run", None)
+        """A run that may have been stopped long ago goes on, and says everything once more, to the gate."""
+        world = self.world
+        if not (run := self._any_run()):
+            return
+        for job in self._workers.jobs:
+            if job.run is run:
+                self._end_job(job)
+        for shard in run.unfinished:
+            outcome, test = self._fate(run, shard)
+            if outcome != "kills":
+                run.end(shard, outcome, world.time - run.started_at, test)
+        build = world.state.builds.get(run.build)
+        followed = build and build.state == "running" and build.seats == run.seats
+        world.report_start(run)
+        for result in run.results.values():
+            world.gate.symptom_seen(world.now, run.build, Symptom(result.shard, 1, result.test))
+            world.report_result(run, result)
+        if not followed:
+            # The pool answers for a placement that it has given up.
+            world.gate.build_lost(world.now, run.build, "no such run", None)
 
     def _misaddress(self) -> None:
         """A pass for a real shard, with one part of its address wrong."""
         chance, world = self._chance, self.world
         if not (run := self._any_run()):
             return
-        shard = chance.randrange(len(run.seats))
-        forged = Run(run.build, run.tree, run.seats, 0).end(shard, "passed", 0)
+        shard = chance.choice(run.shards)
+        forged = ShardResult(
+            shard=shard, worker=run.seat(shard).worker, tree=run.tree, outcome="passed", seconds=0
+        )
         wrong = chance.choice(({"worker": "stranger"}, {"tree": "other"}, {"shard": shard - 3}, {"shard": 3}))
         world.gate.shard_ended(world.now, run.build, msgspec.structs.replace(forged, **wrong))
         world.gate.shard_ended(world.now, world.state.next_build, forged)
 
     def _lose_worker(self) -> None:
-        if runs := [run for run in self._workers.runs if run.unfinished]:
-            run = self._chance.choice(runs)
-            run.lost, run.lost_machine = True, self._chance.choice((None, run.seats[0].machine))
+        if jobs := self._workers.jobs:
+            job = self._chance.choice(jobs)
+            if self._chance.random() < 0.5:
+                self._workers.restart(job.node)
+            else:
+                self._workers.err(job, "its disk is full")
+
+    def _cut_off_worker(self) -> None:
+        """It keeps its job, and may be back before or after the scheduler has given it up."""
+        away = [node for node in self._workers.nodes.values() if not node.attached and node.held]
+        if away:
+            self._workers.attach(self._chance.choice(away))
+        elif busy := self._workers.busy:
+            self._workers.detach(self._chance.choice(busy), silent=True)
 
     def _resize_pool(self) -> None:
-        self._workers.live = self._chance.choice((0, 1, 2, 4, *[len(self._workers.seats)] * 4))
-        self._workers.live = min(self._workers.live, len(self._workers.seats))
-        self.world.report_pool()
+        world = self.world
+        world.resize_pool(self._chance.choice((0, 1, 2, 4, *[len(self._workers.seats)] * 4)))
+        world.hear_workers()
+        world.leader.tick(world.config.cluster.worker_lease_seconds)
+        world.report_pool()
 
     def _toggle_outage(self) -> None:
         self._outage = not self._outage and self._chance.random() < 0.5
@@ -319,7 +363,8 @@ class Simulation:
             self._crash()
         self._calm, self._outage, self._flake_rate = True, False, 0
         origin.down, origin.refuses = False, set()
-        self._workers.live = len(self._workers.seats)
+        world.resize_pool(len(self._workers.seats))
+        world.hear_workers()
         world.report_pool()
         world.gate.requests.resume(world.now)
 
@@ -331,13 +376,13 @@ class Simulation:
             for event in (self._merge, self._place, self._finish_runs, self._serve_origin):
                 event()
                 world.step()
-            if not (world.state.queue or world.state.live_builds or self._workers.runs):
+            if not (world.state.queue or world.state.live_builds or world.leaked_workers):
                 return
             if len(world.log) > index:
                 last_progress = world.time
             elif world.time - last_progress > PATIENCE_SECONDS:
                 break
-            world.time += 10
+            world.time += CALM_ROUND_SECONDS
         raise AssertionError(
             f"the queue does not drain: {world.state.queue}, paused: {world.state.shown_pause}"
         )
@@ -351,12 +396,13 @@ class Simulation:
             world.push_from_outside(Patch(f"p{len(self._origin.patches)}", repairs=culprit.name))
 
     def _finish_runs(self) -> None:
-        for run in list(self._workers.runs):
-            for shard in run.unfinished:
-                if not run.lost:
-                    self._end_shard(run, shard)
-            self._send(run)
+        for job in self._workers.jobs:
+            self._end_job(job)
+        self.world.hear_workers()
+        self.world.leader.tick(CALM_ROUND_SECONDS)
+        self.world.report_pool()
 
 
 def simulate(seed: int, policy: str) -> Counter[str]:
-    return Simulation(seed, policy).run()
+    with capture_logs():
+        return Simulation(seed, policy).run()

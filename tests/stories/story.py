@@ -11,12 +11,12 @@ from typing import Any
 import msgspec
 
 from tests.simulation.origin import Patch
-from tests.simulation.workers import Run
 from tests.simulation.world import World
 from tollgate.config import Config, Job, Queue, Repo
 from tollgate.core.model import Build, Change, Outcome
 from tollgate.core.planner import Planner
 from tollgate.core.records import Record, record_decoder
+from tollgate.lab.sim.workers import Run
 from tollgate.policy.base import MakePolicy
 from tollgate.policy.registry import POLICIES
 
@@ -42,7 +42,7 @@ class Story:
         self.ids: dict[str, int] = {}
         # While set, a landing stops at its intent.
         self.holding_pushes = False
-        self.world.report_pool()
+        self.world.serve_pool()
         self.settle()
         self.planner.start(self.world.state.root, "main", 0, "stories begin on a main that has passed")
         self.settle()
@@ -63,9 +63,8 @@ class Story:
                 world.learn_outcome()
             elif leader.wants_main and not self.origin.down and not world.state.landing:
                 world.read_main()
-            elif runs := self.workers.place_waiting(world.time):
-                for run in runs:
-                    world.report_start(run)
+            elif world.serve_pool():
+                continue
             elif leader.wake_at is None or leader.wake_at > world.time:
                 return
         raise AssertionError("the gate never comes to rest")
@@ -73,7 +72,7 @@ class Story:
     # People.
 
     def write(self, name: str, **truth: Any) -> None:
-        self.origin.patches[name] = Patch(name, **truth)
+        self.origin.add(Patch(name, **truth))
 
     def approve(self, *names: str, after: str | None = None, **truth: Any) -> None:
         for name in names:
@@ -113,7 +112,13 @@ class Story:
         return runs[0]
 
     def shard_ends(self, run: Run, shard: int, outcome: Outcome, test: str | None = None) -> None:
-        self.world.report_result(run, run.end(shard, outcome, self.world.time, test))
+        """The result of a job that is no longer running goes straight to the gate."""
+        world, job = self.world, self.workers.nodes[run.seat(shard).worker].job
+        if job and job.run is run:
+            world.end(job, outcome, test)
+            world.hear_workers()
+        else:
+            world.report_result(run, run.end(shard, outcome, world.time - run.started_at, test))
         self.settle()
 
     def passes(self, *builds: str | Run) -> None:
@@ -131,13 +136,18 @@ class Story:
 
     def loses(self, name: str, *, machine_died: bool = True) -> Run:
         run = self.run(name)
-        run.lost, run.lost_machine = True, run.seats[0].machine if machine_died else None
-        self.world.report_loss(run)
+        node = self.workers.nodes[run.seats[0].worker]
+        if machine_died:
+            self.workers.restart(node)
+        else:
+            self.workers.err(node.job, "its disk is full")
         self.settle()
         return run
 
     def has_workers(self, live: int) -> None:
-        self.workers.live = live
+        self.world.resize_pool(live)
+        self.world.hear_workers()
+        self.world.leader.tick(self.world.config.cluster.worker_lease_seconds)
         self.world.report_pool()
         self.settle()
 
@@ -160,6 +170,7 @@ class Story:
 
     def wait(self, seconds: float) -> None:
         self.world.time += seconds
+        self.world.leader.tick(seconds)
         self.settle()
 
     def poll(self) -> None:
@@ -170,6 +181,7 @@ class Story:
         """A new leader takes over, with these fields of the configuration replaced."""
         self.world.config = msgspec.structs.replace(self.world.config, **changed)
         self.world.elect()
+        self.world.hear_workers()
         self.world.report_pool()
         self.settle()
 
@@ -227,5 +239,4 @@ class Story:
     def the_end(self) -> None:
         """The referee checked the promises at every step. Now all must have ended, and no worker be held."""
         self.settle()
-        self.world.take_snapshot()
-        self.world.referee.drained()
+        self.world.check_drained()

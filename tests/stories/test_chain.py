@@ -232,7 +232,7 @@ def test_the_first_failed_shard_frees_the_others_and_the_verdict_waits(gate):
 def test_a_lost_build_is_run_again_elsewhere(gate):
     gate.approve("A")
     lost = gate.loses("A")
-    assert lost.lost_machine not in {seat.machine for seat in gate.run("A").seats}
+    assert lost.seats[0].machine not in {seat.machine for seat in gate.run("A").seats}
     gate.passes("A")
     gate.expect(merged="A")
 
@@ -254,7 +254,7 @@ def test_a_short_pool_serves_the_front_first(begin):
     gate = begin(workers=4)
     gate.approve(*"ABCD")
     assert gate.running == ["A", "AB"]
-    gate.loses("A")
+    gate.loses("A", machine_died=False)
     assert gate.running == ["A", "AB"]
     gate.play()
     assert gate.commits == ["A", "B", "C", "D"]

@@ -272,15 +272,16 @@ def test_leaked_machines__a_placement_that_comes_after_the_cancellation_is_sent_
         world.step()
         world.merge(world.leader.merges.pop())
         world.step()
-        (order,) = gate.workers.waiting.values()
         world.withdraw(change.id)
+        world.leader.place()
+        (run,) = gate.workers.runs
         world.step()
         if number % 50 == 0:
             world.archive_ended(100)
             world.step()
             world.take_snapshot()
             gate.fail_over()
-        assert not world.report_start(gate.workers.place(order, 0))
+        assert not world.report_start(run)
         gate.settle()
         assert not gate.workers.busy
 

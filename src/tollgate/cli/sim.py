@@ -29,7 +29,7 @@ def sim(source: str, policy: str, seed: int, squash: bool, as_json: bool) -> Non
     workload = load_workload(source, seed)
     simulation = Simulation(workload, sim_config(workload, Queue(policy=policy), squash=squash))  # type: ignore[arg-type]
     report = simulation.run()
-    for violation in simulation.referee.violations[:20]:
+    for violation in simulation.violations:
         say(violation, err=True)
     if as_json:
         click.echo(report.json_line())

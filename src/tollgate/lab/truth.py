@@ -67,7 +67,14 @@ class Truth:
         ]
         self._rates = [FlakeRate(at=0, rate=self.header.flake_rate)]
         self._rates += [event for event in workload.events if isinstance(event, FlakeRate)]
+        self.output_seconds = OUTPUT_EVERY * self.header.run_seconds
         self._flaky_tests = Zipf(self.header.flaky_tests, 1.0)
+
+    @property
+    def named_changes(self) -> list[str]:
+        """Those on which some defect depends."""
+        names = (name for owner, defect in self.defects for name in (owner, *defect.with_, *defect.unless))
+        return list(dict.fromkeys(names))
 
     def firing(self, changes: Container[str]) -> list[OwnedDefect]:
         """The defects that fire in a tree that holds the `.change` files of exactly these ids."""

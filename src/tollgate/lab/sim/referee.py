@@ -1,16 +1,18 @@
 """Checks the five promises from the stored record, the origin, and what the workers really ran.
 
-It reads records as plain JSON and uses none of the core's code. Where the core keeps a tree of
-candidates, the referee gives each build a flat list: every change since main last moved from outside.
+It reads records as plain JSON and uses none of the core's code. It knows a build by its path: every
+change that it adds to main as that last moved from outside.
 """
 
-import json
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from tests.simulation.origin import Origin
-from tests.simulation.workers import Run, Workers
+from msgspec import json
+
+from tollgate.lab.sim.origin import Origin
+from tollgate.lab.sim.workers import Run, Workers
 
 Json = dict[str, Any]
 
@@ -37,41 +39,76 @@ class Terms:
     machines: int = 0
 
 
-@dataclass
+class Path:
+    """A list of changes. Equal lists from one start are one object, so that long ones cost little."""
+
+    __slots__ = ("_longer", "before", "last", "length")
+
+    def __init__(self, before: "Path | None" = None, last: int = 0) -> None:
+        self.before, self.last = before, last
+        self.length: int = before.length + 1 if before else 0
+        self._longer: dict[int, Path] = {}
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.split(0)[1])
+
+    def plus(self, changes: Iterable[int]) -> "Path":
+        path = self
+        for change in changes:
+            path = path._longer.get(change) or path._longer.setdefault(change, Path(path, change))
+        return path
+
+    def split(self, length: int) -> tuple["Path", list[int]]:
+        """Its first changes, and the rest."""
+        path, rest = self, []
+        while path.length > length and path.before:
+            rest.append(path.last)
+            path = path.before
+        return path, rest[::-1]
+
+
+@dataclass(slots=True)
 class Attempt:
     id: int
     kind: str
     job: str
-    shards: int
-    path: tuple[int, ...]
+    # The numbers of the shards that it runs.
+    shards: list[int]
+    path: Path
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
-    void: bool = False
+    # A promotion put it out of order. Only that could be undone, so nothing else needs remembering.
+    displaced: bool = False
 
 
 class Referee:
     terms: Terms
 
-    def __init__(self, origin: Origin, workers: Workers) -> None:
+    def __init__(self, origin: Origin[Any], workers: Workers) -> None:
         self._origin, self._workers = origin, workers
         self.queue: list[int] = []
         self.endings: dict[int, str] = {}
         self.builds: dict[int, Attempt] = {}
         self.seen = Counter[str]()
         self._approvals: dict[int, Json] = {}
+        self._keys: set[str] = set()
+        # By commit: the changes that are that commit, and those that have ever covered it.
+        self._changes_of: dict[str, set[int]] = defaultdict(set)
+        self._covered_by: dict[str, set[int]] = defaultdict(set)
         self._parents: dict[int, set[int]] = {}
-        self._paths: dict[int, tuple[int, ...]] = {}
+        self._paths: dict[int, Path] = {}
         self._main = ""
         # What the gate has landed since main last moved from outside.
-        self._landed: tuple[int, ...] = ()
+        self._landed = Path()
         self._intent: Json | None = None
         self._pushed: dict[str, tuple[str, ...]] = {}
         self._urgent: set[int] = set()
-        self._pause: Json | None = None
+        # The change whose builds each pause is over: 0 for bare main, and None for an admin's.
+        self._pauses: set[int | None] = set()
 
     def stored(self, data: bytes) -> None:
-        record = json.loads(data)
+        record = json.decode(data)
         self.seen[record["type"]] += 1
         if check := getattr(self, f"_on_{record['type']}", None):
             check(record)
@@ -91,7 +128,7 @@ class Referee:
     def drained(self) -> None:
         promise(2, not self.queue and not self._intent, f"changes {self.queue} have no ending")
         live = [build.id for build in self.builds.values() if build.state == "live"]
-        if live or self._workers.runs or self._workers.waiting:
+        if live or self._workers.busy:
             raise AssertionError(f"builds {live} are live, and {len(self._workers.busy)} workers are held")
 
     # The queue.
@@ -99,17 +136,32 @@ class Referee:
     def _on_approved(self, record: Json) -> None:
         approval = record["approval"]
         id, commit = approval["id"], approval["commit"]
-        promise(2, id > max(self._approvals, default=0), f"id {id} does not rise")
-        promise(2, all(approval["key"] != other["key"] for other in self._approvals.values()), "a key twice")
-        inside = [other for other in self.queue if commit in self._approvals[other].get("covers", ())]
+        promise(2, id > next(reversed(self._approvals), 0), f"id {id} does not rise")
+        promise(2, approval["key"] not in self._keys, "a key twice")
+        inside = [other for other in self._queued(self._covered_by[commit]) if commit in self._covers(other)]
         promise(2, not inside, f"{commit} is queued twice, the first time in {inside}")
-        contained = {other for other in self.queue if self._commit(other) in approval.get("covers", ())}
+        covers = approval.get("covers", ())
+        contained = {other for each in covers for other in self._queued(self._changes_of[each])}
         self._parents[id] = contained | ({approval["after"]} if "after" in approval else set())
         self._approvals[id] = approval
+        self._keys.add(approval["key"])
+        self._changes_of[commit].add(id)
+        self._cover(id, covers)
         self.queue.append(id)
 
+    def _queued(self, changes: set[int]) -> set[int]:
+        return {id for id in changes if id not in self.endings}
+
+    def _covers(self, change: int) -> list[str]:
+        return list(self._approvals[change]["covers"])
+
+    def _cover(self, change: int, commits: list[str]) -> None:
+        self._approvals[change]["covers"] = commits
+        for commit in commits:
+            self._covered_by[commit].add(change)
+
     def _commit(self, change: int) -> str:
-        return self._approvals[change]["commit"]
+        return str(self._approvals[change]["commit"])
 
     def _end(self, change: int, ending: str) -> None:
         promise(2, change in self.queue, f"change {change} ended twice")
@@ -120,13 +172,11 @@ class Referee:
         landing = [id for step in self._intent["steps"] for id in step["changes"]] if self._intent else []
         promise(2, record["change"] not in landing, "a change was withdrawn while it was being pushed")
         self._end(record["change"], "withdrawn")
-        self._void_what_cannot_land()
 
     def _on_arrived(self, record: Json) -> None:
         held = self._origin.content(record["merged_as"])
         promise(2, self._commit(record["change"]) in held, "a change is said to be in main, and is not")
         self._end(record["change"], "merged")
-        self._void_what_cannot_land()
 
     def _on_promoted(self, record: Json) -> None:
         promise(2, not self._intent, "the queue was reordered under a landing")
@@ -135,19 +185,20 @@ class Referee:
         for position, id in enumerate(self.queue):
             promise(2, not self._parents[id] & set(self.queue[position:]), f"{id} is ahead of its parent")
         self._urgent |= set(front) if record["urgent"] else set()
-        self._void_what_cannot_land()
+        for build in self.builds.values():
+            build.displaced = self._is_void(build)
 
     def _on_paused(self, record: Json) -> None:
-        self._pause = record
+        self._pauses.add(record["change"])
 
     def _on_resumed(self, record: Json) -> None:
-        self._pause = None
+        self._pauses.clear()
 
     def _check_not_paused(self, changes: list[int]) -> None:
         terms = self.terms
         promise(5, terms.workers >= terms.min_workers, f"a verdict with {terms.workers} workers")
         promise(5, not terms.dry_run, "a verdict in a dry run")
-        if self._pause and self._pause["change"] not in self.endings:
+        if any(change not in self.endings for change in self._pauses):
             promise(5, self._urgent.issuperset(changes), f"a verdict on {changes} while paused")
 
     # Builds.
@@ -155,46 +206,55 @@ class Referee:
     def _on_main_moved(self, record: Json) -> None:
         promise(1, not self._intent, "main is said to have moved while a push was in doubt")
         self._main = record["commit"]
+        self._pauses.discard(0)
         for id, covers in record["covers"].items():
-            self._approvals[int(id)]["covers"] = covers
+            self._cover(int(id), covers)
         self._on_configured(record)
 
     def _on_configured(self, record: Json) -> None:
-        self._landed = self._paths[record["root"]] = ()
-        for build in self.builds.values():
-            build.void = True
+        self._landed = self._paths[record["root"]] = Path()
 
     def _on_extended(self, record: Json) -> None:
-        self._paths[record["candidate"]] = (*self._paths[record["parent"]], record["change"])
+        self._paths[record["candidate"]] = self._paths[record["parent"]].plus([record["change"]])
 
     def _on_planned(self, record: Json) -> None:
         id = record["build"]
         promise(4, id not in self.builds, f"two builds have the id {id}")
         promise(1, record["base"] == self._main, f"build {id} names a base that is not main")
         path = self._paths[record["candidate"]]
-        build = self.builds[id] = Attempt(id, record["kind"], record["job"], record["shards"], path)
-        promise(4, self._can_land(build), f"build {id} was void from the start")
+        shards = record.get("only") or list(range(record["shards"]))
+        build = self.builds[id] = Attempt(id, record["kind"], record["job"], shards, path)
+        promise(4, not self._is_void(build), f"build {id} was void from the start")
 
-    def _can_land(self, build: Attempt) -> bool:
-        done, queue = len(self._landed), iter(self.queue)
-        return build.path[:done] == self._landed and all(id in queue for id in build.path[done:])
-
-    def _void_what_cannot_land(self) -> None:
-        for build in self.builds.values():
-            build.void = build.void or not self._can_land(build)
+    def _is_void(self, build: Attempt) -> bool:
+        if build.displaced:
+            return True
+        (base, ahead), queue = build.path.split(self._landed.length), iter(self.queue)
+        return base is not self._landed or not all(id in queue for id in ahead)
 
     def _on_started(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live" and not build.workers, f"build {build.id} started twice or late")
         build.workers = [seat["worker"] for seat in record["seats"]]
-        promise(4, len(set(build.workers)) == build.shards, f"build {build.id} lacks a worker for a shard")
+        promise(
+            4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
+        )
 
     def _runs(self, build: Attempt) -> list[Run]:
         runs = self._workers.history.get(build.id, [])
         return [run for run in runs if [seat.worker for seat in run.seats] == build.workers]
 
+    def _runs_like(self, build: Attempt) -> list[Run]:
+        """Those of every build of the same changes that is not void."""
+        alike = (other for other in self.builds.values() if other.path is build.path)
+        return [run for other in alike if not self._is_void(other) for run in self._runs(other)]
+
     def _outcomes(self, build: Attempt) -> set[tuple[int, str]]:
         return {(shard, each.outcome) for run in self._runs(build) for shard, each in run.results.items()}
+
+    def _on_symptom_seen(self, record: Json) -> None:
+        build = self.builds[record["build"]]
+        promise(4, build.state == "live" and build.workers, f"a late symptom changed build {build.id}")
 
     def _on_shard_ended(self, record: Json) -> None:
         build, result = self.builds[record["build"]], record["result"]
@@ -207,7 +267,7 @@ class Referee:
         promise(4, build.state == "live", f"build {build.id} ended twice")
         build.state, build.reason = record["state"], record["reason"]
         if build.state == "passed":
-            passed = self._outcomes(build) >= {(shard, "passed") for shard in range(build.shards)}
+            passed = self._outcomes(build) >= {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
 
     # Verdicts.
@@ -221,16 +281,22 @@ class Referee:
             build = self.builds[step["build"]]
             changes += step["changes"]
             promise(2, changes == self.queue[: len(changes)], f"{changes} land out of the queue's order")
-            promise(4, build.state == "passed" and not build.void, f"build {build.id} is no pass that counts")
+            promise(
+                4,
+                build.state == "passed" and not self._is_void(build),
+                f"build {build.id} is no pass that counts",
+            )
             promise(1, build.kind == "chain", f"a {build.kind} build lands something")
-            promise(1, build.path == (*self._landed, *changes), f"build {build.id} passed on another base")
-            promise(1, (build.job, build.shards) == (self.terms.job, self.terms.shards), "other jobs passed")
+            promise(1, build.path is self._landed.plus(changes), f"build {build.id} passed on another base")
+            promise(1, build.job == self.terms.job, "other jobs passed")
+            promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
             promise(1, 0 < len(step["changes"]) <= self.terms.max_carry, "too many changes in one commit")
             for id in step["changes"]:
                 promise(2, not self._missing_parents(id) - set(changes), f"{id} lands without its parent")
-                content = self._origin.merge(content, self._commit(id))
-                promise(1, content is not None, f"change {id} lands over a conflict")
-            promise(1, self._origin.trees[step["tree"]] == content, "the tree is not main plus its changes")
+                commit = self._commit(id)
+                promise(1, not self._origin.conflicts(content, commit), f"change {id} lands over a conflict")
+                content = content.plus(self._origin.ancestry(commit))
+            promise(1, step["tree"] == content.tree, "the tree is not main plus its changes")
             promise(1, {run.tree for run in self._runs(build)} == {step["tree"]}, "another tree was tested")
             self.seen["carried"] += len(step["changes"]) > 1
         self._check_not_paused(changes)
@@ -240,12 +306,12 @@ class Referee:
 
     def _on_landed(self, record: Json) -> None:
         promise(2, self._pushed.get(record["landing"]) == tuple(record["commits"]), "that never was pushed")
+        assert self._intent
         for step in self._intent["steps"]:
-            self._landed += tuple(step["changes"])
+            self._landed = self._landed.plus(step["changes"])
             for id in step["changes"]:
                 self._end(id, "merged")
         self._main, self._intent = record["commits"][-1], None
-        self._void_what_cannot_land()
 
     def _on_landing_cancelled(self, record: Json) -> None:
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
@@ -255,30 +321,30 @@ class Referee:
         id, build = record["change"], self.builds[record["build"]]
         promise(3, self.queue[0] == id and not self._intent, f"change {id} failed before those ahead ended")
         promise(3, record["main"] == self._main == self._origin.main, "the origin's main is another")
-        promise(3, build.path == (*self._landed, id), f"build {build.id} has another prefix")
+        promise(3, build.path is self._landed.plus([id]), f"build {build.id} has another prefix")
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
-        promise(4, not build.void and build.job == self.terms.job, f"build {build.id} is void")
+        promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
         self._check_reason(id, build)
         self._check_not_paused([id])
         self.seen[f"rejected for {build.reason}"] += 1
         self._end(id, "failed")
-        self._void_what_cannot_land()
 
     def _check_reason(self, change: int, build: Attempt) -> None:
         origin = self._origin
         if build.reason == "parent":
             promise(3, self._missing_parents(change), f"the parents of {change} have all landed")
         elif build.reason == "conflict":
-            promise(3, origin.merge(origin.content(), self._commit(change)) is None, "there is no conflict")
+            promise(3, origin.conflicts(origin.content(), self._commit(change)), "there is no conflict")
+        elif build.reason == "unbuildable":
+            promise(3, any(run.aborted_on for run in self._runs(build)), "no shard was aborted")
+            promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")
         else:
             promise(3, any(outcome != "passed" for _, outcome in self._outcomes(build)), "no shard failed")
-            promise(3, not origin.culprit(origin.content()), f"change {change} is blamed for a red main")
+            promise(3, not origin.is_red(origin.content()), f"change {change} is blamed for a red main")
         if build.reason == "timeout":
             hangs = [
-                run.seats[shard].machine
-                for other in self.builds.values()
-                if other.path == build.path and not other.void
-                for run in self._runs(other)
+                run.seat(shard).machine
+                for run in self._runs_like(build)
                 for shard, result in run.results.items()
                 if result.outcome == "timeout"
             ]

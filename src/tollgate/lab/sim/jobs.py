@@ -1,0 +1,143 @@
+"""Ends each simulated job as the workload's truth says, and plays the workload's faults of workers."""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
+from tollgate.core.model import Outcome
+from tollgate.lab.sim.workers import Job, Node, Run
+from tollgate.lab.sim.workload_origin import WorkloadOrigin
+from tollgate.lab.sim.world import World
+from tollgate.lab.truth import Fate, Truth
+from tollgate.lab.workload import Fault, Sickness
+from tollgate.pool.link import BEATS_PER_LEASE, silence_seconds
+from tollgate.worker.symptoms import Symptoms
+
+Schedule = Callable[[float, Callable[[], object]], None]
+
+
+class _Course(NamedTuple):
+    """Of a job that will not pass."""
+
+    job: Job
+    fate: Fate
+    # After its checkout.
+    began: float
+    symptoms: Symptoms
+
+
+class WorkloadJobs:
+    def __init__(
+        self, world: World, truth: Truth, origin: WorkloadOrigin, at: Schedule, checkout_seconds: float
+    ) -> None:
+        self._world, self._workers, self._truth, self._origin = world, world.workers, truth, origin
+        self._at, self._checkout_seconds = at, checkout_seconds
+        self._lease = world.config.cluster.worker_lease_seconds
+        self._chance = random.Random(truth.header.seed)
+        # By machine.
+        self.sickness: dict[str, list[Sickness]] = defaultdict(list)
+        self._away: set[Node] = set()
+        # The shards of a build begin one after the other, and share these.
+        self._latest: tuple[Run, list[Fate]] | None = None
+        self._hung: dict[Node, _Course] = {}
+        self._workers.on_job, self._workers.on_limit = self._begin, self._watch_for_hang
+
+    def _begin(self, job: Job) -> None:
+        fate, began = self._fates(job.run)[job.shard], self._world.time
+        if self._checkout_seconds:
+            began += self._chance.expovariate(1 / self._checkout_seconds)
+        if not fate.passed:
+            course = _Course(job, fate, began, Symptoms(job.shard))
+            for seconds, test in fate.named:
+                self._at(began + seconds, partial(self._show, course, test))
+            if fate.seconds == math.inf:
+                self._hung[job.node] = course
+                self._watch_for_hang(job)
+        limit = job.order.job.timeout_seconds or FIXED_LIMIT_SECONDS
+        if fate.seconds > limit:
+            ending = partial(self._end, job, "timeout", limit)
+        elif fate.passed:
+            ending = partial(self._end, job, "passed", fate.seconds, silence=self._truth.output_seconds)
+        else:
+            ending = partial(self._end, job, "failed", fate.seconds, fate.test)
+        self._at(began + min(fate.seconds, limit), ending)
+
+    def _watch_for_hang(self, job: Job) -> None:
+        """Does what a worker's watchdog does. It is called again when the job's limit changes."""
+        course = self._hung.get(job.node)
+        if course is None or course.job is not job or not job.running:
+            return
+        limit, silent_from, now = job.held.limit or UNLEARNT, course.fate.silent_from, self._world.time
+        silent_at = course.began + limit.silent_at(silent_from)
+        hung_at = course.began + limit.hung_at(silent_from, job.order.patience)
+        if now < silent_at:
+            self._at(silent_at, partial(self._watch_for_hang, job))
+            return
+        self._show(course, None)
+        if job.order.job.timeout_seconds:
+            return
+        if now < hung_at:
+            self._at(hung_at, partial(self._watch_for_hang, job))
+        else:
+            self._end(job, "timeout", now - course.began, silence=now - course.began - silent_from)
+
+    def _fates(self, run: Run) -> list[Fate]:
+        if self._latest is None or self._latest[0] is not run:
+            sickness = {shard: self.sickness[run.seat(shard).machine] for shard in run.shards}
+            firing = self._origin.firing(self._origin.trees[run.tree])
+            self._latest = (
+                run,
+                self._truth.build_fates(firing, run.tree, run.attempt, run.started_at, sickness),
+            )
+        return self._latest[1]
+
+    def _show(self, course: _Course, test: str | None) -> None:
+        if course.job.running and course.symptoms.add(self._world.time - course.began, test):
+            self._workers.show(course.job, course.symptoms.seen)
+
+    def _end(
+        self,
+        job: Job,
+        outcome: Outcome,
+        seconds: float,
+        test: str | None = None,
+        silence: float | None = None,
+    ) -> None:
+        if job.running:
+            self._workers.end(job, outcome, seconds, test, silence)
+
+    def strike(self, fault: Fault, back_at: float) -> None:
+        units: dict[str, list[Node]] = defaultdict(list)
+        for node in self._workers.nodes.values():
+            if node not in self._away:
+                units[node.seat.machine if fault.target == "machine" else node.seat.worker].append(node)
+        for unit in self._chance.sample(sorted(units), fault.victims(len(units))):
+            if fault.sickness:
+                self.sickness[unit].append(fault.sickness)
+                self._at(back_at, partial(self.sickness[unit].remove, fault.sickness))
+                continue
+            for node in units[unit]:
+                self._take_away(node, back_at, silent=fault.kind in ("pause", "cut"))
+        self.watch_leases()
+
+    def _take_away(self, node: Node, back_at: float, *, silent: bool) -> None:
+        """A silent node is missed only after a while, and keeps its job until its lease ends."""
+        now, workers = self._world.time, self._workers
+        missed_at = now + silence_seconds(self._lease) * silent
+        job_dies_at = now + self._lease * silent
+        self._away.add(node)
+        if missed_at <= back_at:
+            self._at(missed_at, partial(workers.detach, node, silent=silent))
+        if job_dies_at <= back_at:
+            self._at(job_dies_at, partial(workers.restart, node))
+        self._at(back_at, partial(self._away.remove, node))
+        self._at(back_at, partial(workers.attach, node))
+
+    def watch_leases(self) -> None:
+        """The scheduler's time passes only between events, so these stand in for its ticks for a while."""
+        for beat in range(1, 2 * BEATS_PER_LEASE + 1):
+            self._at(self._world.time + beat * self._lease / BEATS_PER_LEASE, lambda: None)

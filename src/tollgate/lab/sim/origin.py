@@ -1,0 +1,171 @@
+"""A model of the git host. A tree is a set of patches, so two orders of merging can give one tree."""
+
+import hashlib
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from tollgate.core.model import Landing
+
+
+@dataclass
+class Patch:
+    """What is true of one commit. The gate never sees it."""
+
+    name: str
+    # The commit that it was written on top of, if that is not main.
+    on: str | None = None
+    # The patches that it can't be merged with, each with the paths that conflict.
+    conflicts: Mapping[str, Sequence[str]] = field(default_factory=dict)
+
+
+T = TypeVar("T")
+AnyPatch = TypeVar("AnyPatch", bound=Patch)
+
+
+class _Numbering:
+    def __init__(self, names: Iterable[str]) -> None:
+        self.names = list(names)
+        self.bits = {name: 1 << number for number, name in enumerate(self.names)}
+        self.least_bytes = len(self.names) // 8 + 1
+
+    def bit(self, name: str) -> int:
+        if name not in self.bits:
+            self.bits[name] = 1 << len(self.names)
+            self.names.append(name)
+        return self.bits[name]
+
+
+class Content(Set[str]):
+    """The names of the patches in a tree, as the bits of a number: a day has some 100,000 large trees."""
+
+    __slots__ = ("_bits", "_numbering")
+
+    def __init__(self, numbering: _Numbering, bits: int = 0) -> None:
+        self._numbering, self._bits = numbering, bits
+
+    @classmethod
+    def _from_iterable(cls, names: Iterable[T]) -> frozenset[T]:
+        return frozenset(names)
+
+    def __contains__(self, name: object) -> bool:
+        return isinstance(name, str) and bool(self._bits & self._numbering.bits.get(name, 0))
+
+    def __iter__(self) -> Iterator[str]:
+        return self._names(self._bits)
+
+    def __len__(self) -> int:
+        return self._bits.bit_count()
+
+    @property
+    def tree(self) -> str:
+        size = max(self._numbering.least_bytes, (self._bits.bit_length() + 7) // 8)
+        return hashlib.sha1(self._bits.to_bytes(size)).hexdigest()
+
+    def plus(self, names: Iterable[str]) -> "Content":
+        bits = self._bits
+        for name in names:
+            bits |= self._numbering.bit(name)
+        return Content(self._numbering, bits)
+
+    def shared_with(self, other: "Content") -> Iterator[str]:
+        return self._names(self._bits & other._bits)
+
+    def _names(self, bits: int) -> Iterator[str]:
+        while bits:
+            yield self._numbering.names[top := bits.bit_length() - 1]
+            bits ^= 1 << top
+
+
+@dataclass
+class Fence:
+    epoch: int = 0
+    landing: str | None = None
+    commits: tuple[str, ...] = ()
+
+
+class Origin(ABC, Generic[AnyPatch]):
+    def __init__(self, names: Iterable[str] = ()) -> None:
+        """A tree of only these `names` has the same hash in every run, so its builds draw the same fates."""
+        self.empty = Content(_Numbering(names))
+        self.patches: dict[str, AnyPatch] = {}
+        self.trees: dict[str, Content] = {}
+        # Every commit that main has pointed at, with its tree.
+        self.commits: dict[str, str] = {}
+        # Main's first-parent line.
+        self.line: list[str] = []
+        self.fence = Fence()
+        self.down = False
+        # The host refuses a push that brings in one of these patches. "*" stands for any.
+        self.refuses: set[str] = set()
+        self._conflicts: dict[str, dict[str, Sequence[str]]] = defaultdict(dict)
+        self.commit(self.tree(()))
+
+    @abstractmethod
+    def is_red(self, content: Content) -> bool:
+        """Whether no build of this tree can pass."""
+
+    def add(self, patch: AnyPatch) -> None:
+        self.patches[patch.name] = patch
+        for other, paths in patch.conflicts.items():
+            self._conflicts[patch.name][other] = self._conflicts[other][patch.name] = paths
+
+    @property
+    def main(self) -> str:
+        return self.line[-1]
+
+    def content(self, commit: str | None = None) -> Content:
+        return self.trees[self.commits[commit or self.main]]
+
+    def tree(self, patches: Iterable[str]) -> str:
+        content = patches if isinstance(patches, Content) else self.empty.plus(patches)
+        self.trees[tree := content.tree] = content
+        return tree
+
+    def commit(self, tree: str) -> str:
+        self.line.append(f"main-{len(self.commits)}")
+        self.commits[self.main] = tree
+        return self.main
+
+    def ancestry(self, name: str | None) -> list[str]:
+        """The commit, and those that it was made on."""
+        names = []
+        while name:
+            names.append(name)
+            name = self.patches[name].on
+        return names
+
+    def covers(self, name: str) -> tuple[str, ...]:
+        main = self.content()
+        return tuple(patch for patch in self.ancestry(name) if patch not in main)
+
+    def conflicts(self, content: Content, name: str) -> list[str]:
+        """The paths in which a merge of that commit would conflict."""
+        found: set[str] = set()
+        for patch in self.ancestry(name):
+            if patch in self._conflicts and patch not in content:
+                found.update(*(paths for other, paths in self._conflicts[patch].items() if other in content))
+        return sorted(found)
+
+    def merge(self, content: Content, name: str) -> Content | None:
+        """None for a conflict."""
+        return None if self.conflicts(content, name) else content.plus(self.ancestry(name))
+
+    def push_from_outside(self, name: str) -> None:
+        self.commit(self.tree(self.content().plus(self.ancestry(name))))
+
+    def refusal(self, landing: Landing, epoch: int) -> str | None:
+        """Why the host would not take this push: a lost lease on main or on the fence, or its own rules."""
+        if self.down:
+            return "down"
+        if self.fence.epoch != epoch or self.main != landing.base:
+            return "stale"
+        before, after = self.content(), self.trees[landing.steps[-1].tree]
+        declined = any(name == "*" or (name in after and name not in before) for name in self.refuses)
+        return "hook declined" if declined else None
+
+    def land(self, landing: Landing) -> None:
+        commits = tuple(self.commit(step.tree) for step in landing.steps)
+        self.fence = Fence(self.fence.epoch, landing.id, commits)

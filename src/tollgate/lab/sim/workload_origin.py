@@ -1,0 +1,42 @@
+"""The model origin, filled with a workload's commits and their defects."""
+
+from collections import defaultdict
+
+from tollgate.lab.sim.origin import Content, Origin, Patch
+from tollgate.lab.truth import OwnedDefect, Truth
+from tollgate.lab.workload import Approve, Edit, OutsidePush, Workload, file_path
+
+
+class WorkloadOrigin(Origin[Patch]):
+    def __init__(self, workload: Workload, truth: Truth) -> None:
+        super().__init__(workload.commits)
+        editors: dict[Edit, list[str]] = defaultdict(list)
+        for name, commit in workload.commits.items():
+            on = commit.after if isinstance(commit, Approve) else None
+            family = {name, *self.ancestry(on)}
+            conflicts: dict[str, list[str]] = defaultdict(list)
+            for edit in commit.edits:
+                for other in editors[edit]:
+                    if other not in family:
+                        conflicts[other].append(file_path(*edit[:2]))
+                editors[edit].append(name)
+            self.add(Patch(name, on, conflicts))
+        pushes = (commit for commit in workload.commits.values() if isinstance(commit, OutsidePush))
+        self._reverts = {push.id: push.reverts for push in pushes if push.reverts}
+        self._defects: dict[str, list[OwnedDefect]] = defaultdict(list)
+        for owned in truth.defects:
+            self._defects[owned.owner].append(owned)
+        self._named = self.empty.plus([*truth.named_changes, *self._reverts])
+
+    def markers(self, content: Content) -> set[str]:
+        """The `.change` files in that tree on which some defect depends."""
+        present = set(content.shared_with(self._named))
+        return present - {reverted for name, reverted in self._reverts.items() if name in present}
+
+    def firing(self, content: Content) -> list[OwnedDefect]:
+        markers = self.markers(content)
+        owners = sorted(markers & self._defects.keys())
+        return [owned for owner in owners for owned in self._defects[owner] if owned.fires_in(markers)]
+
+    def is_red(self, content: Content) -> bool:
+        return any(owned.defect.chance == 1 for owned in self.firing(content))

@@ -1,0 +1,343 @@
+"""The production gate and scheduler between a model store, origin and workers, with the referee watching."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import msgspec
+
+from tollgate.config import Config
+from tollgate.core.apply import apply
+from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain, Release
+from tollgate.core.gate import Gate
+from tollgate.core.hangs import HangLimit
+from tollgate.core.model import Approval, Candidate, Change, Landing, Seat, ShardResult, Symptom
+from tollgate.core.records import Record, encode_record, record_decoder
+from tollgate.core.requests import same_approval
+from tollgate.core.state import State
+from tollgate.errors import Conflict, Unavailable
+from tollgate.lab.sim.origin import Fence, Origin
+from tollgate.lab.sim.referee import Referee, Terms, promise
+from tollgate.lab.sim.workers import Node, Workers
+from tollgate.packs.ticket import Ticket
+from tollgate.policy.base import MakePolicy
+from tollgate.pool.protocol import Order
+from tollgate.pool.scheduler import Scheduler
+
+CELL = "cell"
+NO_TICKET = Ticket("", "", "", 0)
+state_decoder = msgspec.json.Decoder(State)
+
+
+class Leader:
+    """One term, and the effects that it has not carried out yet. It is also its scheduler's listener."""
+
+    def __init__(self, config: Config, gate: Gate, workers: Workers, clock: Callable[[], float]) -> None:
+        self.gate, self.epoch = gate, gate.state.epoch
+        self.merges: list[int] = []
+        self.push: Landing | None = None
+        # How the host answered a push whose outcome the gate has not been told.
+        self.answer = "the leader changed" if gate.state.landing else None
+        self.wants_main = True
+        self.wake_at: float | None = None
+        # To be done once the next step's records are stored.
+        self.replies: list[Callable[[], None]] = []
+        self._workers, self._clock = workers, clock
+        self._orders: list[tuple[str, Order]] = []
+        self.scheduler = Scheduler(config, self.epoch, self, lambda _, *order: self._orders.append(order))
+        self.scheduler.adopt(gate.state.live())
+        # The builds that the scheduler was given and not yet told to release.
+        self.unreleased = {build.id for build in gate.state.live() if build.attempt}
+
+    def act(self, effect: Effect) -> None:
+        match effect:
+            case Assemble():
+                self.merges.append(effect.candidate)
+            case Dispatch():
+                self.unreleased.add(effect.build)
+                self.scheduler.dispatch(effect, NO_TICKET)
+            case Release():
+                self.unreleased.discard(effect.build)
+                self.scheduler.release(effect.build)
+            case Push():
+                self.push = effect.landing
+            case ReadMain():
+                self.wants_main = True
+
+    def hear(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            del self._workers.unheard[node.seat.worker]
+            if node.attached:
+                self.scheduler.heard(CELL, node.report())
+            else:
+                self.scheduler.gone(CELL, node.seat.worker, silent=node.silent)
+        self.send_orders()
+
+    def place(self) -> None:
+        """Any leader may try, an old one too."""
+        while self.scheduler.place():
+            pass
+        self.send_orders()
+
+    def tick(self, seconds: float) -> None:
+        self.scheduler.tick(seconds)
+        self.send_orders()
+
+    def send_orders(self) -> None:
+        if self._orders:
+            self._workers.obey(self._orders)
+            self._orders.clear()
+
+    def pool_changed(self, live_workers: int, machines: int) -> None:
+        self.gate.pool_changed(live_workers, machines)
+
+    def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
+        return self.gate.build_started(self._clock(), build, seats)
+
+    def symptom_seen(self, build: int, symptom: Symptom) -> None:
+        self.gate.symptom_seen(self._clock(), build, symptom)
+
+    def shard_ended(self, build: int, result: ShardResult) -> None:
+        self.gate.shard_ended(self._clock(), build, result)
+
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        self.gate.build_lost(self._clock(), build, why, machine)
+
+    def build_aborted(self, build: int, why: str, machine: str) -> None:
+        self.gate.build_aborted(self._clock(), build, why, machine)
+
+    def hang_limit(self, shard: int) -> HangLimit:
+        return self.gate.hang_limit(shard)
+
+    async def stored(self) -> None:
+        """`World.step` acknowledges the results itself."""
+
+
+class World:
+    leader: Leader
+    # A policy may raise these, and is then made anew. Anything else ends the run.
+    tolerated: tuple[type[Exception], ...] = ()
+
+    def __init__(
+        self,
+        config: Config,
+        make_policy: MakePolicy,
+        origin: Origin[Any],
+        workers: int,
+        machines: int,
+        clock_offset: float = 0.0,
+    ) -> None:
+        self.config, self._make_policy = config, make_policy
+        self.time, self.clock_offset = 0.0, clock_offset
+        self.origin, self.workers = origin, Workers(workers, machines, lambda: self.time)
+        self.referee = Referee(self.origin, self.workers)
+        # Called with each record as it is stored.
+        self.on_record: Callable[[Record], None] = lambda record: None
+        self.log: list[bytes] = []
+        self.archive: dict[int, Change] = {}
+        self._archived_keys: dict[str, Change] = {}
+        self._snapshot = msgspec.json.encode(State())
+        self._epoch = 0
+        self.elect()
+
+    @property
+    def now(self) -> float:
+        """The leader's clock, which may jump. `time` never does."""
+        return self.time + self.clock_offset
+
+    @property
+    def gate(self) -> Gate:
+        return self.leader.gate
+
+    @property
+    def state(self) -> State:
+        return self.leader.gate.state
+
+    # The store.
+
+    def recover(self) -> State:
+        state = state_decoder.decode(self._snapshot)
+        for data in self.log[state.index :]:
+            apply(state, record_decoder.decode(data))
+        return state
+
+    def save_snapshot(self) -> None:
+        """Call it just after `step`."""
+        self._snapshot = msgspec.json.encode(self.state)
+
+    def elect(self) -> None:
+        """A new leader takes over from what is stored. It has yet to hear from the workers."""
+        config, self._epoch = self.config, self._epoch + 1
+        self.referee.terms = Terms(
+            config.job_digest,
+            config.shards,
+            1 if config.repo.merge_method == "squash" else config.queue.max_carry,
+            max(config.queue.min_workers or 0, config.shards),
+            config.repo.dry_run,
+        )
+        gate = Gate(config, self.recover(), self._make_policy, self.now, self._epoch, f"c{self._epoch}")
+        self.leader = Leader(config, gate, self.workers, lambda: self.now)
+        self.workers.unheard = dict(self.workers.nodes)
+
+    def step(self, keep: Callable[[int], int] | None = None) -> None:
+        """Decides, stores, then acts. With `keep`, the leader dies with only so many records stored."""
+        leader = self.leader
+        ready = leader.gate.step(self.now)
+        if ready.policy_error and not isinstance(ready.policy_error, self.tolerated):
+            raise ready.policy_error
+        for record in ready.records[: keep(len(ready.records)) if keep else None]:
+            self.log.append(encode_record(record))
+            self.referee.stored(self.log[-1])
+            self.on_record(record)
+        if keep:
+            self.elect()
+            return
+        promise(2, self.state.queue == self.referee.queue, "the queue is not what the record says")
+        leader.wake_at = None if ready.wake_at is None else ready.wake_at - self.clock_offset
+        while leader.replies:
+            leader.replies.pop(0)()
+        results, leader.scheduler.unacknowledged = leader.scheduler.unacknowledged, []
+        leader.scheduler.acknowledge(results)
+        for effect in ready.effects:
+            leader.act(effect)
+        leader.send_orders()
+
+    def archive_ended(self, limit: int) -> None:
+        """Call it just after `step`."""
+        batch = self.gate.archivable(limit)
+        for id in batch.changes:
+            change = self.archive[id] = self.state.changes[id]
+            self._archived_keys |= dict.fromkeys((change.key, *change.other_keys), change)
+        self.gate.archived(batch)
+
+    # Clients.
+
+    def change(self, id: int) -> Change:
+        return self.state.changes.get(id) or self.archive[id]
+
+    def approve(
+        self, commit: str, key: str, after: int | None = None, paths: tuple[str, ...] = (), author: str = ""
+    ) -> Change:
+        state = self.state
+        if self.origin.down or self.origin.main != state.main:
+            raise Unavailable("main is not known")
+        if old := self._archived_keys.get(key):
+            change = same_approval(old, commit)
+        elif commit in self.origin.content() and key not in state.keys:
+            raise Conflict("already in main")
+        elif repeated := self.gate.requests.repeat(self.now, commit, key):
+            change = repeated
+        else:
+            unmet = after and after not in state.changes and self.change(after).state != "merged"
+            approval = Approval(
+                id=state.next_change,
+                commit=commit,
+                key=key,
+                author=author,
+                after=after,
+                covers=self.origin.covers(commit),
+                paths=paths,
+                needs=(after,) if after and unmet else (),
+            )
+            change = self.gate.requests.approve(self.now, approval)
+        self.leader.replies.append(lambda: self.referee.acknowledged(change.id, commit))
+        return change
+
+    def withdraw(self, id: int) -> None:
+        self.gate.requests.withdraw(self.now, self.change(id))
+        self.leader.replies.append(lambda: self.referee.withdrawal_acknowledged(id))
+
+    # Git.
+
+    def read_main(self) -> None:
+        """Call `step` at once."""
+        origin, state = self.origin, self.state
+        if origin.down:
+            self.gate.origin_failed("no route")
+            return
+        if state.landing is None:
+            origin.fence = Fence(self.leader.epoch)
+            self.leader.wants_main = False
+        commits = {id: state.changes[id].commit for id in state.queue} if origin.main != state.main else {}
+        covers = {id: origin.covers(commit) for id, commit in commits.items()}
+        arrived = [id for id, commit in commits.items() if commit in origin.content()]
+        self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, covers)
+
+    def unmerged(self, id: int) -> list[Candidate]:
+        """The merges that this candidate needs, in order."""
+        path, candidate = [], self.state.candidates.get(id)
+        while candidate and candidate.tree is None:
+            path.append(candidate)
+            candidate = self.state.candidates.get(candidate.parent or 0)
+        return path[::-1]
+
+    def merge(self, id: int) -> int:
+        """Merges a candidate and those above it that are not merged yet. Returns how many it tried."""
+        origin, tried = self.origin, 0
+        for candidate in self.unmerged(id):
+            parent = self.state.candidates.get(candidate.parent or 0)
+            if candidate.broken or parent is None or parent.tree is None or candidate.change is None:
+                break
+            tried += 1
+            onto, commit = origin.trees[parent.tree], self.change(candidate.change).commit
+            if (merged := origin.merge(onto, commit)) is None:
+                self.gate.conflicted(self.now, candidate.id, origin.conflicts(onto, commit))
+            else:
+                self.gate.assembled(self.now, candidate.id, origin.tree(merged))
+        return tried
+
+    def push(self, leader: Leader) -> None:
+        """Any leader may try, an old one too. Only `learn_outcome` tells the gate."""
+        landing, leader.push = leader.push, None
+        assert landing
+        refusal = self.origin.refusal(landing, leader.epoch)
+        if refusal is None:
+            self.origin.land(landing)
+            self.referee.pushed(landing.id)
+        leader.answer = refusal or "taken"
+
+    def learn_outcome(self) -> None:
+        """Moves the fence, which then says for good whether the push happened."""
+        leader, fence, landing = self.leader, self.origin.fence, self.state.landing
+        assert landing and leader.answer
+        if self.origin.down:
+            self.gate.origin_failed("no route")
+            return
+        fence.epoch = leader.epoch
+        if fence.landing == landing.id:
+            self.gate.landed(self.now, fence.commits)
+        else:
+            self.gate.not_landed(self.now, leader.answer, refused=leader.answer == "hook declined")
+            self.gate.doubt_main()
+            leader.wants_main = True
+        leader.answer = None
+
+    # The pool.
+
+    def hear_workers(self) -> None:
+        """Until none has news. What the scheduler says to them gives them more."""
+        while self.workers.unheard:
+            self.leader.hear(list(self.workers.unheard.values()))
+
+    def report_pool(self) -> bool:
+        """Returns whether its size is news to the gate."""
+        terms, roster = self.referee.terms, self.leader.scheduler.roster
+        news = (terms.workers, terms.machines) != (roster.live, roster.live_machines)
+        terms.workers, terms.machines = roster.live, roster.live_machines
+        self.leader.pool_changed(terms.workers, terms.machines)
+        return news
+
+    def serve_pool(self) -> bool:
+        """Hears every worker, and places what there is room for. Returns whether the gate has news."""
+        index = self.state.index
+        self.hear_workers()
+        self.leader.place()
+        self.hear_workers()
+        return self.report_pool() or self.state.index > index
+
+    @property
+    def leaked_workers(self) -> int:
+        """Once the queue is empty: those that hold a shard, or that the scheduler keeps for one."""
+        held = self.leader.scheduler.roster.busy | {node.seat.worker for node in self.workers.busy}
+        for build in self.leader.unreleased:
+            held |= {seat.worker for run in self.workers.history.get(build, ()) for seat in run.seats}
+        return len(held)
