@@ -46,24 +46,6 @@ def write_merge(objects: Objects, parent: str, step: LandingStep) -> str:
     return objects.write_commit(step.tree, parents, f"{text}\n\n{trailers(step)}")
 
 
-def write_squash(objects: Objects, parent: str, step: LandingStep, covers: Sequence[str]) -> str:
-    """The author of the oldest commit stays the author, and the others are named as co-authors."""
-    [change] = step.changes
-    own = [commit for commit in reversed(covers) if len(objects.parents_of(commit)) < 2] or [change.commit]
-    messages = [objects.message_of(commit).strip() for commit in own]
-    title = one_line(change.title) or f"Squash change {change.id}"
-    if len(own) == 1 and messages[0].partition("\n")[0] == title:
-        text = messages[0]
-    else:
-        text = "\n\n".join([title, *(f"* {message}" for message in messages)])
-    # Nobody's text may pass for one of the gate's trailers.
-    text = re.sub(r"(?im)^(?=\s*tollgate-)", "> ", "\n".join(text[:MOST_BODY].replace("\0", "").splitlines()))
-    _, *others = dict.fromkeys(map(objects.author_of, own))
-    credits = "".join(one_line(f"Co-authored-by: {name} <{email}>") + "\n" for name, email in others)
-    message = f"{text}\n\n{credits}{trailers(step)}"
-    return objects.write_commit(step.tree, [parent], message, author=objects.commit(own[0]).author)
-
-
 def parse_landed(commit: str, tree: str, message: str) -> Landed | None:
     """None for a commit that the gate did not make."""
     block = message.rpartition("\n\n")[2]

@@ -18,10 +18,11 @@ from tollgate.core.model import Approval
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.git import history
 from tollgate.git.command import GitFailed
-from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge, write_squash
+from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge
 from tollgate.git.mirror import FENCE, Main, Mirror
 from tollgate.git.pins import Edits, Pin, Pins
 from tollgate.git.remote import OriginDown
+from tollgate.git.squash import write_squash
 
 __all__ = [
     "Fence",
@@ -288,8 +289,8 @@ class Origin:
                 commit = against = write_merge(self._objects, main.commit, step)
             elif len(step.changes) == 1:
                 approved = step.changes[0].commit
-                commit = write_squash(
-                    self._objects, main.commit, step, await self._mirror.covers(main, approved)
+                commit = await write_squash(
+                    self._mirror, main.commit, step, await self._mirror.covers(main, approved)
                 )
                 against = history.extend(self._objects, main.history, commit, approved)
             else:
