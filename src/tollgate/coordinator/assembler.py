@@ -7,6 +7,7 @@ from weakref import WeakValueDictionary
 import structlog
 
 from tollgate.coordinator.engine import Engine
+from tollgate.coordinator.lanes import Lanes
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Candidate, Change
 from tollgate.errors import Unavailable
@@ -14,6 +15,7 @@ from tollgate.git.command import GitFailed
 from tollgate.git.merge_processes import Conflicted
 from tollgate.git.merger import Merged, Merger
 from tollgate.git.mirror import Main, Mirror
+from tollgate.git.rivals import Rivals
 from tollgate.packs.publisher import Publisher
 from tollgate.pool.pool import Pool
 from tollgate.tasks import race
@@ -27,6 +29,8 @@ TURN_SECONDS = 0.01
 # A merge that nothing builds is not saved, but for one in so many, from which the others are made again.
 SAVED_EVERY = 64
 FEW_MERGES = 500
+# The most urgent builds of a storm share a pack, and start while the others are packed.
+BUILDS_A_PACK = 400
 # After a failover, the workers of an older scout have its tree.
 FETCH_SECONDS = 30.0
 
@@ -46,7 +50,8 @@ class Assembler:
         self._merged: dict[int, Merged] = {}
         self._last_kept, self._turn_ends = FEW_MERGES, 0.0
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
-        self._chain_lane, self._scout_lane = asyncio.Queue[int](), asyncio.Queue[int]()
+        self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
+        self._rivals = Rivals(mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
@@ -83,10 +88,12 @@ class Assembler:
         self._last_kept = max(len(self._merged), FEW_MERGES)
 
     def assemble(self, candidate_id: int) -> None:
-        candidate = self._state.candidates.get(candidate_id)
-        builds = self._state.builds_of(candidate) if candidate else ()
-        for_scouts = {build.kind for build in builds if build.live} == {"scout"}
-        (self._scout_lane if for_scouts else self._chain_lane).put_nowait(candidate_id)
+        """One that no build waits for is as urgent as its place in the queue."""
+        if candidate := self._state.candidates.get(candidate_id):
+            builds = [build for build in self._state.builds_of(candidate) if build.live]
+            place = candidate.depth - self._state.root.depth - 1
+            lane = self._scout_lane if {build.kind for build in builds} == {"scout"} else self._chain_lane
+            lane.add(min((build.priority for build in builds), default=place), candidate_id)
 
     def dispatch(self, dispatch: Dispatch) -> None:
         self._to_dispatch.append(dispatch)
@@ -94,7 +101,7 @@ class Assembler:
 
     async def tree_of(self, candidate_id: int) -> str | None:
         """Merges what is missing above the candidate, then itself. None if it conflicts or is not wanted."""
-        self._require_main()
+        self.require_main()
         candidate = self._state.candidates.get(candidate_id)
         if candidate is None:
             return None
@@ -114,7 +121,7 @@ class Assembler:
             self._engine.stir()
         return merged.tree if merged else None
 
-    def _require_main(self) -> Main:
+    def require_main(self) -> Main:
         if main := self.main:
             return main
         raise Unavailable("main has not been read from the origin yet")
@@ -139,7 +146,7 @@ class Assembler:
             self._turn_ends = time.monotonic() + TURN_SECONDS
 
     async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
-        main, change = self._require_main(), self._state.changes.get(candidate.change or 0)
+        main, change = self.require_main(), self._state.changes.get(candidate.change or 0)
         if candidate.broken or change is None:
             return None
         # A void candidate may lack what has landed since, so main is no ancestor of it.
@@ -148,10 +155,22 @@ class Assembler:
         self.merges += 1
         self._engine.stir()
         if isinstance(result, Conflicted):
-            self._gate.conflicted(self._engine.now(), candidate.id, result.paths)
+            rivals = await self._find_rivals(onto, candidate, change, result)
+            self._gate.conflicted(self._engine.now(), candidate.id, result.paths, rivals)
+            self._engine.stir()
             return None
         self._gate.assembled(self._engine.now(), candidate.id, result.tree)
         return result
+
+    async def _find_rivals(
+        self, onto: Merged, candidate: Candidate, change: Change, conflict: Conflicted
+    ) -> tuple[int, ...]:
+        state, main = self._state, self.main
+        if candidate.void or not main:
+            return ()
+        _, *above = state.lineage(candidate, state.root.depth)
+        ahead = [state.changes[each.change or 0] for each in reversed(above)]
+        return await self._rivals.find(change, conflict.paths, onto, main, ahead)
 
     def _shared(self, candidate: Candidate, change: Change) -> set[str]:
         """The change's commits that the changes ahead of it in this candidate have brought already."""
@@ -163,18 +182,16 @@ class Assembler:
 
     async def keep_merging(self) -> None:
         await self._main_known.wait()
-        await race(*map(self._serve, [self._chain_lane, *[self._scout_lane] * SCOUT_LANES]))
+        await race(self._chain_lane.run(), self._scout_lane.run())
 
-    async def _serve(self, lane: asyncio.Queue[int]) -> None:
-        while True:
-            candidate = await lane.get()
-            try:
-                if not await self.tree_of(candidate):
-                    self._give_up(candidate)
-                self.trouble = None
-            except Unavailable as error:
-                lane.put_nowait(candidate)
-                await self._back_off(error)
+    async def _serve(self, candidate_id: int) -> None:
+        try:
+            if not await self.tree_of(candidate_id):
+                self._give_up(candidate_id)
+            self.trouble = None
+        except Unavailable as error:
+            await self._back_off(error)
+            self.assemble(candidate_id)
 
     def _abandoned(self, candidate: Candidate) -> bool:
         """A cut also cancels builds whose candidates are not void. A new build asks for its merge anew."""
@@ -187,7 +204,10 @@ class Assembler:
         while True:
             await self._dispatches_due.wait()
             self._dispatches_due.clear()
-            batch, self._to_dispatch = self._to_dispatch, []
+            due = sorted(self._to_dispatch, key=lambda dispatch: dispatch.priority)
+            batch, self._to_dispatch = due[:BUILDS_A_PACK], due[BUILDS_A_PACK:]
+            if self._to_dispatch:
+                self._dispatches_due.set()
             try:
                 await self._dispatch(batch)
                 self.trouble = None
@@ -203,12 +223,13 @@ class Assembler:
                 candidate = state.candidates[state.builds[dispatch.build].candidate]
                 if await self.tree_of(candidate.id) == dispatch.tree:
                     ready.append(dispatch)
-                    pairs.append((self._nearest_built_tree(candidate) or dispatch.tree, dispatch.tree))
+                    parent = self._nearest_built_tree(candidate) or dispatch.tree
+                    pairs.append((candidate.depth, parent, dispatch.tree))
                 else:
                     self._give_up(candidate.id)
-        await self._publisher.publish(self._require_main(), pairs)
+        await self._publisher.publish(self.require_main(), [pair[1:] for pair in sorted(pairs)])
         for dispatch in ready:
-            ticket = await self._publisher.ticket(self._require_main(), dispatch.tree)
+            ticket = await self._publisher.ticket(self.require_main(), dispatch.tree)
             if dispatch.build in state.live_builds:
                 self._pool.dispatch(dispatch, ticket)
 

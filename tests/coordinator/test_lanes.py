@@ -1,0 +1,26 @@
+import asyncio
+
+from tests.coordinator.rig import until
+from tollgate.coordinator.lanes import Lanes
+
+
+async def test_an_urgent_job_waits_neither_for_earlier_ones_nor_for_one_that_is_stuck():
+    served, unstuck = [], asyncio.Event()
+
+    async def serve(job: int) -> None:
+        served.append(job)
+        if job == 50:
+            await unstuck.wait()
+
+    lanes = Lanes(1, serve)
+    running = asyncio.create_task(lanes.run())
+    lanes.add(50, 50)
+    await until(lambda: served)
+    for priority in (70, 60, 2, 1):
+        lanes.add(priority, priority)
+    await until(lambda: len(served) == 3)
+    assert served == [50, 1, 2]
+    unstuck.set()
+    await until(lambda: len(served) == 5)
+    assert served[3:] == [60, 70]
+    running.cancel()
