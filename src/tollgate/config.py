@@ -72,6 +72,17 @@ class Job(Section, frozen=True, kw_only=True):
             raise ValueError("test_pattern needs a group that names the test, as in FAILED (?P<test>.+)")
 
 
+class Checkout(Section, frozen=True, kw_only=True):
+    """What a job's checkout holds, beyond the tree and the commit of main that it is on."""
+
+    lfs: bool = True
+    submodules: bool = True
+    # All of main's history, and the origin's tags.
+    history: bool = False
+    # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
+    local_folders: tuple[str, ...] = ()
+
+
 class Queue(Section, frozen=True, kw_only=True):
     policy: Literal["classic", "wide", "scouted"] = "scouted"
     max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
@@ -155,6 +166,7 @@ class Gitea(Section, frozen=True, kw_only=True):
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
     jobs: Annotated[tuple[Job, ...], Meta(min_length=1)]
+    checkout: Checkout = Checkout()
     queue: Queue = Queue()
     cluster: Cluster = field(default_factory=Cluster)
     security: Security = Security()
@@ -179,7 +191,9 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def job_digest(self) -> str:
         """Names the job definitions. A build counts only under the digest that it ran with."""
-        return hashlib.sha256(msgspec.json.encode(self.jobs, order="sorted")).hexdigest()[:16]
+        contents = msgspec.structs.replace(self.checkout, local_folders=())
+        definition = self.jobs if contents == Checkout() else (self.jobs, contents)
+        return hashlib.sha256(msgspec.json.encode(definition, order="sorted")).hexdigest()[:16]
 
 
 def _located(name: str, folder: Path) -> str:
@@ -232,6 +246,10 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
     return msgspec.structs.replace(
         config,
         repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder)),
+        checkout=msgspec.structs.replace(
+            config.checkout,
+            local_folders=tuple(_located(each, folder) for each in config.checkout.local_folders),
+        ),
         security=msgspec.structs.replace(config.security, **files),
         cluster=msgspec.structs.replace(
             config.cluster, sqlite_file=_located(config.cluster.sqlite_file, folder)
