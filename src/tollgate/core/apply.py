@@ -8,7 +8,7 @@ import msgspec
 from tollgate.core import losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
-from tollgate.core.model import Build, Candidate, Change, ChangeState, ShardResult
+from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult
 from tollgate.core.state import State
 
 REMEMBERED_TIMEOUTS = 100
@@ -89,8 +89,11 @@ def apply(state: State, record: r.Record) -> None:
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, tree, "the job definitions or the merge method changed")
         case r.Elected():
-            state.epoch = record.epoch
+            state.epoch, state.format = record.epoch, record.format
+        case r.Recovered():
+            _recover(state, record)
         case r.CaughtUp():
+            state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
         case r.Restored():
             state.known_below = state.known_below or state.next_change
@@ -207,6 +210,34 @@ def _end_pause_over(state: State, change: int) -> None:
         state.paused_over = state.paused_anyway = None
 
 
+def _recover(state: State, record: r.Recovered) -> None:
+    told = record.ending.change
+    if told.id not in state.changes:
+        _approve(state, r.Approved(told.approved_at, Approval(id=told.id, commit=told.commit, key=told.key)))
+    change = _end_change(state, told.id, told.state, told.ended_at or record.at)
+    for name in set(told.__struct_fields__) - {"place", "builds", "candidates"}:
+        setattr(change, name, getattr(told, name))
+    state.keys |= dict.fromkeys(change.other_keys, change.id)
+    if change.state == "merged":
+        _meet_needs(state, {change.id})
+    if build := state.builds.get(change.build or 0):
+        _recover_build(state, build, record)
+
+
+def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
+    """The old copy knew the deciding build, and perhaps not its end."""
+    state.live_builds.discard(build.id)
+    if told := record.ending.build:
+        if not build.ended_index or build.state != told.state:
+            for name in ("state", "reason", "note", "attempt", "seats", "started_at", "ended_at"):
+                setattr(build, name, getattr(told, name))
+            build.results = list(told.results)
+        candidate = state.candidates[build.candidate]
+        candidate.tree, candidate.conflicts = record.ending.tree, record.ending.conflicts
+    elif build.state != "passed":
+        build.state, build.note, build.ended_at = "passed", "its results were lost in a restore", record.at
+
+
 def _meet_needs(state: State, merged: set[int]) -> None:
     for change in map(state.changes.__getitem__, state.queue):
         if change.needs:
@@ -225,9 +256,7 @@ def _land(state: State, record: r.Landed) -> None:
         state.root_id, state.main = new_root.id, commit
         for id in step.changes:
             change = _end_change(state, id, "merged", record.at)
-            change.merged_as, change.build = commit, step.build
-            if id != step.changes[-1]:
-                change.note = f"carried by the pass of change {step.changes[-1]}"
+            change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
         _main_passed(state, state.builds[step.build])
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     state.landing = None

@@ -13,10 +13,10 @@ from tollgate.config import Config
 from tollgate.core import losses, main_health, rules, stalls
 from tollgate.core import records as r
 from tollgate.core.brakes import Brakes
-from tollgate.core.effects import Effect
+from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import MAX_SYMPTOMS, Build, Seat, ShardResult, Symptom
+from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Seat, ShardResult, Symptom
 from tollgate.core.planner import Planner
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
@@ -26,7 +26,7 @@ RECORDS_BETWEEN_MEMORIES = 500
 # The last builds of bare main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
 # After these the policy is made anew.
-_UPHEAVALS = (r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Arrived)
+_UPHEAVALS = (r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Recovered, r.Arrived)
 
 
 class Ready(Struct):
@@ -385,6 +385,15 @@ class Gate:
     def write(self, record: r.Restored | r.Arrived | r.CaughtUp) -> None:
         """Records what was found on the origin after a restore."""
         self._at(record.at).write(record)
+
+    def recover(self, now: float, ending: Ending) -> None:
+        """For a change that is queued, or that the restored state has never heard of."""
+        ledger, build = self._at(now), self.state.builds.get(ending.change.build or 0)
+        if build and build.live and build.attempt:
+            ledger.effects.append(Release(build.id))
+        ledger.write(r.Recovered(now, ending.change.id, ending))
+        if self.state.changes[ending.change.id].candidates:
+            ledger.cancel_void()
 
 
 def _needs_another_pass(record: r.Record) -> bool:

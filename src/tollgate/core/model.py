@@ -207,6 +207,9 @@ class Step(Struct, frozen=True, gc=False):
     tree: str
     changes: tuple[int, ...]
 
+    def note_for(self, change: int) -> str:
+        return "" if change == self.changes[-1] else f"carried by the pass of change {self.changes[-1]}"
+
 
 class Landing(Struct, frozen=True, gc=False):
     """The intent to push. `id` is unique across epochs, and the fence names it if the push happened."""
@@ -214,3 +217,14 @@ class Landing(Struct, frozen=True, gc=False):
     id: str
     base: str
     steps: tuple[Step, ...]
+
+
+class Ending(Struct, frozen=True, omit_defaults=True):
+    """An ended change and its deciding build, as the origin keeps them for a restore."""
+
+    change: Change
+    build: Build | None = None
+    # What the build takes from its candidate. The changes ahead are runs of ids, as first and last.
+    tree: str | None = None
+    conflicts: tuple[str, ...] = ()
+    ahead_runs: tuple[tuple[int, int], ...] = ()

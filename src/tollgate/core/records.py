@@ -6,10 +6,20 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from tollgate.core.model import Approval, BuildKind, Landing, PauseKind, Reason, Seat, ShardResult, Symptom
+from tollgate.core.model import (
+    Approval,
+    BuildKind,
+    Ending,
+    Landing,
+    PauseKind,
+    Reason,
+    Seat,
+    ShardResult,
+    Symptom,
+)
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
-FORMAT = 1
+FORMAT = 2
 
 
 def _snake_case(name: str) -> str:
@@ -54,6 +64,13 @@ class Restored(Fact, frozen=True):
     next_build: int
 
 
+class Recovered(Fact, frozen=True):
+    """The change ended in records that were lost, and the origin knew how."""
+
+    change: int
+    ending: Ending
+
+
 class CaughtUp(Fact, frozen=True):
     """What the origin knew of the lost records is on record again."""
 
@@ -88,7 +105,7 @@ class Withdrawn(Fact, frozen=True):
 
 
 class Arrived(Fact, frozen=True):
-    """A queued commit was found in main: pushed by someone else, or landed in records that were lost."""
+    """A queued commit was found in main, where someone else had pushed it."""
 
     change: int
     merged_as: str
@@ -237,6 +254,7 @@ Record = (
     | Configured
     | MainMoved
     | Restored
+    | Recovered
     | CaughtUp
     | Approved
     | KeyAdded

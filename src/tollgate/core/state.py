@@ -27,6 +27,8 @@ class State(Struct, kw_only=True):
     known_below: int | None = None
     # After that: the last commit that the lost records put on main.
     recovered_landing: str | None = None
+    # The ids that lost records may have used, as a first and an end for each restore.
+    lost_ids: list[tuple[int, int]] = field(default_factory=list)
 
     # Empty until the origin was first read.
     main: str = ""
