@@ -55,6 +55,21 @@ install_from_debian() {
         DEBIAN_FRONTEND=noninteractive apt-get -qq install --yes --no-install-recommends "$1" >/dev/null
 }
 
+# GitHub's published schemas, for the stand-in that the tests run. Only the files in use are unpacked.
+unpack_github_schemas() {
+    local folder=.tools/github-schemas package name version
+    [[ -f $folder/complete ]] && return
+    for package in openapi@24.0.0 openapi-webhooks@12.1.0 graphql-schema@16.0.0; do
+        name=${package%@*} version=${package#*@}
+        local files=(--strip-components=2 package/generated/{api.github.com,ghes-3.19}.json)
+        [[ $name == graphql-schema ]] && files=(--strip-components=1 package/schema.graphql)
+        mkdir -p "$folder/$name"
+        (cd "$folder/$name" && npm pack --silent "@octokit/$package" >/dev/null &&
+            tar -xzf "octokit-$name-$version.tgz" "${files[@]}" && rm "octokit-$name-$version.tgz") || return 1
+    done
+    touch "$folder/complete"
+}
+
 missing() {
     echo "Can't install $1 here. Put it on PATH, or $2." >&2
     [[ -z ${CI:-} ]]
@@ -78,6 +93,7 @@ install_test_tools() {
     }
     have chromium || install_from_debian chromium || missing chromium "the browser tests are skipped"
     have gitea || from_conda_forge gitea 'gitea=1.25' || missing "Gitea 1.25" "the Gitea tests are skipped"
+    unpack_github_schemas || missing npm "the GitHub tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
     have promtool || unpack_from_debian promtool prometheus || missing promtool "the test of the alerts is skipped"
 }
