@@ -12,7 +12,7 @@ from tollgate.net import listen_host
 ROOT = Path(__file__).parent.parent
 EXAMPLE = ROOT / "deploy" / "tollgate.toml"
 LEAST = '[repo]\nurl = "/srv/repo.git"\n[[jobs]]\ncommand = "true"\n'
-SECTIONS = sections.Section.__subclasses__()
+SECTIONS = sections.Section.__subclasses__() + sections.ForgeSettings.__subclasses__()
 KEYS = {
     field.name
     for section in SECTIONS

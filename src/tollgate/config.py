@@ -28,6 +28,7 @@ Overrides = Mapping[str, Mapping[str, object]]
 
 CONFIG_FILE = "tollgate.toml"
 SQLITE_FILE = "store.sqlite"
+GITHUB_PUSHES_PER_MINUTE = 6.0
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -155,12 +156,28 @@ class Retention(Section, frozen=True, kw_only=True):
     log_bytes_per_cell: Count = 20 * 2**30
 
 
-class Gitea(Section, frozen=True, kw_only=True):
+class ForgeSettings(Section, frozen=True, kw_only=True):
     url: Link
     repo: Annotated[str, form(r"^[\w.-]+/[\w.-]+(?<!\.git)\Z", "OWNER/NAME, without .git")]
     # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
     dashboard_url: Link | None = None
     sync_seconds: Seconds = 5.0
+    # With "command", an approving review alone queues nothing.
+    queue_on: Literal["review", "command"] = "review"
+    # Adding it counts as /merge, and removing it as /cancel.
+    label: Annotated[str, form(r"\S", "a label's name")] | None = None
+
+
+class Gitea(ForgeSettings, frozen=True, kw_only=True):
+    # The status patterns of the workflows that an owner requires. Gitea's API does not show them.
+    required_workflows: tuple[str, ...] | None = None
+    # A release newer than the gate knows, which the operator has found to have no new rule for merging.
+    accepted_version: Annotated[str, form(r"^\d+\.\d+\Z", "a release such as 29.0")] | None = None
+
+
+class GitHub(ForgeSettings, frozen=True, kw_only=True):
+    app_id: Count
+    sync_seconds: Seconds = 15.0
 
 
 class Config(Section, frozen=True, kw_only=True):
@@ -172,10 +189,20 @@ class Config(Section, frozen=True, kw_only=True):
     security: Security = Security()
     retention: Retention = Retention()
     gitea: Gitea | None = None
+    github: GitHub | None = None
 
     def __post_init__(self) -> None:
         if len({job.name for job in self.jobs}) < len(self.jobs):
             raise ValueError("two jobs have the same name")
+        if self.gitea and self.github:
+            raise ValueError("a gate has one forge: keep [gitea] or [github]")
+        if self.github and not self.repo.pushes_per_minute:
+            paced = msgspec.structs.replace(self.repo, pushes_per_minute=GITHUB_PUSHES_PER_MINUTE)
+            msgspec.structs.force_setattr(self, "repo", paced)
+
+    @property
+    def forge(self) -> ForgeSettings | None:
+        return self.gitea or self.github
 
     @property
     def shards(self) -> int:
@@ -185,7 +212,7 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def dashboard_url(self) -> str:
         """Where people reach the gate. Empty until it has a coordinator."""
-        given = self.gitea.dashboard_url if self.gitea else None
+        given = self.forge.dashboard_url if self.forge else None
         return given or next(iter(self.cluster.coordinators.values()), "")
 
     @property
