@@ -165,7 +165,7 @@ class ForgeSettings(Section, frozen=True, kw_only=True):
     # With "command", an approving review alone queues nothing.
     queue_on: Literal["review", "command"] = "review"
     # Adding it counts as /merge, and removing it as /cancel.
-    label: Annotated[str, form(r"\S", "a label's name")] | None = None
+    label: Annotated[str, Meta(min_length=1)] | None = None
 
 
 class Gitea(ForgeSettings, frozen=True, kw_only=True):
