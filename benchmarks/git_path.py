@@ -36,6 +36,7 @@ from tollgate.net import client_session, json_errors, serve
 from tollgate.packs.cache import ObjectCache
 from tollgate.packs.publisher import Publisher
 from tollgate.packs.relay import Relay
+from tollgate.packs.ticket import Supply
 from tollgate.tokens import Tokens
 from tollgate.worker.checkout import check_out
 
@@ -193,7 +194,7 @@ class Bench:
             cache = ObjectCache(self.folder / "m0", session, Tokens(self.folder))
             await cache.ensure(self.cell_url, ticket)
             with timed(step):
-                await check_out(cache, self.folder / "checkout", ticket.tree)
+                await check_out(cache, self.folder / "checkout", Supply(ticket, None))
 
 
 async def measure(folder, commits, options):

@@ -8,13 +8,13 @@ import aiohttp
 from aiohttp import web
 
 from tests.git.rig import Host, Leaders, open_leaders, run_git
-from tollgate.config import Security
+from tollgate.config import Checkout, Security
 from tollgate.local.ports import reserve_url
 from tollgate.net import client_session, json_errors, serve
 from tollgate.packs.cache import ObjectCache
 from tollgate.packs.publisher import Publisher
 from tollgate.packs.relay import Relay
-from tollgate.packs.ticket import Ticket
+from tollgate.packs.ticket import Supply, Ticket
 from tollgate.tokens import Tokens
 
 
@@ -40,10 +40,10 @@ class Network:
             lambda: self.leader_url if self.has_leader else None,
         )
 
-    async def elect(self) -> None:
-        self.leader = await self._leaders.next()
+    async def elect(self, checkout: Checkout | None = None, **repo: object) -> None:
+        self.leader = await self._leaders.next(**repo)
         self.publisher = Publisher(
-            self.leader.mirror, self.folder / "packs", self.tokens, self.leader.mark.epoch
+            self.leader.mirror, self.folder / "packs", self.tokens, self.leader.mark.epoch, checkout
         )
 
     def machine(self, name: str = "machine") -> ObjectCache:
@@ -65,6 +65,14 @@ class Network:
         [ticket] = await self.chain(commit)
         await cache.ensure(self.cell_url, ticket)
         return ticket.tree
+
+    async def supply(self, cache: ObjectCache, *commits: str) -> Supply:
+        """For the build of main plus `commits`, whose tree it brings to `cache`."""
+        main = await self.leader.origin.read_main()
+        tree = (await self.chain(*commits))[-1].tree if commits else main.tree
+        ticket = await self.publisher.ticket(main, tree)
+        await cache.ensure(self.cell_url, ticket)
+        return Supply(ticket, lambda fetch: fetch(self.cell_url))
 
 
 def files_of(cache: ObjectCache, tree: str) -> list[str]:

@@ -11,7 +11,7 @@ from tollgate.git.command import GitFailed
 from tollgate.git.mirror import Main
 from tollgate.local.ports import reserve_ports
 from tollgate.packs import cache as cache_module
-from tollgate.packs import folder, lock, publisher
+from tollgate.packs import folder, lock, packer, publisher, shared
 from tollgate.packs.ticket import FetchFailed
 
 
@@ -43,12 +43,13 @@ async def test_each_object_crosses_to_a_cell_once_and_to_a_machine_once(network,
         }
         assert counted == {
             "trees": total(crossed) - counted["streams"],
+            "sources": 0,
             "streams": total(each for each in crossed if "streams" in each[0]),
         }
     indexes = map(str, caches[0].git_dir.glob("objects/pack/*.idx"))
     rows = [line.split() for line in run_git(caches[0].git_dir, "verify-pack", "-v", *indexes).splitlines()]
     objects = [(row[0], row[1]) for row in rows if len(row[0]) == 40]
-    assert len(objects) == len(set(objects)) and {kind for _, kind in objects} == {"tree", "blob"}
+    assert len(objects) == len(set(objects)) and {kind for _, kind in objects} == {"tree", "blob", "commit"}
 
 
 async def test_an_idle_machine_catches_up_in_one_request_and_packs_do_not_pile_up(network, host, monkeypatch):
@@ -100,7 +101,7 @@ async def test_a_dead_leaders_trees_cross_to_a_machine_once_and_may_share_object
     cache = network.machine()
     for ticket in tickets * 2:
         await cache.ensure(network.cell_url, ticket)
-    assert len(network.to_machines) == 1 + len(tickets)
+    assert len(network.to_machines) == 2 + len(tickets)  # The root and the base too.
     assert [len(files_of(cache, ticket.tree)) for ticket in tickets] == [3, 4, 5]
 
 
@@ -150,8 +151,8 @@ async def test_a_cells_damaged_copy_is_passed_over(network, host, part, small_by
 
 
 async def test_packs_of_another_version_are_refused(network, host, monkeypatch):
-    monkeypatch.setattr(publisher, "VERSION", b"TGP2")
-    monkeypatch.setattr(cache_module, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(packer, "VERSION", b"TGP2")
+    monkeypatch.setattr(shared, "RETRY_SECONDS", 0)
     with pytest.raises(FetchFailed, match="newer version"):
         await network.deliver(network.machine(), host.change("a"))
 
@@ -229,7 +230,8 @@ async def test_packs_need_the_right_token_and_a_well_formed_name(network, host):
         (f"{network.cell_url}/packs/{tree}", {}, 401),
         (f"{network.leader_url}/internal/packs/{tree}", worker, 403),
         (f"{network.cell_url}/packs/trees/--all", worker, 404),
-        (f"{network.cell_url}/packs/trees/{host.first}", worker, 404),
+        (f"{network.cell_url}/packs/trees/{host.git('rev-parse', 'main:README')}", worker, 404),
+        (f"{network.cell_url}/packs/sources?ask=e30", worker, 503),
         (f"{network.cell_url}/packs/streams/1-a?start=-1&need=5", worker, 404),
         (f"{network.cell_url}/packs/streams/1-a?start=0&need=5", worker, 404),
         (f"{network.cell_url}/packs/{tree}", worker, 200),

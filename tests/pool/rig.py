@@ -52,7 +52,7 @@ def alive(pid):
 
 
 def make_pack(folder):
-    """A tree of one file, and the frame that holds it."""
+    """A tree of one file, a commit of it, and the frame that holds them."""
 
     def git(*arguments, text=""):
         command = ["git", f"--git-dir={folder}", *arguments]
@@ -61,9 +61,10 @@ def make_pack(folder):
     git("init", "--bare")
     blob = git("hash-object", "-w", "--stdin", text="hello\n")
     tree = git("mktree", text=f"100644 blob {blob}\tgreeting\n")
-    name = git("pack-objects", str(folder / "one"), text=f"{tree}\n{blob}\n")
+    base = git("-c", "user.name=Ada", "-c", "user.email=ada@example.com", "commit-tree", tree, text="Greet")
+    name = git("pack-objects", str(folder / "one"), text=f"{base}\n{tree}\n{blob}\n")
     idx, pack = ((folder / f"one-{name}.{kind}").read_bytes() for kind in ("idx", "pack"))
-    return tree, FRAME.pack(VERSION, len(idx), len(pack)) + idx + pack
+    return tree, base, FRAME.pack(VERSION, len(idx), len(pack)) + idx + pack
 
 
 class Rig:
@@ -75,7 +76,7 @@ class Rig:
         for right in ("worker", "cluster"):
             (folder / "tokens" / right).write_text(f"secret-{right}\n")
         self.tokens = Tokens(folder / "tokens")
-        self.tree, self._frame = make_pack(folder / "objects.git")
+        self.tree, self.base, self._frame = make_pack(folder / "objects.git")
         self.heard = Recorder()
         self.url = reserve_url()
         self.packs_flow = asyncio.Event()
@@ -150,7 +151,7 @@ class Rig:
 
     def dispatch(self, build):
         order = Dispatch(build, self.tree, self.config.shards, attempt=1, priority=build)
-        self.pool.dispatch(order, Ticket(self.tree, root=self.tree, stream="0", length=0))
+        self.pool.dispatch(order, Ticket(self.tree, root=self.tree, stream="0", length=0, base=self.base))
 
     async def run(self, *builds):
         """Returns once every shard's job is running."""

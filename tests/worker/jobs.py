@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from tollgate.config import Job
+from tollgate.packs.ticket import Supply, Ticket
 from tollgate.worker.runner import Assignment
 from tollgate.worker.sandbox import Isolation, Sandbox
 from tollgate.worker.shell import ShellRunner
@@ -15,7 +16,10 @@ def shell_runner(folder, command, isolation=ISOLATED, lease=60, **job):
     worker = folder / "worker"
     (worker / "checkout").mkdir(parents=True, exist_ok=True)
     job = Job(command=command, shards=3, **job)
-    assignment = Assignment(build=7, attempt=1, tree="abc", job=job, shard=2, lease_seconds=lease)
+    supply = Supply(Ticket("abc", "abc", "0", 0, base="def"), None)
+    assignment = Assignment(
+        build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease
+    )
     cache = SimpleNamespace(git_dir=worker / "cache")
     return ShellRunner(assignment, cache, worker, Sandbox(isolation, worker, folder / "tokens"))
 

@@ -6,49 +6,16 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
-from tests.git.rig import damage, full_disk, run_git
-from tests.packs.rig import files_of, open_network
+from tests.git.rig import full_disk
+from tests.worker.machine import Machine, next_second
 from tollgate.packs.ticket import FetchFailed
 from tollgate.worker import checkout
-from tollgate.worker.checkout import check_out
-
-
-class Machine:
-    def __init__(self, network, folder):
-        self.network, self.host = network, network.host
-        self.cache = network.machine(str(folder / "cache"))
-        self.workdir = folder / "node" / "checkout"
-
-    async def build(self, commit, user=None):
-        tree = await self.network.deliver(self.cache, commit)
-        assert await check_out(self.cache, self.workdir, tree, user) == tree
-        return tree
-
-    def require_exactly(self, tree):
-        assert run_git(self.workdir, "rev-parse", "HEAD^{tree}") == tree
-        assert run_git(self.workdir, "status", "--porcelain", "--ignored") == ""
-        files = [str(path.relative_to(self.workdir)) for path in self.workdir.rglob("*") if not path.is_dir()]
-        assert sorted(name for name in files if not name.startswith(".git/")) == files_of(self.cache, tree)
-        assert (self.workdir / "README").read_text() == "hello\n"
-        paths = [path for path in (self.workdir, *self.workdir.rglob("*")) if ".git" not in path.parts]
-        assert {path.lstat().st_mode & 0o700 for path in paths} == {0o700, 0o600}
-
-
-async def next_second():
-    """From then on, the times of what is on the disk are trusted."""
-    await asyncio.sleep(1.02 - time.time() % 1)
-
-
-@pytest.fixture
-async def machine(tmp_path):
-    async with open_network(tmp_path) as network:
-        yield Machine(network, tmp_path)
 
 
 async def test_the_next_checkout_rewrites_only_what_differs(machine):
@@ -64,8 +31,8 @@ async def test_the_next_checkout_rewrites_only_what_differs(machine):
         "echo HELLO > README; rm src/lines.txt; mkdir -p out/deep; touch out/deep/x src/stray",
         "echo '*' > .gitignore; touch ignored",
         "git update-index --assume-unchanged README; echo HELLO > README",
-        "touch .git/index.lock .git/HEAD.lock ../checkout.state/index.lock",
-        "echo junk > ../checkout.state/index",
+        "touch .git/index.lock .git/HEAD.lock; cd ../checkout.state/*/index; touch index.lock",
+        "cd ../checkout.state/*/index; echo junk > index",
         "rm -rf .git; echo junk > .git",
         "git init -q src; git init -q nested",
         "mkdir -p cache/deep; touch cache/deep/x; chmod -R a-w cache src",
@@ -135,14 +102,14 @@ async def test_a_link_in_place_of_a_directory_costs_only_that_directory(machine)
 def replace_git_checkout(folder, monkeypatch, script):
     real = shutil.which("git")
     (folder / "bin").mkdir()
-    (folder / "bin/git").write_text(f'#!/bin/sh\n[ "$2" = checkout ] || exec {real} "$@"\n{script}\n')
+    (folder / "bin/git").write_text(f'#!/bin/sh\n[ "$4" = checkout ] || exec {real} "$@"\n{script}\n')
     (folder / "bin/git").chmod(0o755)
     monkeypatch.setenv("PATH", f"{folder}/bin:{os.environ['PATH']}")
 
 
 async def test_a_git_that_succeeds_without_the_tree_gives_no_checkout(machine, tmp_path, monkeypatch):
     replace_git_checkout(tmp_path, monkeypatch, "true")
-    with pytest.raises(FetchFailed, match="holds tree"):
+    with pytest.raises(FetchFailed, match="is missing"):
         await machine.build(machine.host.change("a"))
 
 
@@ -161,7 +128,7 @@ async def test_a_new_worker_process_trusts_no_file(machine):
     """A power loss can leave a file with its size and times, and without its content."""
     commit = machine.host.change("a")
     await machine.build(commit)
-    checkout._memories.clear()
+    checkout._kept.clear()
     with (machine.workdir / "README").open() as old:
         machine.require_exactly(await machine.build(commit))
         assert os.fstat(old.fileno()).st_nlink == 0
@@ -190,55 +157,32 @@ async def test_a_checkout_killed_half_way_is_repaired(machine):
 
 async def test_the_git_of_a_killed_worker_ends_before_the_next_checkout_starts(machine):
     many = machine.host.commit(machine.host.first, {f"many/{number}": "x" for number in range(5000)})
-    tree = await machine.network.deliver(machine.cache, many)
+    ticket = msgspec.json.encode((await machine.supply(many)).ticket)
     script = (
-        "import asyncio, pathlib, sys; from tollgate.packs.cache import ObjectCache;"
+        "import asyncio, msgspec, pathlib, sys; from tollgate.packs.cache import ObjectCache;"
+        "from tollgate.packs.ticket import Supply, Ticket;"
+        "supply = Supply(msgspec.json.decode(sys.argv[3], type=Ticket), None);"
         "from tollgate.worker.checkout import check_out; cache, workdir = map(pathlib.Path, sys.argv[1:3]);"
-        "asyncio.run(check_out(ObjectCache(cache, None, None), workdir, sys.argv[3]))"
+        "asyncio.run(check_out(ObjectCache(cache, None, None), workdir, supply))"
     )
-    small = await machine.network.deliver(machine.cache, machine.host.change("b"))
-    with psutil.Popen([sys.executable, "-c", script, machine.cache.git_dir, machine.workdir, tree]) as worker:
+    small = await machine.supply(machine.host.change("b"))
+    with psutil.Popen(
+        [sys.executable, "-c", script, machine.cache.git_dir, machine.workdir, ticket]
+    ) as worker:
         while not (machine.workdir / "many").exists():
             await asyncio.sleep(0.001)
         worker.kill()
-    await check_out(machine.cache, machine.workdir, small)
-    machine.require_exactly(small)
-
-
-async def test_a_damaged_cache_fails_one_build_and_is_fetched_again(machine):
-    commit = machine.host.change("a")
-    tree = await machine.network.deliver(machine.cache, commit)
-    damage(next(machine.cache.git_dir.glob("objects/pack/roots.*.pack")))
-    with pytest.raises(FetchFailed):
-        await check_out(machine.cache, machine.workdir, tree)
-    machine.require_exactly(await machine.build(commit))
+    machine.require_exactly(await machine.check_out(small))
 
 
 async def test_a_full_disk_fails_the_checkout_and_spares_the_cache(machine):
-    tree = await machine.network.deliver(
-        machine.cache, machine.host.commit(machine.host.first, {"big": "x" * 2**20})
-    )
+    supply = await machine.supply(machine.host.commit(machine.host.first, {"big": "x" * 2**20}))
+    machine.network.to_machines.clear()
     with full_disk(), pytest.raises(FetchFailed):
-        await check_out(machine.cache, machine.workdir, tree)
+        await machine.check_out(supply)
     assert not machine.workdir.exists()
-    await check_out(machine.cache, machine.workdir, tree)
-    machine.require_exactly(tree)
-
-
-async def test_lfs_files_are_pointers_and_submodules_are_empty(machine, tmp_path, monkeypatch):
-    (tmp_path / ".gitconfig").write_text('[filter "lfs"]\n\tsmudge = false\n\trequired = true\n')
-    monkeypatch.setenv("HOME", str(tmp_path))
-    pointer = f"version https://git-lfs.github.com/spec/v1\noid sha256:{'a' * 64}\nsize 9\n"
-    files = {".gitattributes": "*.bin filter=lfs -text\n", "model.bin": pointer}
-    commit = machine.host.commit(machine.host.first, files, extra=f"M 160000 {'1' * 40} vendor/lib\n")
-    await machine.build(commit)
-    (machine.workdir / "vendor/lib/fetched-by-the-job").touch()
-    await machine.build(commit)
-    assert (machine.workdir / "model.bin").read_text() == pointer
-    assert list((machine.workdir / "vendor/lib").iterdir()) == []
-    assert run_git(machine.workdir, "rev-parse", "HEAD:vendor/lib") == "1" * 40
-    await machine.network.leader.land(commit)
-    assert machine.host.git("rev-parse", "main:vendor/lib") == "1" * 40
+    machine.require_exactly(await machine.check_out(supply))
+    assert not machine.network.to_machines
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can act as another account")
@@ -248,7 +192,7 @@ async def test_the_job_user_owns_the_checkout(machine):
     try:
         other = Machine(machine.network, folder)
         for name in "ab":
-            await other.build(machine.host.change(name), "nobody")
+            await other.build(machine.host.change(name), user="nobody")
         assert {path.lstat().st_uid for path in other.workdir.rglob("*")} == {pwd.getpwnam("nobody").pw_uid}
     finally:
         shutil.rmtree(folder)

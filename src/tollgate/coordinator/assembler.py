@@ -229,7 +229,16 @@ class Assembler:
                     self._give_up(candidate.id)
         await self._publisher.publish(self.require_main(), [pair[1:] for pair in sorted(pairs)])
         for dispatch in ready:
-            ticket = await self._publisher.ticket(self.require_main(), dispatch.tree)
+            if dispatch.build not in state.live_builds:
+                continue
+            build = state.builds[dispatch.build]
+            # A scout outlives the main that it is on, even one that was rewritten and is gone.
+            if not self._mirror.has(build.base):
+                self._give_up(build.candidate)
+                continue
+            ticket = await self._publisher.ticket(
+                self.require_main(), dispatch.tree, build.base, build.planned_at
+            )
             if dispatch.build in state.live_builds:
                 self._pool.dispatch(dispatch, ticket)
 

@@ -110,7 +110,7 @@ class Leader:
         )
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
-        self.publisher = Publisher(mirror, premises.folder, premises.tokens, term.epoch)
+        self.publisher = Publisher(mirror, premises.folder, premises.tokens, term.epoch, config.checkout)
         self._origin = origin = Origin(mirror)
         self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
         self._takeover = Takeover(store, term, engine, origin, last_epoch)

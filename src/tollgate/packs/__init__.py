@@ -1,12 +1,13 @@
-"""Carries trees from the leader, through cells, to machines, as packs with no commits in them.
+"""Carries trees from the leader, through cells, to machines, as packs with no history in them.
 
     Publisher (leader) ──> Relay (each cell) ──> ObjectCache (each machine)
 
 The leader appends the new objects of each batch of merges to a *stream*: a log of packs that begins at
-a tree of main, its *root*. A build's ticket says how much of the stream its tree needs. Two requests exist:
+a tree of main, its *root*. A build's ticket says how much of the stream its tree needs. Three requests exist:
 
     streams/NAME?start=S&need=N     the log from byte S to its end, which is at least N
-    trees/TREE[?have=OTHER]         all of a tree, or what it adds to another
+    trees/ID[?have=OTHER]           all of a tree or of one commit, or what it adds to another
+    sources?ask=REQUEST             a submodule's commit, history, tags or LFS content (`tollgate.sources`)
 
 A new leader, or a full log, starts a new stream. A machine reaches the new root from the one that it has.
 """

@@ -1,9 +1,10 @@
 """The pack files of a machine's cache. Git and other workers read them while they change."""
 
 import asyncio
+import contextlib
 import hashlib
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from aiohttp import StreamReader
@@ -61,9 +62,36 @@ class PackFolder:
             if path.name.partition(".")[0] not in kept:
                 path.unlink(missing_ok=True)
 
+    def mirror(self, folders: Sequence["PackFolder"]) -> None:
+        """Makes this folder hard links to their packs, which then outlive any joining or deleting there."""
+        self._path.mkdir(parents=True, exist_ok=True)
+        linked, last = self._files(), None
+        # A listing during a join may miss a pack. Two equal ones can't.
+        while (found := {name: file for each in folders for name, file in each._files().items()}) != last:
+            for name in [name for name in linked if name not in found or linked[name][0] != found[name][0]]:
+                Path(linked.pop(name)[1]).unlink()
+            for name in found.keys() - linked.keys():
+                with contextlib.suppress(FileNotFoundError):
+                    os.link(found[name][1], link := f"{self._path}/{name}")
+                    linked[name] = found[name][0], link
+            last = found
+
+    def _files(self) -> dict[str, tuple[int, str]]:
+        """The inode and path of each pack and index, by name."""
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(self._path) as listing:
+            return {
+                entry.name: (entry.inode(), entry.path)
+                for entry in listing
+                if entry.name.endswith((".pack", ".idx")) and entry.is_file(follow_symlinks=False)
+            }
+        return {}
+
     def intact(self) -> bool:
         """Reads every byte, so call it in a thread."""
-        return all(_sealed(path) for path in self._path.iterdir() if path.suffix in (".pack", ".idx"))
+        try:
+            return all(_sealed(Path(path)) for _, path in self._files().values())
+        except OSError:
+            return False
 
     async def _spool(self, frames: StreamReader, size: int, kind: str) -> bytes:
         digest = hashlib.sha1()

@@ -2,25 +2,25 @@
 
 import asyncio
 import secrets
-import tempfile
-from collections.abc import AsyncIterator, Iterable, Sequence
+import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from aiohttp import web
 
+from tollgate.config import Checkout
 from tollgate.errors import NotFound
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror import Main, Mirror
-from tollgate.packs.format import FRAME, VERSION
+from tollgate.git.remote import Credentials
+from tollgate.packs.packer import Packer
 from tollgate.packs.ticket import Ticket
-from tollgate.packs.transfer import CHUNK_BYTES, KEPT_STREAMS, Log, Shelf, TreeRequest, parse, wants_fresh
+from tollgate.packs.transfer import KEPT_STREAMS, Log, Shelf, SourceRequest, TreeRequest, parse, wants_fresh
+from tollgate.sources.supplier import Supplier
 from tollgate.tokens import Tokens
 
 # A new machine downloads all of the present stream, so a longer one is closed.
 STREAM_BYTES = 32 * 2**20
-
-# Object ids with their paths, by which git finds good deltas.
-Objects = dict[bytes, bytes]
 
 
 class _Stream:
@@ -31,37 +31,53 @@ class _Stream:
         # A mirror that was rebuilt lacks the trees that new ones would be compared with.
         self.generation = generation
         self.sent: set[bytes] = set()
-        # The length at which each tree is complete.
-        self.trees = {root: 0}
+        # The length at which each tree or commit is complete.
+        self.complete_at = {root: 0}
 
 
 class Publisher:
-    def __init__(self, mirror: Mirror, folder: Path, tokens: Tokens, epoch: int) -> None:
+    def __init__(
+        self,
+        mirror: Mirror,
+        folder: Path,
+        tokens: Tokens,
+        epoch: int,
+        checkout: Checkout | None = None,
+        credentials: Credentials | None = None,
+    ) -> None:
         self._mirror = mirror
+        self._packer = Packer(mirror.git, mirror.scratch)
+        self._checkout = checkout or Checkout()
+        self._sources = Shelf(Supplier(mirror, folder, tokens, self._checkout, credentials).answer)
         self._folder = folder
         self._tokens = tokens
         self._epoch = epoch
         # Oldest first. Only the last one grows.
         self._streams: list[_Stream] = []
         self._trees = Shelf(self._pack_tree)
-        self._pending: dict[str, str] = {}
+        self._pending: dict[tuple[str, str], str] = {}
         self._turn = asyncio.Lock()
 
-    async def publish(self, main: Main, pairs: Iterable[tuple[str, str]]) -> None:
+    async def publish(self, main: Main, pairs: Iterable[tuple[str, str]], base: str | None = None) -> None:
         """Takes (parent tree, tree) pairs, parents first. Calls that overlap share one pack."""
-        wanted = {tree: parent for parent, tree in pairs}
+        wanted = {(tree, base or main.commit): parent for parent, tree in pairs}
         self._pending |= wanted
         async with self._turn:
             wanted, self._pending = self._pending | wanted, {}
-            wanted = {tree: parent for tree, parent in wanted.items() if not self._find(tree)}
+            wanted = {key: parent for key, parent in wanted.items() if not self._stream_with(*key)}
             if wanted:
                 await self._append(main, wanted)
 
-    async def ticket(self, main: Main, tree: str) -> Ticket:
-        """Immediate for a tree that was published. Any other is published now."""
-        while not (ticket := self._find(tree)):
-            await self.publish(main, [(main.tree, tree)])
-        return ticket
+    async def ticket(
+        self, main: Main, tree: str, base: str | None = None, planned_at: float | None = None
+    ) -> Ticket:
+        """Immediate for a tree that was published. `base` is main, unless the build is on an earlier one."""
+        base = base or main.commit
+        while not (stream := self._stream_with(tree, base)):
+            await self.publish(main, [(main.tree, tree)], base)
+        length = max(stream.complete_at[tree], stream.complete_at[base])
+        branch, at = self._mirror.repo.branch, planned_at or time.time()
+        return Ticket(tree, stream.root, stream.name, length, base, branch, at, self._checkout)
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/internal/packs/{tail:.*}` to cells."""
@@ -69,34 +85,42 @@ class Publisher:
         wanted = parse(request)
         if isinstance(wanted, TreeRequest):
             return await (await self._trees.get(wanted, wants_fresh(request))).send(request)
+        if isinstance(wanted, SourceRequest):
+            return await (await self._sources.get(wanted, wants_fresh(request))).send(request)
         for stream in self._streams:
             if stream.name == wanted.name and wanted.need <= stream.log.length:
                 return await stream.log.send(request, wanted.start)
         raise NotFound(f"this leader has no stream {wanted.name} of that length")
 
-    def _find(self, tree: str) -> Ticket | None:
+    def _stream_with(self, tree: str, base: str) -> _Stream | None:
         # The stream before the present one still serves the trees published just before the switch.
         for stream in reversed(self._streams[-2:]):
-            if tree in stream.trees:
-                return Ticket(tree, stream.root, stream.name, stream.trees[tree])
+            if tree in stream.complete_at and base in stream.complete_at:
+                return stream
         return None
 
-    async def _append(self, main: Main, parents: dict[str, str]) -> None:
+    async def _append(self, main: Main, parents: dict[tuple[str, str], str]) -> None:
         try:
             stream = self._open_stream(main)
+            complete = stream.complete_at
+            commits = {
+                base: self._mirror.objects.tree_of(base) for _, base in parents if base not in complete
+            }
             # Each tree is compared with one that is complete in the stream, so the rest of it is there.
-            bases = {} if main.tree in stream.trees else {main.tree: stream.last_main}
-            for tree, parent in parents.items():
-                if tree not in stream.trees and tree not in bases:
-                    bases[tree] = parent if parent in stream.trees or parent in bases else main.tree
-            objects = await self._added([(base, tree) for tree, base in bases.items()])
+            others = {} if main.tree in complete else {main.tree: stream.last_main}
+            trees = {tree: parent for (tree, _), parent in parents.items()}
+            for tree, parent in (dict.fromkeys(commits.values(), main.tree) | trees).items():
+                if tree not in complete and tree not in others:
+                    others[tree] = parent if parent in complete or parent in others else main.tree
+            objects = await self._packer.added([(other, tree) for tree, other in others.items()])
+            objects |= {commit.encode(): b"" for commit in commits}
             objects = {oid: path for oid, path in objects.items() if oid not in stream.sent}
             if objects:
-                await stream.log.append(self._frame(_listing(objects)))
+                await stream.log.append(self._packer.listed(objects))
         except OSError as error:
             raise GitFailed(f"can't store a pack: {error}") from None
         stream.sent.update(objects)
-        stream.trees |= dict.fromkeys(bases, stream.log.length)
+        complete |= dict.fromkeys([*others, *commits], stream.log.length)
         stream.last_main = main.tree
 
     def _open_stream(self, main: Main) -> _Stream:
@@ -108,49 +132,12 @@ class Publisher:
         return fresh
 
     async def _pack_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
-        if not self._mirror.has(wanted.tree, "tree"):
+        if not (self._mirror.has(wanted.tree, "tree") or self._mirror.has(wanted.tree)):
             raise NotFound(f"this leader has no tree {wanted.tree}")
-        if wanted.have and self._mirror.has(wanted.have, "tree"):
-            frame = self._frame(_listing(await self._added([(wanted.have, wanted.tree)])))
-        else:
-            # The mirror's deltas are reused. A search for more would take far longer than it saves.
-            frame = self._frame(f"{wanted.tree}\n".encode(), "--revs", "--window=0")
         try:
-            log = Log(self._folder)
-            await log.append(frame)
-        except OSError as error:
-            raise GitFailed(f"can't store a pack: {error}") from None
-        return log
-
-    async def _added(self, pairs: Sequence[tuple[str, str]]) -> Objects:
-        """What each second tree has that the first has not, at the same path."""
-        objects = {tree.encode(): b"" for _, tree in pairs}
-        if pairs:
-            asked = "".join(f"{base} {tree}\n" for base, tree in pairs).encode()
-            output = await self._mirror.git("diff-tree", "--stdin", "-r", "-t", "--no-renames", stdin=asked)
-            lines = output.splitlines()
-            # Git passes over a pair that it can't read, and still succeeds.
-            if sum(not line.startswith(b":") for line in lines) != len(pairs):
-                raise GitFailed("the mirror lacks a tree that was to be published")
-            for line in lines:
-                # `:MODE MODE ID ID STATUS<tab>PATH`. Leave out deletions, and submodules' commits.
-                if line.startswith(b":") and line[8:14] not in (b"000000", b"160000"):
-                    objects[line[56:96]] = line[99:299]
-        return objects
-
-    async def _frame(self, stdin: bytes, *options: str) -> AsyncIterator[bytes]:
-        with tempfile.TemporaryDirectory(dir=self._mirror.scratch) as folder:
-            command = ("pack-objects", "--quiet", "--delta-base-offset", *options, f"{folder}/p")
-            name = (await self._mirror.git(*command, stdin=stdin)).decode().strip()
-            paths = [Path(folder, f"p-{name}.{kind}") for kind in ("idx", "pack")]
-            yield FRAME.pack(VERSION, *(path.stat().st_size for path in paths))
-            for path in paths:
-                with path.open("rb") as file:
-                    while chunk := file.read(CHUNK_BYTES):
-                        yield chunk
-                        if len(chunk) == CHUNK_BYTES:
-                            await asyncio.sleep(0)
-
-
-def _listing(objects: Objects) -> bytes:
-    return b"".join(b"%s %s\n" % entry for entry in objects.items())
+            return await Log.of(self._folder, self._packer.snapshot(wanted.tree, wanted.have, verify=fresh))
+        except GitFailed:
+            if fresh:
+                # The mirror was damaged, and what it has published may be too.
+                self._streams = []
+            raise

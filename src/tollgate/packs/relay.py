@@ -14,6 +14,7 @@ from tollgate.packs.transfer import (
     KEPT_STREAMS,
     Log,
     Shelf,
+    SourceRequest,
     TreeRequest,
     download,
     parse,
@@ -26,9 +27,13 @@ WATCH_SECONDS = 0.5
 
 def _byte_counter(direction: str, meaning: str) -> Counter:
     counter = Counter(f"tollgate_cell_pack_bytes_{direction}", meaning, ["kind"], registry=None)
-    for kind in ("trees", "streams"):
+    for kind in ("trees", "streams", "sources"):
         counter.labels(kind)
     return counter
+
+
+def _kind(path: str) -> str:
+    return path.partition("?")[0].partition("/")[0]
 
 
 class _Copy:
@@ -52,7 +57,8 @@ class Relay:
         self._tokens = tokens
         self._leader_url = leader_url
         self._streams: dict[str, _Copy] = {}
-        self._trees = Shelf(self._download_tree)
+        self._trees = Shelf[TreeRequest](self._download_whole)
+        self._sources = Shelf[SourceRequest](self._download_whole)
         self.received = _byte_counter("received", "Bytes of packs from the leader.")
         self.sent = _byte_counter(
             "sent", "Bytes of packs to machines. An answer that breaks off counts in full."
@@ -65,6 +71,8 @@ class Relay:
         try:
             if isinstance(wanted, TreeRequest):
                 log, start = await self._trees.get(wanted, wants_fresh(request)), 0
+            elif isinstance(wanted, SourceRequest):
+                log, start = await self._sources.get(wanted, wants_fresh(request)), 0
             else:
                 copy = self._copy(wanted.name)
                 while copy.log.length < wanted.need:
@@ -72,9 +80,7 @@ class Relay:
                 log, start = copy.log, wanted.start
         except OSError as error:
             raise Unavailable(f"the cell can't store a pack: {error}") from None
-        self.sent.labels("trees" if isinstance(wanted, TreeRequest) else "streams").inc(
-            max(log.length - start, 0)
-        )
+        self.sent.labels(_kind(request.match_info["tail"])).inc(max(log.length - start, 0))
         return await log.send(request, start)
 
     def _copy(self, name: str) -> _Copy:
@@ -92,7 +98,7 @@ class Relay:
             copy.extending.add_done_callback(lambda task: task.cancelled() or task.exception())
         return copy.extending
 
-    async def _download_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
+    async def _download_whole(self, wanted: TreeRequest | SourceRequest, fresh: bool) -> Log:
         log = Log(self._folder)
         await self._download(wanted.path, log, fresh)
         return log
@@ -103,7 +109,7 @@ class Relay:
 
         async def counted(frames: aiohttp.StreamReader) -> AsyncIterator[bytes]:
             async for chunk in frames.iter_chunked(CHUNK_BYTES):
-                self.received.labels(path.partition("/")[0]).inc(len(chunk))
+                self.received.labels(_kind(path)).inc(len(chunk))
                 yield chunk
 
         async def copy() -> None:

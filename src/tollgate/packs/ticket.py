@@ -1,21 +1,45 @@
 """What a worker needs to know to fetch a build's tree."""
 
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
 from msgspec import Struct
 
+from tollgate.config import Checkout
 from tollgate.errors import TollgateError, Unavailable
 
+# Takes a cell's URL.
+Fetch = Callable[[str], Awaitable[None]]
 
-class Ticket(Struct, frozen=True, gc=False):
-    """`tree` is complete in a cache that holds the tree `root` and the first `length` bytes of `stream`."""
+
+class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
+    """`tree` and `base` are complete in a cache with the tree `root` and `length` bytes of `stream`."""
 
     tree: str
     root: str
     stream: str
     length: int
+    # The commit of `branch` that the build is on.
+    base: str
+    branch: str = "main"
+    planned_at: float = 0.0
+    checkout: Checkout = Checkout()
+
+
+class Supply(NamedTuple):
+    """A ticket, and the way to fetch whatever else its checkout turns out to need."""
+
+    ticket: Ticket
+    # Calls a fetch with the worker's cell, and again if the worker moves to another.
+    through_cell: Callable[[Fetch], Awaitable[None]]
 
 
 class FetchFailed(Unavailable):
     """A tree could not be brought to this machine. That is nobody's fault but the gate's."""
+
+
+class DiskFull(FetchFailed):
+    """The machine has no room for what it fetches."""
 
 
 class Unbuildable(TollgateError):

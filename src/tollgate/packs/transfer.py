@@ -1,26 +1,31 @@
 """What the leader, cells and machines share in serving and downloading packs."""
 
 import asyncio
+import base64
 import contextlib
 import os
 import re
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
+from typing import Generic, TypeVar
 
 import aiohttp
+import msgspec
 from aiohttp import web
 from msgspec import Struct
 
 from tollgate.errors import NotFound, Unavailable
+from tollgate.packs.ticket import Unbuildable
 
 CHUNK_BYTES = 2**17
 # The pack of a whole tree is made at its first request, in silence.
 TREE_SILENCE_SECONDS = 300.0
 STREAM_SILENCE_SECONDS = 5.0
 KEPT_STREAMS = 4
-KEPT_TREE_PACKS = 256
-KEPT_WHOLE_TREES = 2
+KEPT_ANSWERS = 256
+KEPT_ANSWER_BYTES = 2**30
+KEPT_LARGE_ANSWERS = 3
 
 
 class StreamRequest(Struct, frozen=True):
@@ -38,13 +43,36 @@ class TreeRequest(Struct, frozen=True):
         return f"trees/{self.tree}" + (f"?have={self.have}" if self.have else "")
 
 
-def parse(request: web.Request) -> StreamRequest | TreeRequest:
+class SourceRequest(Struct, frozen=True):
+    """Only the machine and the leader know what it says."""
+
+    ask: str
+
+    @classmethod
+    def of(cls, question: Struct) -> "SourceRequest":
+        return cls(base64.urlsafe_b64encode(msgspec.json.encode(question)).decode().rstrip("="))
+
+    @property
+    def json(self) -> bytes:
+        return base64.urlsafe_b64decode(self.ask + "==")
+
+    @property
+    def path(self) -> str:
+        return f"sources?ask={self.ask}"
+
+
+Wanted = TypeVar("Wanted", TreeRequest, SourceRequest)
+
+
+def parse(request: web.Request) -> StreamRequest | TreeRequest | SourceRequest:
     asked = f"{request.match_info['tail']}?{request.query_string}"
     if match := re.fullmatch(r"streams/([0-9a-f-]{1,40})\?start=([0-9]{1,15})&need=([0-9]{1,15})", asked):
         return StreamRequest(match[1], int(match[2]), int(match[3]))
     if match := re.fullmatch(r"trees/([0-9a-f]{40})\?(?:have=([0-9a-f]{40}))?", asked):
         return TreeRequest(match[1], match[2])
-    raise NotFound("ask for streams/NAME?start=S&need=N, or for trees/TREE?have=OTHER")
+    if (match := re.fullmatch(r"sources\?ask=([\w-]+)", asked, re.ASCII)) and len(match[1]) % 4 != 1:
+        return SourceRequest(match[1])
+    raise NotFound("ask for streams/NAME?start=S&need=N, trees/ID?have=OTHER or sources?ask=REQUEST")
 
 
 def wants_fresh(request: web.Request) -> bool:
@@ -56,20 +84,36 @@ def wants_fresh(request: web.Request) -> bool:
 async def download(
     session: aiohttp.ClientSession, url: str, headers: Mapping[str, str], fresh: bool = False
 ) -> AsyncIterator[tuple[aiohttp.StreamReader, int]]:
-    """Yields the body and its size. Raises NotFound or Unavailable."""
-    silence = TREE_SILENCE_SECONDS if "/trees/" in url else STREAM_SILENCE_SECONDS
+    """Yields the body and its size. Raises NotFound, Unbuildable or Unavailable."""
+    silence = STREAM_SILENCE_SECONDS if "/streams/" in url else TREE_SILENCE_SECONDS
     timeout = aiohttp.ClientTimeout(sock_connect=5, sock_read=silence)
     if fresh:
         headers = {**headers, "Cache-Control": "no-cache"}
     try:
         async with session.get(url, headers=headers, timeout=timeout) as response:
             if response.status != 200 or response.content_length is None:
-                complaint = (await response.content.read(500)).decode(errors="replace")
-                kind = NotFound if response.status == 404 else Unavailable
-                raise kind(f"{response.url.origin()} answered {response.status}: {complaint}")
+                raise await _complaint(response)
             yield response.content, response.content_length
     except (aiohttp.ClientError, asyncio.IncompleteReadError) as error:
         raise Unavailable(f"a download broke off: {error}") from None
+
+
+async def _complaint(response: aiohttp.ClientResponse) -> Exception:
+    """The leader's own words pass through the cell unchanged, since an author may read them."""
+    body = await response.read()
+    try:
+        text = msgspec.json.decode(body, type=dict[str, str])["error"]
+    except (msgspec.DecodeError, KeyError):
+        return Unavailable(f"{response.url.origin()} answered {response.status}: {body[:500]!r}")
+    return {each.status: each for each in (NotFound, Unbuildable)}.get(response.status, Unavailable)(text)
+
+
+async def chunks_of(path: Path) -> AsyncIterator[bytes]:
+    with path.open("rb") as file:
+        while chunk := file.read(CHUNK_BYTES):
+            yield chunk
+            if len(chunk) == CHUNK_BYTES:
+                await asyncio.sleep(0)
 
 
 class Log:
@@ -82,6 +126,15 @@ class Log:
             self._descriptor = os.dup(file.fileno())
         # Only whole frames count.
         self.length = 0
+
+    @classmethod
+    async def of(cls, folder: Path, chunks: AsyncIterator[bytes]) -> "Log":
+        try:
+            log = cls(folder)
+            await log.append(chunks)
+        except OSError as error:
+            raise Unavailable(f"the leader can't store what a worker asked for: {error}") from None
+        return log
 
     def __del__(self) -> None:
         with contextlib.suppress(OSError):
@@ -111,19 +164,31 @@ class Log:
         return response
 
 
-class Shelf:
-    """Recent packs of trees. Each is made once, however many ask for it at the same time."""
+class Shelf(Generic[Wanted]):
+    """Recent answers. Each is made once, however many ask for it at the same time."""
 
-    def __init__(self, make: Callable[[TreeRequest, bool], Awaitable[Log]]) -> None:
-        self._make = make
-        self._packs: dict[TreeRequest, asyncio.Future[Log]] = {}
+    def __init__(self, make: Callable[[Wanted, bool], Awaitable[Log]]) -> None:
+        self._make: Callable[[Wanted, bool], Awaitable[Log]] = make
+        self._packs: dict[Wanted, asyncio.Future[Log]] = {}
 
-    async def get(self, wanted: TreeRequest, fresh: bool) -> Log:
+    async def get(self, wanted: Wanted, fresh: bool) -> Log:
         pack = self._packs.pop(wanted, None)
-        if pack is None or (pack.done() and (fresh or pack.cancelled() or pack.exception())):
+        if pack is None or (pack.done() and (fresh or not _size(pack))):
             pack = asyncio.ensure_future(self._make(wanted, fresh))
+            self._make_room()
         self._packs[wanted] = pack
-        whole = [key for key in self._packs if key.have is None]
-        for key in {*whole[:-KEPT_WHOLE_TREES], *list(self._packs)[:-KEPT_TREE_PACKS]}:
-            del self._packs[key]
         return await asyncio.shield(pack)
+
+    def _make_room(self) -> None:
+        """A few large ones stay whatever their size, since every new machine asks for the whole tree."""
+        sizes = {key: _size(pack) for key, pack in self._packs.items() if pack.done()}
+        large = [key for key in sizes if sizes[key] > KEPT_ANSWER_BYTES // 8][-KEPT_LARGE_ANSWERS:]
+        total = 0
+        for count, key in enumerate(reversed(sizes)):
+            total += 0 if key in large else sizes[key]
+            if count >= KEPT_ANSWERS or (total > KEPT_ANSWER_BYTES and key not in large):
+                del self._packs[key]
+
+
+def _size(pack: asyncio.Future[Log]) -> int:
+    return 0 if pack.cancelled() or pack.exception() else pack.result().length

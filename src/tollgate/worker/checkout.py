@@ -1,59 +1,150 @@
-"""Gives a job a clean checkout of its tree, reusing the files of the last one.
+"""Gives a job a clean, verified checkout of its tree, and mends whatever keeps it from that.
 
-The last job could write anything in the checkout, `.git` included. So `.git` is made anew each time, the
-index that says which files are still good is kept outside it, and the rest is known only from memory.
+Beside `checkout` are `checkout.lock` and `checkout.state`. The packs that it borrows are in the cache.
 """
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 import os
 import pwd
-import time
-from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
-from dataclasses import dataclass
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
-from tollgate.git.command import GitFailed, Run, environment, git, init_bare, write_loose
+import structlog
+
+from tollgate.config import Checkout
+from tollgate.errors import TollgateError
+from tollgate.git.command import GitFailed
 from tollgate.packs.cache import ObjectCache
-from tollgate.packs.ticket import FetchFailed
-from tollgate.worker.sweep import Folder, Sweep, remove
+from tollgate.packs.loan import Loan
+from tollgate.packs.ticket import DiskFull, FetchFailed, Supply, Unbuildable
+from tollgate.sources.disk import folder_for
+from tollgate.worker.contents import Contents, Places
+from tollgate.worker.leftovers import clear, is_full, remove
+from tollgate.worker.threads import to_the_end
+from tollgate.worker.trees import WrongContent
+from tollgate.worker.worktree import Memory
 
-T = TypeVar("T")
-_SETTINGS = {"core.fsync": "none", "checkout.workers": "4", "checkout.thresholdForParallelism": "1000"}
+log = structlog.get_logger()
+
+CHECKOUT = "checkout"
+TRIES = 3
+# How git names errors that say nothing about a tree.
+_MACHINE_FAULTS = (
+    *map(os.strerror, (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS, errno.EACCES)),
+    *map(os.strerror, (errno.EPERM, errno.ENOMEM, errno.EMFILE, errno.ENFILE, errno.EAGAIN, errno.ESTALE)),
+    *("Out of memory", "unable to write", "failed to write", "died of signal", "external filter"),
+)
+_BAD_PATHS = (os.strerror(errno.ENAMETOOLONG), "error: invalid path")
 
 
 @dataclass(slots=True)
-class _Memory:
-    """Of a checkout. It ends with this process, as it must: after a power loss, any file may be hollow."""
-
-    root: Folder | None = None
-    # The index as git left it, and the last tree that it held.
-    index: tuple[int, int, int] | None = None
-    tree: str | None = None
-    # By the file system's clock: later than all that git did, and no later than anything that the job did.
-    handed_over_ns: int = 0
+class _Kept:
+    settings: Checkout
+    memory: Memory = field(default_factory=Memory)
+    # Of the last checkout.
+    loans: list[Loan] = field(default_factory=list)
 
 
-_memories: defaultdict[Path, _Memory] = defaultdict(_Memory)
+_kept: dict[Path, _Kept] = {}
 
 
-async def check_out(cache: ObjectCache, workdir: Path, tree: str, user: str | None = None) -> str:
-    """Returns the hash of the tree now in `workdir`. Raises FetchFailed, and empties a damaged cache.
+async def check_out(cache: ObjectCache, workdir: Path, supply: Supply, user: str | None = None) -> str:
+    """Returns the hash of the tree now in `workdir`. Raises Unbuildable, or else FetchFailed.
 
     With `user`, git runs as that account, which then owns the checkout.
     """
+    workdir, ticket = workdir.absolute(), supply.ticket
+    account = pwd.getpwnam(user) if user else None
     try:
         async with _alone_in(workdir) as lock:
-            account = pwd.getpwnam(user) if user else None
-            return await _reuse_or_replace(
-                _Checkout(workdir.absolute(), cache.git_dir, account, lock), cache, tree
-            )
+            places = Places(workdir, _state(workdir), _loans(cache.git_dir, workdir), account, lock)
+            for tries_left in reversed(range(TRIES)):
+                if await _try(cache, places, supply, last=not tries_left):
+                    break
     except (GitFailed, OSError) as error:
-        raise FetchFailed(f"can't check out tree {tree}: {error}") from None
+        raise FetchFailed(f"can't check out tree {ticket.tree}: {error}") from None
+    return ticket.tree
+
+
+async def after_job(cache_dir: Path, workdir: Path, *, failed: bool) -> None:
+    """Call it however the job ended. Raises if the machine may be why it `failed`."""
+    workdir = workdir.absolute()
+    kept = _kept.get(workdir)
+    if failed and kept and any([await loan.heal() for loan in kept.loans]):
+        raise FetchFailed("the job failed, but the git objects that it was given were damaged")
+    if await make_room(cache_dir, workdir) and failed:
+        # If there is room now, this job may be what took it. That shows if it repeats on other machines.
+        raise (DiskFull if is_full(workdir.parent) else TollgateError)("the job failed, with its disk full")
+
+
+async def make_room(cache_dir: Path, workdir: Path, *, anyway: bool = False) -> bool:
+    """Deletes an idle checkout if the disk is full. Returns whether it was."""
+    if not workdir.parent.exists() or not (anyway or is_full(workdir.parent)):
+        return False
+    log.warning("the disk is full: deleting a checkout", checkout=str(workdir))
+    await to_the_end(partial(_erase, cache_dir.absolute(), workdir.absolute()))
+    return True
+
+
+async def _try(cache: ObjectCache, places: Places, supply: Supply, *, last: bool) -> bool:
+    """Returns False once it has mended something, so that another try may succeed."""
+    workdir, ticket = places.workdir, supply.ticket
+    kept = _kept.get(workdir)
+    reused = bool(kept and kept.memory.root and kept.settings == ticket.checkout)
+    if not kept or not reused:
+        await to_the_end(partial(_erase, cache.git_dir, workdir))
+        kept = _kept[workdir] = _Kept(ticket.checkout)
+    contents = Contents(cache, supply, places)
+    kept.loans = contents.loans
+    try:
+        await contents.write(kept.memory)
+    except (GitFailed, OSError, DiskFull) as error:
+        # Sound packs are doubted only if nothing that a job left can explain it.
+        wrong_content = isinstance(error, WrongContent) and not reused and not last
+        damaged = any([await loan.heal(wrong_content=wrong_content) for loan in contents.loans[-1:]])
+        at_fault = not damaged and _blames_tree(error, reused)
+        if not (at_fault and reused):
+            # Half a checkout is of no use, and the disk may be full.
+            await to_the_end(partial(_erase, cache.git_dir, workdir))
+        if at_fault:
+            raise Unbuildable(f"git can't check the tree out: {error}") from None
+        if last:
+            raise
+        log.warning("starting a checkout again", error=str(error)[:300], cache_was_damaged=damaged)
+        await supply.through_cell(lambda cell: cache.ensure(cell, ticket))
+        return False
+    return True
+
+
+def _blames_tree(error: Exception, reused: bool) -> bool:
+    """Whether git itself gave up, for a reason that any machine would have."""
+    if isinstance(error, OSError):
+        return error.errno == errno.ENAMETOOLONG
+    if not isinstance(error, GitFailed) or (error.exit_status or 0) <= 0:
+        return False
+    if any(fault in str(error) for fault in _MACHINE_FAULTS):
+        return False
+    return not reused or any(fault in str(error) for fault in _BAD_PATHS)
+
+
+def _erase(cache_dir: Path, workdir: Path) -> None:
+    _kept.pop(workdir, None)
+    clear(workdir.parent, [workdir, _state(workdir)])
+    remove(_loans(cache_dir, workdir))
+
+
+def _state(workdir: Path) -> Path:
+    return workdir.with_name(f"{workdir.name}.state")
+
+
+def _loans(cache_dir: Path, workdir: Path) -> Path:
+    """Hard links must be on the cache's own file system, and a job may read there but not write."""
+    return folder_for(cache_dir / "loans", str(workdir))
 
 
 @contextlib.asynccontextmanager
@@ -67,138 +158,3 @@ async def _alone_in(workdir: Path) -> AsyncIterator[int]:
                 break
             await asyncio.sleep(0.1)
         yield lock.fileno()
-
-
-async def _to_the_end(work: Callable[[], T]) -> T:
-    """A thread can't be cancelled, and must not go on deleting files during the next checkout."""
-    running = asyncio.get_running_loop().run_in_executor(None, work)
-    cancelled = None
-    while not running.done():
-        try:
-            await asyncio.wait([running])
-        except asyncio.CancelledError as error:
-            cancelled = error
-    if cancelled:
-        raise cancelled
-    return running.result()
-
-
-async def _reuse_or_replace(checkout: "_Checkout", cache: ObjectCache, tree: str) -> str:
-    if checkout.memory.root:
-        with contextlib.suppress(GitFailed, OSError):
-            return await checkout.update(tree)
-    try:
-        await _to_the_end(checkout.erase)
-        return await checkout.update(tree)
-    except (GitFailed, OSError):
-        with contextlib.suppress(OSError):
-            # Half a checkout is of no use, and the disk may be full.
-            await _to_the_end(checkout.erase)
-            if not await cache.intact(tree):
-                await cache.discard()
-        raise
-
-
-class _Checkout:
-    def __init__(self, workdir: Path, cache_dir: Path, account: pwd.struct_passwd | None, lock: int) -> None:
-        self._workdir = workdir
-        self._cache_dir = cache_dir
-        self._account = account
-        self._lock = lock
-        # Filled out of the reach of jobs, and moved into the checkout last.
-        self._git_dir = workdir.with_name(f"{workdir.name}.git")
-        self._index = workdir.with_name(f"{workdir.name}.state") / "index"
-        self.memory = _memories[workdir]
-
-    def erase(self) -> None:
-        self.memory = _memories[self._workdir] = _Memory()
-        for folder in (self._index.parent, self._workdir):
-            remove(folder)
-
-    async def update(self, tree: str) -> str:
-        sweep = await _to_the_end(partial(self._make_room, tree))
-        places = {"GIT_INDEX_FILE": str(self._index), "GIT_WORK_TREE": str(self._workdir)}
-        env = environment(_SETTINGS) | places
-        run = partial(git, self._git_dir, env=env, account=self._account, inherit=[self._lock])
-        try:
-            if sweep.removed_any and self.memory.tree:
-                await self._forget_deleted(run, self.memory.tree, tree)
-            # HEAD already has the new tree. Unlike `read-tree`, this looks at the files in parallel.
-            await run("checkout", "--force", "--quiet")
-            found = (await run("write-tree")).decode().strip()
-        finally:
-            # A checkout that was cancelled is still of use to the next.
-            self.memory.index = self._index_stamp()
-        if found != tree:
-            raise GitFailed(f"the checkout holds tree {found}")
-        await _to_the_end(partial(self._finish, tree))
-        return found
-
-    def _make_room(self, tree: str) -> Sweep:
-        memory = self.memory
-        if self._workdir.is_symlink():
-            self._workdir.unlink()
-        for folder in (self._workdir, self._index.parent):
-            folder.mkdir(parents=True, exist_ok=True)
-            self._hand_over(folder)
-        self._index.with_suffix(".lock").unlink(missing_ok=True)
-        self._init(tree)
-        sweep = Sweep(self._cache_dir, memory.handed_over_ns, self._git_dir.stat().st_mode)
-        # Half a sweep leaves nothing to go by.
-        last, memory.root = memory.root, None
-        root = sweep.run(self._workdir, last, tree)
-        # Attributes decide line endings, but git doesn't rewrite a file when only they change.
-        if sweep.attributes_changed or memory.index != self._index_stamp():
-            self._index.unlink(missing_ok=True)
-            memory.tree = None
-        memory.root = root
-        return sweep
-
-    def _index_stamp(self) -> tuple[int, int, int] | None:
-        with contextlib.suppress(FileNotFoundError):
-            found = self._index.lstat()
-            return found.st_ino, found.st_size, found.st_mtime_ns
-        return None
-
-    async def _forget_deleted(self, run: Run, last: str, tree: str) -> None:
-        """Left to `checkout`, a few hundred deletions take seconds in a large index."""
-        # The cache may no longer have the last tree.
-        with contextlib.suppress(GitFailed):
-            if gone := await run("diff-tree", "-r", "-z", "--name-only", "--diff-filter=D", last, tree):
-                await run(
-                    "-C", str(self._workdir), "update-index", "--force-remove", "-z", "--stdin", stdin=gone
-                )
-
-    def _finish(self, tree: str) -> None:
-        git_ended_ns = self._disk_time()
-        if self._account:
-            for path in reversed([self._git_dir, *self._git_dir.rglob("*")]):
-                self._hand_over(path)
-        # Git replaces an index and never edits one. If anything else does, the stamp shows it.
-        os.link(self._index, self._git_dir / "index", follow_symlinks=False)
-        self._git_dir.rename(self._workdir / ".git")
-        # On many kernels that clock moves in ticks of some milliseconds.
-        while (now := self._disk_time()) == git_ended_ns:
-            time.sleep(0.001)
-        self.memory.tree, self.memory.handed_over_ns = tree, now
-        if self.memory.root:
-            self.memory.root.settle(str(self._workdir), now)
-
-    def _disk_time(self) -> int:
-        os.utime(self._lock)
-        return os.fstat(self._lock).st_ctime_ns
-
-    def _init(self, tree: str) -> None:
-        remove(self._git_dir)
-        init_bare(self._git_dir, borrow_from=self._cache_dir)
-        signature = "Tollgate <tollgate@localhost> 0 +0000"
-        commit = f"tree {tree}\nauthor {signature}\ncommitter {signature}\n\nThe tree under test\n"
-        head = write_loose(self._git_dir, "commit", commit)
-        for name, text in (("config", "[core]\n\tbare = false\n"), ("HEAD", f"{head}\n")):
-            # Writing over a file would make ext4 send it to the disk at once.
-            (self._git_dir / name).unlink()
-            (self._git_dir / name).write_text(text)
-
-    def _hand_over(self, path: Path) -> None:
-        if self._account:
-            os.chown(path, self._account.pw_uid, self._account.pw_gid, follow_symlinks=False)

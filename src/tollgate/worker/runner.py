@@ -15,6 +15,7 @@ from msgspec import Struct
 from tollgate.config import Job
 from tollgate.errors import TollgateError
 from tollgate.packs.cache import ObjectCache
+from tollgate.packs.ticket import Supply
 from tollgate.worker.sandbox import Sandbox
 
 LogSink = Callable[[bytes], None]
@@ -25,6 +26,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     # Which try at this tree it is, from 1.
     attempt: int
     tree: str
+    supply: Supply
     job: Job
     # From 0, among the `job.shards` of this job.
     shard: int

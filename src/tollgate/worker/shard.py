@@ -12,11 +12,12 @@ import msgspec
 from tollgate.core.model import Outcome, Symptom
 from tollgate.errors import TollgateError
 from tollgate.packs.cache import ObjectCache
-from tollgate.packs.ticket import FetchFailed
+from tollgate.packs.ticket import DiskFull, Fetch, FetchFailed, Supply
 from tollgate.pool.link import jittered
 from tollgate.pool.protocol import LOG_PATH, Ending, Start
 from tollgate.tasks import race
 from tollgate.tokens import Tokens
+from tollgate.worker.checkout import CHECKOUT, make_room
 from tollgate.worker.history import History
 from tollgate.worker.joblog import JobLog
 from tollgate.worker.runner import Assignment, Runner, runner_named
@@ -131,6 +132,7 @@ class Shard:
             build=order.held.build,
             attempt=order.attempt,
             tree=order.held.tree,
+            supply=Supply(order.ticket, self._through_cell),
             job=order.job,
             shard=order.job_shard,
             lease_seconds=self._uplink.lease_seconds,
@@ -149,22 +151,32 @@ class Shard:
         return runner
 
     async def _fetch(self) -> None:
+        cache, checkout = self._host.cache, self._host.dir / self._worker / CHECKOUT
+        await make_room(cache.git_dir, checkout)
+        try:
+            await self._through_cell(lambda cell: cache.ensure(cell, self._order.ticket))
+        except DiskFull:
+            # What the last job left may be all that stands in the way.
+            await make_room(cache.git_dir, checkout, anyway=True)
+            await self._through_cell(lambda cell: cache.ensure(cell, self._order.ticket))
+
+    async def _through_cell(self, fetch: Fetch) -> None:
+        async def fetch_from(cell: str) -> bool:
+            await fetch(cell)
+            return True
+
         give_up_at = None
         while True:
             cell, link = await self._uplink.attached()
             try:
-                if await race(self._fetch_from(cell), link.ended()):
+                if await race(fetch_from(cell), link.ended()):
                     return
-            except FetchFailed:
+            except FetchFailed as error:
                 # The cache has retried already, but perhaps with a cell that is about to be given up.
                 give_up_at = give_up_at or time.monotonic() + self._uplink.lease_seconds
-                if time.monotonic() >= give_up_at:
+                if time.monotonic() >= give_up_at or isinstance(error, DiskFull):
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
-
-    async def _fetch_from(self, cell: str) -> bool:
-        await self._host.cache.ensure(cell, self._order.ticket)
-        return True
 
     async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
         """Returns the outcome, the failed test, and the silence as `ShardResult` defines it."""

@@ -12,7 +12,7 @@ from tollgate.errors import TollgateError
 from tollgate.pool.link import BEATS_PER_LEASE
 from tollgate.tasks import race
 from tollgate.worker import reaper
-from tollgate.worker.checkout import check_out
+from tollgate.worker.checkout import CHECKOUT, after_job, check_out
 from tollgate.worker.failures import FailureWatch, first_junit_failure
 from tollgate.worker.job_process import JobProcess
 from tollgate.worker.runner import LogSink, Runner, Verdict
@@ -33,7 +33,7 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     @property
     def _checkout(self) -> Path:
-        return self.dir / "checkout"
+        return self.dir / CHECKOUT
 
     @property
     def _running_flag(self) -> Path:
@@ -42,9 +42,18 @@ class ShellRunner(Runner):
     async def prepare(self) -> str:
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self._checkout)
-        return await check_out(self.cache, self._checkout, self.assignment.tree, self.sandbox.user)
+        return await check_out(self.cache, self._checkout, self.assignment.supply, self.sandbox.user)
 
     async def run(self, log: LogSink) -> Verdict:
+        failed = False
+        try:
+            verdict = await self._run_to_verdict(log)
+            failed = not verdict.passed
+            return verdict
+        finally:
+            await after_job(self.cache.git_dir, self._checkout, failed=failed)
+
+    async def _run_to_verdict(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
@@ -117,6 +126,7 @@ class ShellRunner(Runner):
         return {
             "TOLLGATE_BUILD": str(given.build),
             "TOLLGATE_TREE": given.tree,
+            "TOLLGATE_BASE": given.supply.ticket.base,
             "TOLLGATE_JOB": given.job.name,
             "TOLLGATE_SHARD": str(given.shard),
             "TOLLGATE_SHARDS": str(given.job.shards),

@@ -7,89 +7,82 @@ Adding, removing or renaming an entry changes its directory's ctime, which no jo
 directory is listed only if its ctime or its tree differs from the last checkout's.
 """
 
-import contextlib
-import functools
 import os
-import re
-import shutil
 import stat
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import pygit2
+from tollgate.worker.leftovers import remove
+from tollgate.worker.trees import SUBMODULE, Trees
 
-from tollgate.git.command import GitFailed
-
-_ENTRY = re.compile(rb"(\d+) ([^\0]+)\0(.{20})", re.DOTALL)
-_TREE, _SUBMODULE = b"40000", b"160000"
 _SECOND = 10**9
+# Files that decide what git writes for the others.
+_RULES = (".gitattributes", ".lfsconfig")
+# A path has at most 2,048 parts, and each costs these walks a frame.
+sys.setrecursionlimit(max(sys.getrecursionlimit(), 3000))
 
 
 @dataclass(slots=True)
 class Folder:
-    """A directory of the tree. A submodule's has no id, and no entries."""
+    """A directory of the tree. A submodule's has no id, and what is in it is not this checkout's."""
 
     id: bytes | None = None
-    # The id of its `.gitattributes`.
-    attributes: bytes | None = None
+    # The ids of its `_RULES`.
+    rules: bytes = b""
     folders: dict[str, "Folder"] = field(default_factory=dict)
+    # The commit of each submodule at any depth below it, by path.
+    submodules: dict[str, str] = field(default_factory=dict)
+    # Git makes no directory for a tree with no file at any depth.
+    empty: bool = True
     # Its inode and ctime on the disk, at a time when it held exactly the entries of `id`.
     stamp: tuple[int, int] | None = None
+    # Which entries its files were last verified to be. See `verify.py`.
+    verified: bytes = b""
 
-    def settle(self, path: str, handed_over_ns: int) -> None:
+    def settle(self, root: int, path: str, handed_over_ns: int) -> None:
         """Stamps what git has just filled. Git counts in whole seconds, so the last stays in doubt."""
         if self.stamp is None:
-            found = os.lstat(path)
+            found = os.lstat(path[:-1] or ".", dir_fd=root)
             if found.st_ctime_ns // _SECOND < handed_over_ns // _SECOND:
                 self.stamp = found.st_ino, found.st_ctime_ns
         for name, folder in self.folders.items():
             if folder.folders or folder.stamp is None:
-                folder.settle(f"{path}/{name}", handed_over_ns)
+                folder.settle(root, f"{path}{name}/", handed_over_ns)
 
 
 class Sweep:
     """`handed_over_ns` is when the last job got the checkout, and `mode` is that of a new directory."""
 
-    def __init__(self, cache_dir: Path, handed_over_ns: int, mode: int) -> None:
+    def __init__(self, trees: Trees, handed_over_ns: int, mode: int) -> None:
         self.attributes_changed = False
         self.removed_any = False
-        self._objects_dir = str(cache_dir / "objects")
+        self._trees = trees
         self._handed_over_ns = handed_over_ns
         self._mode = mode
 
-    def run(self, workdir: Path, last: Folder | None, tree: str) -> Folder:
-        remove(workdir / ".git")
-        root = self._plan(last, bytes.fromhex(tree))
-        self._sweep(str(workdir), None, root)
-        return root
-
-    @functools.cached_property
-    def _objects(self) -> pygit2.Odb:
-        return pygit2.Odb(self._objects_dir)
-
-    def _entries(self, tree: bytes | None, retry: bool = True) -> list[tuple[bytes, bytes, bytes]]:
-        try:
-            return _ENTRY.findall(self._objects.read(pygit2.Oid(tree))[1]) if tree else []
-        except (KeyError, ValueError, OSError, pygit2.GitError) as error:
-            if not retry:
-                raise GitFailed(f"can't read a tree: {error}") from None
-        # Another worker may have been joining the packs.
-        self.__dict__.pop("_objects", None)
-        return self._entries(tree, retry=False)
-
-    def _plan(self, last: Folder | None, tree: bytes | None) -> Folder:
+    def plan(self, last: Folder | None, tree: bytes) -> Folder:
         if last and last.id == tree:
             return last
-        folder, before = Folder(tree), last.folders if last else {}
-        for mode, raw_name, id in self._entries(tree):
-            if raw_name == b".gitattributes":
-                folder.attributes = id
-            if (kind := mode.lstrip(b"0")) in (_TREE, _SUBMODULE):
-                name = os.fsdecode(raw_name)
-                folder.folders[name] = self._plan(before.get(name), id if kind == _TREE else None)
-        if last and last.attributes != folder.attributes:
+        folder, before = Folder(tree, verified=last.verified if last else b""), last.folders if last else {}
+        for name, (kind, id) in self._trees.entries(tree).items():
+            if kind == stat.S_IFDIR:
+                if (below := self.plan(before.get(name), id)).empty:
+                    continue
+                folder.folders[name] = below
+                folder.submodules |= {f"{name}/{path}": commit for path, commit in below.submodules.items()}
+            elif kind == SUBMODULE:
+                folder.folders[name], folder.submodules[name] = Folder(), id.hex()
+            elif name in _RULES:
+                folder.rules += id
+            folder.empty = False
+        if last and last.rules != folder.rules:
             self.attributes_changed = True
         return folder
+
+    def run(self, workdir: Path, root: Folder) -> None:
+        remove(workdir / ".git")
+        self._sweep(str(workdir), None, root)
 
     def _sweep(self, name: str, parent: int | None, folder: Folder) -> None:
         found = os.lstat(name, dir_fd=parent)
@@ -109,7 +102,11 @@ class Sweep:
 
     def _clear(self, descriptor: int, folder: Folder) -> list[str]:
         """Returns the directories that stay."""
-        files = {os.fsdecode(name) for _, name, _ in self._entries(folder.id)} - folder.folders.keys()
+        if not folder.id:
+            # The superproject's git would read it.
+            remove(Path(".git"), descriptor)
+            return []
+        files = {name for name, entry in self._trees.entries(folder.id).items() if entry.is_file}
         kept = []
         for entry in list(os.scandir(descriptor)):
             is_folder = entry.is_dir(follow_symlinks=False)
@@ -123,20 +120,3 @@ class Sweep:
     def _touched(self, entry: os.DirEntry[str]) -> bool:
         """Within the second of its writing, git compares only a file's content, and that through filters."""
         return entry.stat(follow_symlinks=False).st_ctime_ns >= self._handed_over_ns
-
-
-def remove(path: Path, parent: int | None = None) -> None:
-    with contextlib.suppress(FileNotFoundError):
-        if not stat.S_ISDIR(os.lstat(path, dir_fd=parent).st_mode):
-            os.unlink(path, dir_fd=parent)
-            return
-        try:
-            shutil.rmtree(path, dir_fd=parent)
-        except PermissionError:
-            # Some build tools leave read-only directories.
-            os.chmod(path, stat.S_IRWXU, dir_fd=parent)
-            for _, folders, _, descriptor in os.fwalk(path, dir_fd=parent):
-                for name in folders:
-                    if stat.S_ISDIR(os.lstat(name, dir_fd=descriptor).st_mode):
-                        os.chmod(name, stat.S_IRWXU, dir_fd=descriptor)
-            shutil.rmtree(path, dir_fd=parent)

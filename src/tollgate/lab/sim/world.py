@@ -24,7 +24,7 @@ from tollgate.pool.protocol import Order
 from tollgate.pool.scheduler import Scheduler
 
 CELL = "cell"
-NO_TICKET = Ticket("", "", "", 0)
+NO_TICKET = Ticket("", "", "", 0, "")
 state_decoder = msgspec.json.Decoder(State)
 
 

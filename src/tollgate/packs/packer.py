@@ -1,0 +1,78 @@
+"""Makes the packs that machines ask for, from the mirror or from a submodule's clone."""
+
+import tempfile
+from collections.abc import AsyncIterator, Iterable, Sequence
+from pathlib import Path
+
+from tollgate.git.command import GitFailed, Run
+from tollgate.packs.format import FRAME, VERSION
+from tollgate.packs.transfer import chunks_of
+
+# Object ids with their paths, by which git finds good deltas.
+Objects = dict[bytes, bytes]
+# The repository's deltas are reused. A search for more would take far longer than it saves.
+_WALK = ("--revs", "--window=0")
+
+
+class Packer:
+    """With `verify`, a pack is unpacked before it is sent, so that damage in the repository shows."""
+
+    def __init__(self, git: Run, scratch: Path) -> None:
+        self._git = git
+        self._scratch = scratch
+
+    async def present(self, names: Iterable[str]) -> list[str]:
+        """The ids of those that the repository has."""
+        found = await self._git("cat-file", "--batch-check=%(objectname)", stdin=_lines(names))
+        return [line for line in found.decode().splitlines() if " " not in line]
+
+    async def added(self, pairs: Sequence[tuple[str, str]]) -> Objects:
+        """What each second tree has that the first has not, at the same path."""
+        objects = {tree.encode(): b"" for _, tree in pairs}
+        if pairs:
+            asked = _lines(f"{base} {tree}" for base, tree in pairs)
+            output = await self._git("diff-tree", "--stdin", "-r", "-t", "--no-renames", stdin=asked)
+            lines = output.splitlines()
+            # Git passes over a pair that it can't read, and still succeeds.
+            if sum(not line.startswith(b":") for line in lines) != len(pairs):
+                raise GitFailed("the mirror lacks a tree that was to be published")
+            for line in lines:
+                # `:MODE MODE ID ID STATUS<tab>PATH`. Leave out deletions, and submodules' commits.
+                if line.startswith(b":") and line[8:14] not in (b"000000", b"160000"):
+                    objects[line[56:96]] = line[99:299]
+        return objects
+
+    def listed(self, objects: Objects, verify: bool = False) -> AsyncIterator[bytes]:
+        return self._frame(b"".join(b"%s %s\n" % entry for entry in objects.items()), verify)
+
+    async def snapshot(self, oid: str, have: str | None, verify: bool) -> AsyncIterator[bytes]:
+        """A tree, or a commit without its history, less what the tree or commit `have` holds."""
+        trees = await self.present(f"{each}^{{tree}}" for each in (have, oid) if each)
+        if len(trees) == 2:
+            frame = self.listed(await self.added([(trees[0], trees[1])]) | {oid.encode(): b""}, verify)
+        else:
+            frame = self._frame(_lines([oid] if oid in trees else [f"--shallow {oid}", oid]), verify, *_WALK)
+        async for chunk in frame:
+            yield chunk
+
+    async def history(self, tips: Sequence[str], have: Sequence[str], verify: bool) -> AsyncIterator[bytes]:
+        """All that `tips` lead to, and `have` does not."""
+        asked = _lines([*tips, *(f"^{oid}" for oid in await self.present(have))])
+        async for chunk in self._frame(asked, verify, *_WALK):
+            yield chunk
+
+    async def _frame(self, stdin: bytes, verify: bool, *options: str) -> AsyncIterator[bytes]:
+        with tempfile.TemporaryDirectory(dir=self._scratch, ignore_cleanup_errors=True) as folder:
+            command = ("pack-objects", "--quiet", "--delta-base-offset", *options, f"{folder}/p")
+            name = (await self._git(*command, stdin=stdin)).decode().strip()
+            paths = [Path(folder, f"p-{name}.{kind}") for kind in ("idx", "pack")]
+            if verify:
+                await self._git("verify-pack", str(paths[0]))
+            yield FRAME.pack(VERSION, *(path.stat().st_size for path in paths))
+            for path in paths:
+                async for chunk in chunks_of(path):
+                    yield chunk
+
+
+def _lines(lines: Iterable[str]) -> bytes:
+    return "".join(f"{line}\n" for line in lines).encode()

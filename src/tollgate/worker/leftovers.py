@@ -1,0 +1,62 @@
+"""Gets rid of what a job left behind, or else gets it out of the way."""
+
+import contextlib
+import os
+import secrets
+import shutil
+import stat
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+import structlog
+
+log = structlog.get_logger()
+
+_SET_ASIDE = "set-aside-"
+# A disk counts as full below the lesser of these and one part in `_SHARE`.
+LEAST_FREE_BYTES = 16 * 2**20
+LEAST_FREE_FILES = 1000
+_SHARE = 50
+# Unlike `shutil`, these go on past an error, take any depth, and stay out of what is mounted inside.
+_DELETE = (
+    'for each; do find "$each" -xdev -type d ! -perm -700 -exec chmod u+rwx {} \\; ; done;'
+    'rm -rf --one-file-system "$@"'
+)
+
+
+def remove(path: Path, parent: int | None = None) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        if not stat.S_ISDIR(os.lstat(path, dir_fd=parent).st_mode):
+            os.unlink(path, dir_fd=parent)
+            return
+        try:
+            shutil.rmtree(path, dir_fd=parent)
+        except RecursionError:
+            raise OSError(f"{path} is too deep to remove") from None
+        except PermissionError:
+            # Some build tools leave read-only directories.
+            os.chmod(path, stat.S_IRWXU, dir_fd=parent)
+            for _, folders, _, descriptor in os.fwalk(path, dir_fd=parent):
+                for name in folders:
+                    if stat.S_ISDIR(os.lstat(name, dir_fd=descriptor).st_mode):
+                        os.chmod(name, stat.S_IRWXU, dir_fd=descriptor)
+            shutil.rmtree(path, dir_fd=parent)
+
+
+def clear(folder: Path, paths: Iterable[Path]) -> None:
+    """Frees these names in `folder`. What won't go is set aside there, and tried again the next time."""
+    for path in filter(os.path.lexists, paths):
+        # A move to another directory would need the right to write `path` itself.
+        path.rename(folder / f"{_SET_ASIDE}{secrets.token_hex(4)}")
+    if aside := list(folder.glob(f"{_SET_ASIDE}*")):
+        done = subprocess.run(["sh", "-c", _DELETE, "sh", *aside], capture_output=True, check=False)
+        if done.returncode:
+            why = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+            log.warning("a job's leftovers are set aside, for an operator to delete", why=why[:500])
+
+
+def is_full(folder: Path) -> bool:
+    disk = os.statvfs(folder)
+    least_blocks = min(LEAST_FREE_BYTES // disk.f_frsize, disk.f_blocks // _SHARE)
+    return disk.f_bavail < least_blocks or disk.f_favail < min(LEAST_FREE_FILES, disk.f_files // _SHARE)

@@ -1,0 +1,10 @@
+import pytest
+
+from tests.packs.rig import open_network
+from tests.worker.machine import Machine
+
+
+@pytest.fixture
+async def machine(tmp_path):
+    async with open_network(tmp_path) as network:
+        yield Machine(network, tmp_path)

@@ -1,0 +1,42 @@
+"""A worker's checkout, on a machine that is fed by a real leader and cell."""
+
+import asyncio
+import time
+
+from tests.git.rig import run_git
+from tests.packs.rig import files_of
+from tollgate.worker.checkout import check_out
+
+
+class Machine:
+    def __init__(self, network, folder):
+        self.network, self.host = network, network.host
+        self.cache = network.machine(str(folder / "cache"))
+        self.workdir = folder / "node" / "checkout"
+
+    async def build(self, *commits, user=None):
+        return await self.check_out(await self.supply(*commits), user)
+
+    async def supply(self, *commits):
+        return await self.network.supply(self.cache, *commits)
+
+    async def check_out(self, supply, user=None):
+        assert await check_out(self.cache, self.workdir, supply, user) == supply.ticket.tree
+        return supply.ticket.tree
+
+    def git(self, *arguments):
+        return run_git(self.workdir, *arguments)
+
+    def require_exactly(self, tree):
+        assert run_git(self.workdir, "rev-parse", "HEAD^{tree}") == tree
+        assert run_git(self.workdir, "status", "--porcelain", "--ignored") == ""
+        files = [str(path.relative_to(self.workdir)) for path in self.workdir.rglob("*") if not path.is_dir()]
+        assert sorted(name for name in files if not name.startswith(".git/")) == files_of(self.cache, tree)
+        assert (self.workdir / "README").read_text() == "hello\n"
+        paths = [path for path in (self.workdir, *self.workdir.rglob("*")) if ".git" not in path.parts]
+        assert {path.lstat().st_mode & 0o700 for path in paths} == {0o700, 0o600}
+
+
+async def next_second():
+    """From then on, the times of what is on the disk are trusted."""
+    await asyncio.sleep(1.02 - time.time() % 1)
