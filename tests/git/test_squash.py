@@ -1,6 +1,8 @@
+import subprocess
+
 import pytest
 
-from tests.git.rig import LINES
+from tests.git.rig import LINES, approval
 from tollgate.errors import Conflict
 
 PARENT = LINES.replace("line 3", "parent")
@@ -65,3 +67,108 @@ async def test_a_squash_keeps_its_authors_and_their_words(host, leader):
         == "Co-authored-by: Cy <cy@example.com>"
     )
     assert "* Start\n\nBecause.\n\n* Finish" in host.git("log", "-1", "--format=%B")
+
+
+ADA = b"Ada <ada@example.com> 1000000000 +0000"
+SIGNED = b"Signed-off-by: Ada <ada@example.com>\nCo-authored-by: Bo <bo@example.com>\nChange-Id: I1234\n"
+
+
+def raw_git(host, *arguments: str, stdin: bytes = b"") -> bytes:
+    return subprocess.run(
+        ["git", "-C", host.path, *arguments], input=stdin, capture_output=True, check=True
+    ).stdout
+
+
+def authored(host, parent: str, message: bytes, author: bytes = ADA, headers: bytes = b"") -> str:
+    """Written byte for byte, as `git commit` would tidy much of this."""
+    tree = host.tree(host.commit(parent, {f"file-{parent}": "text"}))
+    links = f"tree {tree}\nparent {parent}\n".encode()
+    body = b"%sauthor %s\ncommitter %s\n%s\n%s" % (links, author, ADA, headers, message)
+    commit = raw_git(host, "hash-object", "-tcommit", "-w", "--stdin", stdin=body).decode().strip()
+    host.git("update-ref", f"refs/heads/raw-{commit}", commit)
+    return commit
+
+
+def shown(host, commit: str, format: str) -> bytes:
+    return raw_git(host, "log", "-1", "--date=raw", f"--format=format:{format}", commit)
+
+
+async def squash(leader, commit: str, title: str | None = None) -> None:
+    main = await leader.origin.read_main()
+    [found] = await leader.mirror.inspect([commit], main)
+    steps = await leader.steps(main, approval(commit, title or found.title))
+    _, landed = await leader.origin.land(leader.mark, commit, main.commit, steps)
+    assert [each.changes[0].commit for each in await leader.origin.landed_since(main.commit, landed)] == [
+        commit
+    ]
+
+
+FORMS = {
+    "trailers": (b"Fix it\n\nBecause.\n\n" + SIGNED,),
+    "no newline at the end": (b"Fix it\n\n" + SIGNED.strip(),),
+    "a folded trailer": (b"Fix it\n\nReported-by: Someone\n  with a long name\nBug : 12\n",),
+    "prose among trailers": (b"Fix it\n\n" + SIGNED + b"[ada: rebased]\n(cherry picked from commit abc)\n",),
+    "comments below trailers": (b"Fix it\n\n" + SIGNED + b"\n# A comment\n",),
+    "scissors": (b"Fix it\n\n" + SIGNED + b"# %s >8 %s\nnotes\n" % (b"-" * 24, b"-" * 24),),
+    "a divider": (b"Fix it\n\nAbove\n---\nBelow\n\n" + SIGNED,),
+    "a subject like a trailer": (b"tollgate-cli: fix it\n",),
+    "a long subject of two lines": (b"Fix   it\t" + b"well " * 60 + b"\nand soon\n\n" + SIGNED,),
+    "a long body": (b"Fix it\n\n" + b"A line\x0cof text\n" * 10_000 + b"\n" + SIGNED,),
+    "carriage returns": ((b"Fix it\n\nBecause.\n\n" + SIGNED).replace(b"\n", b"\r\n"),),
+    "latin-1": (b"Caf\xe9\n\nAcked-by: Zo\xeb <z@x>\n", b"Ren\xe9 <r@x> 1 +0100", b"encoding ISO-8859-1\n"),
+    "shift-jis": ("修正\n".encode("sjis"), "太郎 <t@x> 1 +0900".encode("sjis"), b"encoding SHIFT_JIS\n"),
+    "an unknown encoding": (b"Caf\xe9\n", b"Ren\xe9 <r@x> 1 +0100", b"encoding none-such\n"),
+    "no encoding": (b"Caf\xe9\n", b"Ren\xe9 <r@x> 1 +0100"),
+    "no name or address": (b"Fix it\n", b" <> 0 -0000"),
+    "punctuation and a far date": (b"Fix it\n", b'"Ada, Jr." <.ada.> 99999999999 +9999'),
+    "an odd zone": (b"Fix it\n", b"Ada <a@x> 1000000000 -0075"),
+}
+
+
+async def test_a_squash_shows_what_its_original_showed(host, leader):
+    for name, form in FORMS.items():
+        await squash(leader, commit := authored(host, host.main, *form))
+        for format in ("%an", "%ae", "%ad", "%s"):
+            assert shown(host, "main", format) == shown(host, commit, format), name
+        before, after = (shown(host, each, "%(trailers:only)").splitlines() for each in (commit, "main"))
+        assert after[: len(before)] == before, name
+        assert all(line.startswith(b"Tollgate-") for line in after[len(before) :]), name
+        assert after[-1].startswith(b"Tollgate-Build"), name
+        kept = set(shown(host, "main", "%B").replace(b"> #", b"#").splitlines())
+        assert kept.issuperset(shown(host, commit, "%B").splitlines()), name
+    host.git("fsck", "--strict")
+
+
+async def test_a_squash_of_several_commits_shows_each_of_their_trailers_once(host, leader):
+    first = authored(host, host.first, b"Start\n\n" + SIGNED + b"[a remark]\n")
+    second = authored(host, first, b"", b"Bo <bo@example.com> 5 +0000")
+    message = b"Caf\xe9\n\nSigned-off-by: Ada <ada@example.com>\nFixes: #1\n  and #2\n"
+    await squash(leader, authored(host, second, message, b"Ren\xe9 <r@x> 1 +0100", b"encoding latin1\n"))
+    assert shown(host, "main", "%an %ad: %s").decode() == "Ada 1000000000 +0000: Café"
+    theirs = shown(host, "main", "%(trailers)").partition(b"Tollgate-")[0]
+    assert theirs == SIGNED + "Fixes: #1\n  and #2\nCo-authored-by: René <r@x>\n".encode()
+    assert b"[a remark]" in shown(host, "main", "%b")
+
+
+@pytest.mark.parametrize(
+    ("title", "text"), [("Fix it (#7)", b"Fix it (#7)\n\nWhy.\n\n"), ("Mend", b"Mend\n\nFix it\n\nWhy.\n\n")]
+)
+async def test_an_approvers_title_leads_and_loses_nothing(host, leader, title, text):
+    await squash(leader, authored(host, host.first, b"Fix it\n\nWhy.\n\n" + SIGNED), title)
+    assert shown(host, "main", "%B").startswith(text + SIGNED + b"Tollgate-")
+
+
+async def test_a_picked_landing_keeps_its_trailers_and_passes_for_no_landing(host, leader):
+    message = b"Fix it\n\nAcked-by: Bo\nTollgate-Change: 9 %s key\nTollgate-Build: 9\n" % (b"a" * 40)
+    await squash(leader, authored(host, host.first, message))
+    keys = shown(host, "main", "%(trailers:keyonly)").decode().split()
+    assert keys[:3] == ["Acked-by", "Original-Tollgate-Change", "Original-Tollgate-Build"]
+
+
+async def test_a_merge_of_main_lends_a_squash_neither_its_subject_nor_its_author(host, leader):
+    own = authored(host, host.first, b"Fix it\n\n" + SIGNED, b"Bo <bo@example.com> 5 +0000")
+    main = (await leader.land(host.change("other"))).commit
+    merge = host.git("commit-tree", "-mMerge main", "-p", own, "-p", main, host.git("merge-tree", own, main))
+    host.git("update-ref", "refs/heads/updated", merge)
+    await squash(leader, merge)
+    assert shown(host, "main", "%an: %B").startswith(b"Bo: Fix it\n\n" + SIGNED + b"Tollgate-")

@@ -94,6 +94,26 @@ async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -
 
 @click.command()
 @change_argument
+@click.option("--wait", is_flag=True, help="Wait for the verdict. Exits 0 only if the revert merged.")
+@gate_command
+async def revert(gate: Gate, change: int, wait: bool) -> None:
+    """Make the commit that undoes merged change ID, and approve it. It is tested like any change.
+
+    Only that change is undone: not those that landed with it, its parents, or what it merged from main.
+    """
+    async with gate.client(patience=30) as client:
+        made = await client.call("POST", f"/v1/changes/{change}/revert")
+    if not gate.as_json:
+        say(f"Approved {made['commit'][:12]} as change {made['id']}: {made['title']}")
+    if wait:
+        made = await _verdict(gate, made, math.inf)
+    _print_change(gate, made)
+    if wait and made["state"] != "merged":
+        raise SystemExit(1)
+
+
+@click.command()
+@change_argument
 @gate_command
 async def withdraw(gate: Gate, change: int) -> None:
     """Take the approval of change ID back. Once this succeeds, that approval can't land."""

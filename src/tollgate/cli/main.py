@@ -21,6 +21,7 @@ SECTIONS = {
         "approve": ("changes", "Queue a commit for main."),
         "withdraw": ("changes", "Take an approval back."),
         "retry": ("changes", "Approve ended changes again."),
+        "revert": ("changes", "Undo a merged change."),
         "status": ("queries", "Show the gate and its queue."),
         "show": ("queries", "Explain one change."),
         "search": ("history", "Find changes in the queue and in all history."),

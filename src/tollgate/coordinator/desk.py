@@ -14,6 +14,7 @@ from tollgate.coordinator.engine import Engine
 from tollgate.coordinator.history.search import Search
 from tollgate.coordinator.history.service import History
 from tollgate.coordinator.retry import Retry
+from tollgate.coordinator.reverts import Reverts
 from tollgate.core.main_health import likely_fix
 from tollgate.core.model import Change
 from tollgate.core.requests import LandingUnderWay
@@ -21,7 +22,7 @@ from tollgate.errors import NotFound, TollgateError, Unavailable
 from tollgate.pool.pool import LogChunk, Pool
 from tollgate.pool.roster import MachineSummary
 from tollgate.store.interface import Term
-from tollgate.tokens import Caller
+from tollgate.tokens import Caller, Forbidden
 from tollgate.views import (
     ApprovalRequest,
     BuildView,
@@ -56,6 +57,7 @@ class Desk:
         admission: Admission,
         pool: Pool,
         history: History,
+        reverts: Reverts,
         *,
         may_answer: asyncio.Event,
         outcome_known: asyncio.Event,
@@ -68,7 +70,7 @@ class Desk:
             admission,
             pool,
         )
-        self._history = history
+        self._history, self._reverts = history, reverts
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
         self._may_answer, self._outcome_known, self._notices = may_answer, outcome_known, notices
         # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
@@ -142,6 +144,14 @@ class Desk:
         async with self._confirmed():
             await retry.choose()
             return await retry.approve(lambda approval: self.approve(approval, by))
+
+    async def revert(self, id: int, by: Caller) -> tuple[ChangeView, bool]:
+        if self.vet and by.right != "admin":
+            raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
+        async with self._reverts.turn:
+            async with self._confirmed():
+                request = await self._reverts.prepare(await self._change(id), by.name)
+            return await self.approve(request, by)
 
     async def change(self, id: int) -> ChangeView:
         if id not in self._state.changes and id < self._state.next_change:

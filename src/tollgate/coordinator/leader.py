@@ -23,6 +23,7 @@ from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import History
 from tollgate.coordinator.lander import Lander
 from tollgate.coordinator.metrics import Metrics
+from tollgate.coordinator.reverts import Reverts
 from tollgate.coordinator.snapshots import Snapshots
 from tollgate.coordinator.takeover import Takeover
 from tollgate.core import effects
@@ -131,6 +132,7 @@ class Leader:
             self._admission,
             self.pool,
             History(self._indexer),
+            Reverts(archive, self._assembler, mirror, premises.merger),
             may_answer=self._takeover.may_answer,
             outcome_known=self._lander.outcome_known,
             notices=self._notices,

@@ -130,6 +130,13 @@ async def withdraw(desk: Desk, path: Id, _: None, by: Caller) -> object:
     return await desk.withdraw(path.id, by=by)
 
 
+@route("POST /v1/changes/{id}/revert", APPROVE, views.ChangeView)
+async def revert(desk: Desk, path: Id, _: None, by: Caller) -> object:
+    """Make and approve the commit that undoes a merged change. 200 if that is queued; 409 if it conflicts."""
+    change, created = await desk.revert(path.id, by)
+    return Created(change) if created else change
+
+
 @route("GET /v1/changes/{id}/story", READ, views.Story)
 async def get_story(desk: Desk, path: Id, _: None) -> object:
     """A change with its builds, the cause of each, and the evidence against it."""

@@ -1,0 +1,133 @@
+"""A revert undoes one change, however that landed, and nothing else."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.rig import until
+from tests.git.rig import LINES
+from tollgate.coordinator.desk import THE_GATE
+from tollgate.errors import Conflict, NotFound
+from tollgate.tokens import Caller, Forbidden
+
+
+def names(site) -> str:
+    files = site.host.git("ls-tree", "--name-only", "main:src").split()
+    return "".join(file.removesuffix(".txt") for file in files if file != "lines.txt")
+
+
+async def landed(site, commit: str) -> int:
+    change = await site.verdict((await site.approve(commit)).id)
+    assert change.state == "merged"
+    return change.id
+
+
+async def revert(site, id: int) -> int:
+    change, _ = await site.ask(lambda desk: desk.revert(id, THE_GATE))
+    assert (await site.verdict(change.id)).state == "merged"
+    return change.id
+
+
+def with_main(host, commit: str) -> str:
+    tree = host.git("merge-tree", commit, "main")
+    merge = host.git("commit-tree", "-mMerge main", "-p", commit, "-p", "main", tree)
+    host.git("update-ref", f"refs/heads/updated-{merge}", merge)
+    return merge
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_stacked_changes_and_one_that_merged_main_are_each_undone_alone(site, method):
+    site.configure("repo", merge_method=method)
+    await site.elect()
+    host = site.host
+    parent = await site.approve(host.change("A"))
+    child = await landed(site, host.change("B", parent.commit))
+    updated = await landed(site, host.change("D", with_main(host, host.change("C"))))
+    await landed(site, host.change("E"))
+    # A new leader has only what the origin kept.
+    await site.current.kill()
+    host.forget_branches()
+    await site.elect()
+    for id, left in ((updated, "ABE"), (child, "AE"), (parent.id, "E")):
+        undoing = await revert(site, id)
+        assert names(site) == left
+    await revert(site, undoing)
+    assert names(site) == "AE"
+    await site.check()
+
+
+async def test_each_change_of_one_carried_landing_is_undone_alone(site):
+    site.configure("queue", policy="wide")
+    leader = await site.elect()
+    host, state, site.farm.held = site.host, leader.leader.engine.state, True
+    a = host.commit(host.first, {"src/A.txt": "A", "src/lines.txt": LINES.replace("line 3", "A")})
+    b = host.commit(a, {"src/B.txt": "B", "src/lines.txt": LINES.replace("line 3", "B")})
+    changes = [await site.approve(commit) for commit in (a, b, host.change("C"), host.change("D"))]
+    await until(lambda: {state.builds[id].change for id in site.farm.running} >= {1, 2, 3, 4})
+    site.farm.running = {
+        id: (tree, state.builds[id].change in (4, None)) for id, (tree, _) in site.farm.running.items()
+    }
+    site.farm.held = False
+    assert len({(await site.verdict(change.id)).merged_as for change in changes}) == 1
+    for id, left, line in ((2, "ACD", "A"), (4, "AC", "A"), (1, "C", "line 3")):
+        await revert(site, id)
+        assert (names(site), host.git("show", "main:src/lines.txt").splitlines()[3]) == (left, line)
+    await site.check()
+
+
+async def test_a_stacked_change_that_came_by_a_push_from_outside_is_undone_alone(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    parent = await site.approve(host.change("A"))
+    child = await site.approve(host.change("C", host.change("B", parent.commit)))
+    host.set_main(host.change("D", child.commit))
+    await site.verdict(child.id)
+    site.farm.held = False
+    await revert(site, child.id)
+    assert names(site) == "AD"
+
+
+async def test_a_revert_that_cannot_be_made_says_why(site):
+    await site.elect()
+    host = site.host
+    first = await landed(site, host.commit(host.first, {"README": "first\n"}))
+    await landed(site, host.change("A"))
+    second = await landed(site, host.commit(host.main, {"README": "second\n"}))
+    failed = await site.verdict((await site.approve(host.change("broken"))).id)
+
+    async def refusal(id: int) -> str:
+        with pytest.raises((Conflict, NotFound)) as raised:
+            await site.ask(lambda desk: desk.revert(id, THE_GATE))
+        return str(raised.value)
+
+    assert f"later edits in README, from change {second}. Revert" in await refusal(first)
+    assert "is failed, not merged" in await refusal(failed.id)
+    assert "there is no change 99" in await refusal(99)
+    await revert(site, second)
+    assert "nothing to revert" in await refusal(second)
+    host.set_main(host.first)
+    await until(lambda: site.current.leader.engine.state.main == host.first)
+    assert "has been rewound" in await refusal(first)
+
+
+async def test_asking_twice_makes_one_revert_and_a_withdrawn_one_can_be_made_again(site):
+    await site.elect()
+    id = await landed(site, site.host.change("A"))
+    site.farm.held, ada = True, Caller("Ada", "approver")
+    answers = await asyncio.gather(*(site.current.desk.revert(id, ada) for _ in range(2)))
+    assert [(change.id, change.author, new) for change, new in answers] == [
+        (2, "Ada", True),
+        (2, "Ada", False),
+    ]
+    await site.ask(lambda desk: desk.withdraw(2))
+    site.farm.held = False
+    assert (await revert(site, id), names(site)) == (3, "")
+
+
+async def test_with_a_forge_only_an_admin_may_revert(site):
+    leader = await site.elect()
+    id = await landed(site, site.host.change("A"))
+    leader.desk.vet = pytest.fail
+    with pytest.raises(Forbidden, match="needs an admin"):
+        await leader.desk.revert(id, Caller("Ada", "approver"))
+    await revert(site, id)
