@@ -1,5 +1,6 @@
 """Listeners and outgoing connections, with the same TLS and error rules for every role."""
 
+import asyncio
 import contextlib
 import ipaddress
 import ssl
@@ -13,6 +14,11 @@ from yarl import URL
 
 from tollgate.config import Security
 from tollgate.errors import TollgateError
+
+# A request's head must arrive within this time, which also bounds an idle connection. It is longer than
+# aiohttp's clients keep one. Its body must then grow by LEAST_BODY_BYTES in each such period.
+REQUEST_SECONDS = 20.0
+LEAST_BODY_BYTES = 1024
 
 
 def is_loopback(host: str) -> bool:
@@ -60,7 +66,8 @@ async def serve(
 ) -> AsyncIterator[None]:
     host = listen_host(url, security)
     context = server_context(security) if url.startswith("https") else None
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
+    app.middlewares.insert(0, _drop_stalled_bodies)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1, keepalive_timeout=REQUEST_SECONDS)
     await runner.setup()
     try:
         try:
@@ -70,6 +77,31 @@ async def serve(
         yield
     finally:
         await runner.cleanup()
+
+
+@web.middleware
+async def _drop_stalled_bodies(request: web.Request, handler: Handler) -> web.StreamResponse:
+    body = request.content
+    if body.is_eof():
+        return await handler(request)
+
+    async def watch() -> None:
+        while (transport := request.transport) and not body.is_eof():
+            needed = body.total_bytes + LEAST_BODY_BYTES
+            await asyncio.sleep(REQUEST_SECONDS)
+            # While reading is paused, the handler is the slow one.
+            if not body.is_eof() and body.total_bytes < needed and transport.is_reading():
+                transport.abort()
+
+    watching = asyncio.create_task(watch())
+    try:
+        return await handler(request)
+    except ConnectionError:
+        if request.transport:
+            raise
+        raise web.HTTPRequestTimeout from None
+    finally:
+        watching.cancel()
 
 
 def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:

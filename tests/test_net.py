@@ -1,0 +1,65 @@
+"""Every server of the gate listens through `net.serve`."""
+
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import web
+from yarl import URL
+
+from tollgate import net
+from tollgate.config import Security
+from tollgate.local.ports import reserve_url
+
+HEAD = b"POST / HTTP/1.1\r\nHost: gate\r\n"
+
+
+@pytest.fixture
+async def url(monkeypatch):
+    async def count(request):
+        await asyncio.sleep(float(request.query.get("wait", 0)))
+        return web.Response(text=str(len(await request.read())))
+
+    monkeypatch.setattr(net, "REQUEST_SECONDS", 0.5)
+    app, url = web.Application(middlewares=[net.json_errors], client_max_size=2**26), reserve_url()
+    app.router.add_post("/", count)
+    async with net.serve(app, url, Security()):
+        yield url
+
+
+@pytest.mark.parametrize("drip", [b"", b"a"], ids=["silent", "dripping"])
+@pytest.mark.parametrize(
+    "sent",
+    [
+        b"",
+        HEAD + b"Long: ",
+        HEAD + b"Content-Length: 0\r\n\r\n" + HEAD + b"Long: ",
+        HEAD + b"Content-Length: 100000\r\n\r\nhalf",
+        HEAD + b"Transfer-Encoding: chunked\r\n\r\nffff\r\nhalf",
+    ],
+    ids=["nothing", "head", "second head", "body", "chunk"],
+)
+async def test_a_half_sent_request_is_dropped(url, sent, drip, caplog):
+    reader, writer = await asyncio.open_connection("127.0.0.1", URL(url).port)
+    writer.write(sent)
+    closed = asyncio.create_task(reader.read())
+    async with asyncio.timeout(10):
+        while not (await asyncio.wait([closed], timeout=0.1))[0]:
+            writer.write(drip if sent else b"")
+    with contextlib.suppress(ConnectionError):
+        await closed
+    writer.close()
+    assert not caplog.records
+
+
+async def test_neither_a_slow_handler_nor_a_long_upload_is_cut_short(url):
+    async def upload():
+        for _ in range(15):
+            yield bytes(2048)
+            await asyncio.sleep(0.1)
+
+    async with net.client_session() as session:
+        async with session.post(url, data=upload()) as response:
+            assert await response.text() == str(15 * 2048)
+        async with session.post(url, params={"wait": 1.5}, data=bytes(2**20)) as response:
+            assert await response.text() == str(2**20)
