@@ -12,6 +12,7 @@ from tollgate.lab.bench import LocalBench, Watcher, work_folder
 from tollgate.lab.figures import Result
 from tollgate.lab.workload import Approve, Defect, Event, Fault, Header, Withdraw, Workload
 from tollgate.local.manifest import Shape
+from tollgate.local.trial import merge_one_change
 
 HEADER = Header(workload="demo", workers=96, shards=2, flake_rate=0.02, components=40, files=5)
 SHAPE = Shape(coordinators=3, workers=HEADER.workers, workers_per_machine=24, nodes_per_process=24, cells=1)
@@ -51,11 +52,15 @@ def demo(speed: float, stay: bool) -> None:
     """Start a cluster of real processes, play a short workload, print the report and audit, and stop."""
 
     async def play(folder: Path, watcher: Watcher) -> Result:
+        watcher.progress("trying a real job")
+        with work_folder(None) as trial:
+            await merge_one_change(trial)
+        say("A real shell job ran, and its change merged. The workload's job is a fake one, to save time.")
         async with LocalBench(demo_workload(), SHAPE, Queue(), folder, watcher) as local:
             gate, leader = local.cluster.manifest, await local.cluster.leader()
             # A standby's address, since the leader is about to be killed.
             url = next(url for url in gate.api if url != leader.url)
-            say(f"Dashboard: {url}/#token={gate.token}")
+            say(f"Dashboard: {url}/#token={local.cluster.token('viewer')}")
             result = await local.play(speed)
             print_result(result)
             if stay:
