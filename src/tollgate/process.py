@@ -6,7 +6,7 @@ import logging
 import resource
 import signal
 import sys
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 import structlog
@@ -32,8 +32,10 @@ def _log_stray_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> N
     structlog.get_logger().warning(context["message"], exc_info=context.get("exception"))
 
 
-def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
-    """Runs `main` until it ends. SIGTERM and SIGINT cancel it."""
+def run_role(
+    name: str, main: Coroutine[Any, Any, None], on_sigterm: Callable[[], None] | None = None
+) -> None:
+    """Runs `main` until it ends. SIGINT cancels it, and so does SIGTERM unless `on_sigterm` is given."""
     log_to_stderr()
     structlog.contextvars.bind_contextvars(node=name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -42,8 +44,8 @@ def run_role(name: str, main: Coroutine[Any, Any, None]) -> None:
     async def until_signalled() -> None:
         asyncio.get_running_loop().set_exception_handler(_log_stray_error)
         task = asyncio.create_task(main)
-        for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGINT, task.cancel)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, on_sigterm or task.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 

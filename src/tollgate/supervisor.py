@@ -41,16 +41,21 @@ def fork(body: Callable[[], object]) -> int:
 
 
 def supervise(children: Mapping[str, Callable[[], None]]) -> None:
-    """Runs each child until SIGTERM or SIGINT. They stop with this process, however it ends."""
+    """Runs each child until SIGINT, or passes on a SIGTERM and waits for them to end.
+
+    They get SIGINT when this process ends, however it does.
+    """
     lifeline, held_end = os.pipe()
 
     def stop_with_parent() -> None:
         os.read(lifeline, 1)
-        os.kill(os.getpid(), signal.SIGTERM)
+        os.kill(os.getpid(), signal.SIGINT)
 
     def start(name: str) -> int:
         def child() -> None:
             os.close(held_end)
+            # A shell starts its background commands with this signal ignored.
+            signal.signal(signal.SIGINT, signal.SIG_DFL)
             # Started while the signals are blocked, so that they go to the main thread.
             threading.Thread(target=stop_with_parent, daemon=True).start()
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
@@ -71,6 +76,11 @@ def supervise(children: Mapping[str, Callable[[], None]]) -> None:
                 if status == REFUSED:
                     raise TollgateError(f"{name} can't run, for the reason above")
                 structlog.get_logger().warning("starting a worker again", node=name, status=status)
+        for pid in running:
+            os.kill(pid, signal.SIGTERM)
+        while running and signal.SIGINT not in signal.sigpending():
+            time.sleep(0.05)
+            _reap(running)
     finally:
         os.close(held_end)
         deadline = time.monotonic() + STOP_SECONDS

@@ -1,5 +1,6 @@
 """One role in the foreground. Each command imports only its own role."""
 
+import asyncio
 import socket
 from collections.abc import Callable
 from functools import partial
@@ -91,7 +92,8 @@ def worker(
 ) -> None:
     """Run this machine's worker nodes, each as a process that is restarted if it dies.
 
-    A node runs one shard at a time. The nodes of a machine share one object cache.
+    A node runs one shard at a time. The nodes of a machine share one object cache. On SIGTERM each node
+    finishes its shard, and then stops. SIGINT stops them at once.
     """
     from tollgate.supervisor import supervise
     from tollgate.worker.main import run_workers
@@ -108,7 +110,9 @@ def worker(
     isolation = Isolation(enabled=not no_isolation, user=job_user, hide=hide, show=show)
 
     def host(group: tuple[str, ...]) -> None:
-        run_role(group[0], run_workers(urls, tokens_dir, folder, machine, group, tls_ca, isolation))
+        drain = asyncio.Event()
+        workers = run_workers(urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain)
+        run_role(group[0], workers, on_sigterm=drain.set)
 
     if names:
         host(names)

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import signal
 import time
 from collections.abc import Callable, Iterable
 from importlib.metadata import version
@@ -171,6 +172,9 @@ class LocalCluster:
                 self.manifest.write(self.folder)
 
     async def stop(self, nodes: Iterable[Node]) -> None:
+        nodes = list(nodes)
+        # On SIGTERM alone, a worker would first finish its shard.
+        self.send([node for node in nodes if node.role == "worker"], signal.SIGINT)
         await processes.terminate(self._processes(nodes))
 
     async def kill(self, nodes: Iterable[Node]) -> None:

@@ -1,5 +1,6 @@
 """A process that hosts worker nodes of one machine."""
 
+import asyncio
 import os
 import pwd
 import subprocess
@@ -9,7 +10,6 @@ from pathlib import Path
 from tollgate.errors import TollgateError
 from tollgate.net import client_session
 from tollgate.packs.cache import ObjectCache
-from tollgate.tasks import race
 from tollgate.tokens import Tokens
 from tollgate.worker.node import Node
 from tollgate.worker.sandbox import Isolation, Sandbox
@@ -28,6 +28,7 @@ async def run_workers(
     names: Sequence[str],
     tls_ca: str | None = None,
     isolation: Isolation = ISOLATED,
+    drain: asyncio.Event | None = None,
 ) -> None:
     if CACHE in names:
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
@@ -40,7 +41,13 @@ async def run_workers(
     async with client_session(tls_ca) as session:
         host = Host(machine, dir, ObjectCache(dir / CACHE, session, tokens), session, tokens, sandbox)
         preference = ranked(cells, machine)
-        await race(*(Node(name, host, preference).run() for name in names))
+        drain = drain or asyncio.Event()
+        try:
+            async with asyncio.TaskGroup() as nodes:
+                for name in names:
+                    nodes.create_task(Node(name, host, preference).run(drain))
+        except* TollgateError as refusals:
+            raise refusals.exceptions[0] from None
 
 
 def _check_job_user(user: str, token_file: Path, dir: Path) -> None:

@@ -1,6 +1,7 @@
 """A worker node. It holds one shard at most, from the order to start until the order to stop."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Sequence
 
@@ -12,6 +13,7 @@ from tollgate.core.model import Symptom
 from tollgate.errors import Unavailable
 from tollgate.pool.link import describe
 from tollgate.pool.protocol import Held, Limit, Order, Report, Start
+from tollgate.tasks import race
 from tollgate.worker.history import History
 from tollgate.worker.shard import Host, Shard
 from tollgate.worker.uplink import Uplink
@@ -25,6 +27,8 @@ LOG_LINGER_SECONDS = 30.0
 FIRST_REST_SECONDS = 0.1
 LONGEST_REST_SECONDS = 10.0
 ERROR_CHARACTERS = 500
+# How long a draining node waits for its last result to be stored.
+LAST_RESULT_SECONDS = 60.0
 
 
 class Node:
@@ -38,18 +42,32 @@ class Node:
         self._shard: Shard | None = None
         self._work: asyncio.Task[None] | None = None
         self._stopped = False
+        self._draining = False
+        self._released = asyncio.Event()
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
 
-    async def run(self) -> None:
+    async def run(self, drain: asyncio.Event) -> None:
+        """Once `drain` is set, it takes no new shard, and returns when it is done with the one it holds."""
         History(self._host.dir / self._name, self._name).note("boot")
         try:
-            await self._uplink.run()
+            await race(self._uplink.run(), self._drain_after(drain))
         finally:
             self.interrupt()
             for shipment in self._shipments:
                 shipment.cancel()
             await asyncio.gather(*filter(None, [self._work]), *self._shipments, return_exceptions=True)
+
+    async def _drain_after(self, drain: asyncio.Event) -> None:
+        await drain.wait()
+        self._draining = True
+        if self._work:
+            log.info("finishing a shard before stopping; SIGINT stops at once", worker=self._name)
+            await asyncio.wait([self._work])
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LAST_RESULT_SECONDS):
+                if self._held:
+                    await self._released.wait()
 
     def report(self) -> Report:
         self._serial += 1
@@ -63,7 +81,7 @@ class Node:
 
     def obey(self, order: Order) -> None:
         if isinstance(order, Start):
-            if self._held is None:
+            if self._held is None and not self._draining:
                 self._held, self._stopped = order.held, False
                 self._shard = Shard(order, self._host, self._name, self._uplink, self._report_symptoms)
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
@@ -95,7 +113,11 @@ class Node:
 
     def _hold(self, held: Held | None) -> None:
         self._held = held
-        self._uplink.send(self.report())
+        if self._draining and held is None:
+            # A report would have the leader offer it another shard.
+            self._released.set()
+        else:
+            self._uplink.send(self.report())
 
     def _amend(self, **facts: object) -> None:
         self._held = self._held and replace(self._held, **facts)
