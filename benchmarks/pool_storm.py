@@ -93,6 +93,9 @@ class Leader:
 
     build_aborted = build_lost
 
+    def changes_in(self, build):
+        return None
+
     def hang_limit(self, shard):
         return UNLEARNT
 

@@ -52,7 +52,8 @@ class Job(Section, frozen=True, kw_only=True):
     # A blank one would pass every change.
     command: Annotated[str, form(r"\S", "a shell command")]
     shards: Annotated[int, Meta(ge=1, le=256)] = 1
-    timeout_seconds: Seconds = 7200.0
+    # Unset: a limit for hangs is learnt from recent passes, up to two hours.
+    timeout_seconds: Seconds | None = None
     # A log line that matches fails the shard at once. The group `test`, if any, names the test.
     failure_pattern: str | None = None
     # Whose output names each test as it fails, while the job goes on. Those reports are only hints.

@@ -1,9 +1,13 @@
 """Finds what would keep a gate from working, before any process of it starts."""
 
+import os
+import shutil
+import socket
 import tempfile
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import get_args
+from urllib.parse import urlsplit
 
 from msgspec import Struct
 
@@ -13,6 +17,7 @@ from tollgate.git.command import redact
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin
 from tollgate.net import client_context, listen_host, server_context
+from tollgate.store.guard.process import check_members, find_etcd
 from tollgate.tokens import Right, Tokens
 from tollgate.worker.runner import runner_named
 from tollgate.worker.sandbox import Isolation, Sandbox
@@ -46,6 +51,23 @@ async def check_nodes(config: Config) -> str:
             listen_host(url, config.security)
     store = "etcd" if cluster.stores else "SQLite"
     return f"{len(cluster.coordinators)} coordinator(s) and {len(cluster.cells)} cell(s), on {store}"
+
+
+async def check_store(config: Config) -> str:
+    if not (members := config.cluster.stores):
+        return "SQLite needs no other program"
+    check_members(members)
+    if not (shutil.which("etcd") or "TOLLGATE_ETCD" in os.environ or any(map(_is_here, members.values()))):
+        return "no member runs on this host: check on each of theirs too"
+    return f"{find_etcd()} is an etcd that `tollgate store` accepts"
+
+
+def _is_here(url: str) -> bool:
+    try:
+        socket.create_server((urlsplit(url).hostname or "", 0)).close()
+    except OSError:
+        return False
+    return True
 
 
 async def check_tokens(config: Config) -> str:
@@ -92,6 +114,7 @@ async def check_all(config: Config) -> list[Finding]:
     checks: dict[str, Callable[[Config], Awaitable[str]]] = {
         "jobs": check_jobs,
         "nodes": check_nodes,
+        "store": check_store,
         "tokens": check_tokens,
         "tls": check_certificates,
         "origin": check_origin,

@@ -153,7 +153,7 @@ class Farm:
 
 
 class FakePool:
-    live, busy = 20, 0
+    live, busy, notices = 20, 0, ()
 
     def __init__(self, farm: Farm, mirror: Mirror, checkpoints: Checkpoints, *arguments: Any) -> None:
         self._farm, self._mirror, self._checkpoints = farm, mirror, checkpoints

@@ -15,6 +15,7 @@ class Recorder:
         self.results = defaultdict(list)
         self.symptoms = defaultdict(list)
         self.lost = {}
+        self.changes = {}
         self.aborted = {}
         self.limit = UNLEARNT
         self.refused = set()
@@ -49,6 +50,9 @@ class Recorder:
     def build_aborted(self, build, why, machine):
         self.build_lost(build, why, None)
         self.aborted[build] = machine
+
+    def changes_in(self, build):
+        return self.changes.get(build, set())
 
     def hang_limit(self, shard):
         return self.limit

@@ -83,8 +83,8 @@ LISTED = {
             "elif blind and placement.started and not placement.lost:",
             "elif False:",
         ),
-        ("a retry avoids its machines", "{*dispatch.avoid, *doubtful}", "{*doubtful}"),
-        ("copies run on different machines", "shunned | used, strictly", "shunned, strictly"),
+        ("a retry avoids its machines", "{*dispatch.avoid, *doubtful,", "{*doubtful,"),
+        ("copies run on different machines", "(sick | used, sick)", "(sick,)"),
         ("a build blames once", "if placement.spoiled:", "if False:"),
     ),
     "pool/roster.py": (
@@ -99,6 +99,14 @@ LISTED = {
         ("a drained machine gets nothing", "machine.name not in self._drained and ", ""),
         ("three quarters stay in service", "return room and ", "return "),
         ("enough workers stay in service", " and self.live - own >= least_workers", ""),
+    ),
+    "pool/health.py": (
+        "tests/pool/test_health.py",
+        (
+            "one change can't explain a sour machine",
+            "counted.isdisjoint(untried := changes - cleared or changes)",
+            "(untried := changes)",
+        ),
     ),
     "pool/pool.py": (
         "tests/pool",
@@ -150,7 +158,7 @@ LISTED = {
     "worker/shard.py": (
         "tests/worker/test_node.py tests/pool",
         ("the checkout has the build's tree", "if tree != assignment.tree:", "if False:"),
-        ("a job has a timeout", "asyncio.timeout(seconds)", "asyncio.timeout(None)"),
+        ("a job has a timeout", "asyncio.timeout(watchdog.fixed_limit)", "asyncio.timeout(None)"),
         ("a checkout has a timeout", "asyncio.timeout(order.prepare_seconds)", "asyncio.timeout(None)"),
     ),
     "worker/uplink.py": (

@@ -11,8 +11,8 @@ from tollgate.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Symptom
-from tollgate.pool.health import FIRST_QUARANTINE_SECONDS
 from tollgate.pool.protocol import Ending, Limit, Report, Start
+from tollgate.pool.quarantine import FIRST_QUARANTINE_SECONDS
 from tollgate.pool.scheduler import Scheduler
 
 LEASE = 10

@@ -7,7 +7,7 @@ from tollgate.lab.sim import origin
 
 @dataclass
 class Patch(origin.Patch):
-    effect: str = "none"  # or "breaks", "hangs" or "kills"
+    effect: str = "none"  # or "breaks", "hangs", "aborts" or "kills"
     # The effect shows only beside this patch.
     only_with: str | None = None
     repairs: str | None = None

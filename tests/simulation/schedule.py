@@ -16,8 +16,9 @@ from tests.simulation.origin import Patch
 from tests.simulation.world import World
 from tollgate.config import Config, Queue, Repo
 from tollgate.config import Job as JobConfig
+from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.core.model import ShardResult, Symptom
-from tollgate.core.records import Planned, Record
+from tollgate.core.records import MAIN, Planned, Record
 from tollgate.errors import TollgateError
 from tollgate.lab.sim.workers import Job, Run
 from tollgate.lab.sim.world import Leader
@@ -28,6 +29,7 @@ STORM_EVENTS = 800
 CALM_ROUNDS, CALM_ROUND_SECONDS = 1000, 10
 # In the calm, something must happen within this much time.
 PATIENCE_SECONDS = 300
+LONGEST_SILENCE_SECONDS = 5
 
 
 def draw_config(chance: random.Random, policy: str) -> Config:
@@ -55,6 +57,8 @@ class Simulation:
         self._flake_rate = chance.choice((0, 0.02, 0.1, 0.3))
         self._bad_rate = chance.choice((0, 0.1, 0.3))
         self._outage = False
+        # The first change of the queue, and since when.
+        self._head = (0, 0.0)
         self._old_leaders: list[Leader] = []
         # By build: how many shards its jobs had, whichever of them it runs.
         self._shards: dict[int, int] = {}
@@ -121,7 +125,7 @@ class Simulation:
         chance, recent = self._chance, list(self._origin.patches)[-4:]
         patch = Patch(f"p{len(self._origin.patches)}")
         if chance.random() < self._bad_rate:
-            patch.effect = chance.choice(("breaks", "breaks", "breaks", "hangs", "kills"))
+            patch.effect = chance.choice(("breaks", "breaks", "breaks", "hangs", "aborts", "kills"))
         for relation in ("on", "only_with", "repairs", "conflicts_with"):
             if recent and chance.random() < (0.3 if relation == "only_with" else 0.1):
                 setattr(patch, relation, chance.choice(recent))
@@ -250,11 +254,11 @@ class Simulation:
             self.world.hear_workers()
 
     def _fate(self, run: Run, shard: int) -> tuple[str, str | None]:
-        """An outcome, or "kills", and the failed test."""
+        """An outcome, or "aborts" or "kills", and the failed test."""
         culprit, shards = self._origin.culprit(self._origin.trees[run.tree]), self._shards[run.build]
         # One shard holds the test that a bad patch breaks.
         if culprit and shard == int(culprit.name[1:]) % shards:
-            return {"breaks": "failed", "hangs": "timeout"}.get(culprit.effect, "kills"), culprit.name
+            return {"breaks": "failed", "hangs": "timeout"}.get(culprit.effect, culprit.effect), culprit.name
         if self._outage or self._chance.random() < self._flake_rate / shards:
             outcome = self._chance.choice(("failed", "failed", "timeout"))
             return outcome, self._chance.choice((None, "flaky", "other flaky"))
@@ -264,8 +268,24 @@ class Simulation:
         outcome, test = self._fate(job.run, job.shard)
         if outcome == "kills":
             self._workers.restart(job.node)
-        else:
+        elif outcome == "aborts":
+            self._workers.err(job, "it can't be checked out", aborted=True)
+        elif outcome == "passed":
+            self.world.end(job, outcome, silence=self._chance.uniform(0, LONGEST_SILENCE_SECONDS))
+        elif not (self._calm and outcome == "timeout"):
             self.world.end(job, outcome, test)
+        else:
+            self._hang(job)
+
+    def _hang(self, job: Job) -> None:
+        """It prints nothing, and ends only by the limit that its worker was given."""
+        limit, age = job.held.limit or UNLEARNT, self.world.time - job.began_at
+        if age >= limit.silent_at(0) and all(symptom.test for symptom in job.held.symptoms):
+            self._workers.show(job, (*job.held.symptoms, Symptom(job.shard, age, None)))
+        if age >= limit.hung_at(0, job.order.patience):
+            self.world.end(job, "timeout", silence=age)
+        elif age >= FIXED_LIMIT_SECONDS:
+            self.world.end(job, "timeout")
 
     def _run_shard(self) -> None:
         if runs := self._workers.runs:
@@ -302,7 +322,7 @@ class Simulation:
                 self._end_job(job)
         for shard in run.unfinished:
             outcome, test = self._fate(run, shard)
-            if outcome != "kills":
+            if outcome not in ("kills", "aborts"):
                 run.end(shard, outcome, world.time - run.started_at, test)
         build = world.state.builds.get(run.build)
         followed = build and build.state == "running" and build.seats == run.seats
@@ -333,7 +353,7 @@ class Simulation:
             if self._chance.random() < 0.5:
                 self._workers.restart(job.node)
             else:
-                self._workers.err(job, "its disk is full")
+                self._workers.err(job, "its disk is full", aborted=self._chance.random() < 0.5)
 
     def _cut_off_worker(self) -> None:
         """It keeps its job, and may be back before or after the scheduler has given it up."""
@@ -378,7 +398,8 @@ class Simulation:
                 world.step()
             if not (world.state.queue or world.state.live_builds or world.leaked_workers):
                 return
-            if len(world.log) > index:
+            self._check_stall()
+            if len(world.log) > index or self._workers.jobs:
                 last_progress = world.time
             elif world.time - last_progress > PATIENCE_SECONDS:
                 break
@@ -387,10 +408,24 @@ class Simulation:
             f"the queue does not drain: {world.state.queue}, paused: {world.state.shown_pause}"
         )
 
+    def _check_stall(self) -> None:
+        """A head that has not moved for a few runs is named, whatever holds it up."""
+        world, head = self.world, self.world.state.head
+        if head is None or head.id != self._head[0]:
+            self._head = (head.id if head else 0, world.time)
+        elif (run := world.state.trend.run_seconds) and world.time - self._head[1] > max(4 * run, 60):
+            if f"change {head.id} " not in (world.gate.stall(world.now) or ""):
+                raise AssertionError(
+                    f"change {head.id} has been first for long, and the gate does not say so"
+                )
+            world.referee.seen["stalled"] += 1
+
     def _act_as_admin(self) -> None:
         """Does only what the gate's pauses ask for."""
         world, state = self.world, self.world.state
-        if state.paused_over is not None and not state.landing:
+        if state.paused_over == MAIN and not self._origin.is_red(self._origin.content()):
+            world.gate.requests.resume(world.now)
+        elif state.paused_over and not state.landing:
             world.withdraw(state.paused_over)
         if culprit := self._origin.culprit(self._origin.content()):
             world.push_from_outside(Patch(f"p{len(self._origin.patches)}", repairs=culprit.name))

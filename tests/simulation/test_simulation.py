@@ -9,7 +9,8 @@ SEEDS_PER_TEST = 50
 # A schedule that no longer reaches these has lost its bite.
 LANDMARKS = (
     *("landed", "landing_cancelled", "arrived", "archived", "promoted", "withdrawn", "voided", "key_added"),
-    *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout")),
+    *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout", "unbuildable")),
+    "stalled",
 )
 
 

@@ -144,6 +144,12 @@ class Story:
         self.settle()
         return run
 
+    def aborts(self, build: str | Run) -> None:
+        run = self.run(build) if isinstance(build, str) else build
+        job = self.workers.nodes[run.seat(run.unfinished[0]).worker].job
+        self.workers.err(job, "File name too long", aborted=True)
+        self.settle()
+
     def has_workers(self, live: int) -> None:
         self.world.resize_pool(live)
         self.world.hear_workers()
@@ -160,6 +166,8 @@ class Story:
             for run in list(self.workers.runs):
                 culprit = self.origin.culprit(self.origin.trees[run.tree])
                 outcome = "timeout" if culprit and culprit.effect == "hangs" else "failed"
+                if run in self.workers.runs and culprit and culprit.effect == "aborts":
+                    self.aborts(run)
                 if run in self.workers.runs and (culprit or flaky()):
                     self.shard_ends(run, run.unfinished[0], outcome, culprit.name if culprit else "flake")
                 if run in self.workers.runs:

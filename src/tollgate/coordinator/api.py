@@ -16,6 +16,7 @@ from tollgate.coordinator.leader import Leader, Premises
 from tollgate.coordinator.openapi import openapi
 from tollgate.coordinator.reach import REACH_PATH, reaches_everything
 from tollgate.coordinator.routes import ROUTES, Created, Route, get_status
+from tollgate.coordinator.standbys import CoordinatorHealth
 from tollgate.dashboard.routes import add_routes
 from tollgate.errors import NotFound, TollgateError, Unavailable
 from tollgate.forge.interface import WEBHOOKS
@@ -168,7 +169,10 @@ class Api:
             raise Unavailable(leader.engine.trouble)
         if not (leader or self._election.other):
             raise Unavailable(self._election.why_leaderless)
-        return json_response({"role": "leader" if leader else "standby"})
+        config = self._premises.config
+        return json_response(
+            CoordinatorHealth("leader" if leader else "standby", config.job_digest, config.repo.merge_method)
+        )
 
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = await self._sounded_leader()

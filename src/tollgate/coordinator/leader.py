@@ -25,6 +25,7 @@ from tollgate.coordinator.lander import Lander
 from tollgate.coordinator.metrics import Metrics
 from tollgate.coordinator.reverts import Reverts
 from tollgate.coordinator.snapshots import Snapshots
+from tollgate.coordinator.standbys import Standbys
 from tollgate.coordinator.takeover import Takeover
 from tollgate.core import effects
 from tollgate.core.gate import Gate
@@ -96,6 +97,9 @@ class _PoolReports:
     def hang_limit(self, shard: int) -> HangLimit:
         return self._gate.hang_limit(shard)
 
+    def changes_in(self, build: int) -> set[int] | None:
+        return self._gate.changes_in(build)
+
     async def stored(self) -> None:
         await self._engine.stored()
 
@@ -122,6 +126,7 @@ class Leader:
         )
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._indexer = Indexer(config, premises.folder, store, state)
+        self._standbys = Standbys(config, premises.session, term.name)
         self._metrics = premises.metrics
         self._host_problem: str | None = None
         self.desk = Desk(
@@ -152,6 +157,7 @@ class Leader:
             self._snapshots.run(),
             self._indexer.run(),
             self._check_host(),
+            self._standbys.run(),
             *([self.bridge.run()] if self.bridge else []),
         )
 
@@ -207,6 +213,8 @@ class Leader:
             "live_builds": len(state.live_builds),
             "workers_live": self.pool.live,
             "workers_busy": self.pool.busy,
+            "workers_wanted": engine.gate.workers_wanted,
+            "machines_slow": sum(bool(machine.slow) for machine in self.pool.summary()),
             "machines_quarantined": sum(bool(machine.quarantined) for machine in self.pool.summary()),
             "merges": self._assembler.merges,
             "slowest_step_seconds": engine.slowest_step_seconds,
@@ -217,6 +225,7 @@ class Leader:
 
     def _notices(self) -> list[str]:
         notices = [self._host_problem, self._assembler.trouble, *(self.bridge.notices if self.bridge else ())]
+        notices += [*self._standbys.notices, *self.pool.notices]
         if push := self.engine.state.outside_push:
             commit, at = push
             if self.engine.now() - at < OUTSIDE_PUSH_NOTICE_SECONDS:

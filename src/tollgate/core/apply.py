@@ -16,6 +16,8 @@ REMEMBERED_TIMEOUTS = 100
 
 def apply(state: State, record: r.Record) -> None:
     state.index += 1
+    # A clock that went back must not hide a stall.
+    state.progress_at = min(state.progress_at, record.at)
     match record:
         case r.ShardEnded():
             _end_shard(state, state.builds[record.build], record.result)
@@ -122,6 +124,8 @@ def _approve(state: State, record: r.Approved) -> None:
         **msgspec.structs.asdict(record.approval), approved_at=record.at, place=record.approval.id
     )
     state.changes[change.id] = change
+    if not state.queue:
+        state.progress_at = record.at
     state.queue.insert(state.position(change), change.id)
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
@@ -153,6 +157,7 @@ def _promote(state: State, record: r.Promoted) -> None:
         state.changes[id].promoted_by = record.by
     if tuple(state.queue[:count]) == record.changes:
         return
+    state.progress_at = record.at
     first = min(0, state.changes[state.queue[0]].place) - count
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place

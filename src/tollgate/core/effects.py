@@ -25,8 +25,10 @@ class Dispatch(Struct, frozen=True):
     only: tuple[int, ...] = ()
     # How many times the learnt limit for hangs it gets.
     patience: int = 1
-    # Machines that should each run one of its shards, if they are free.
+    # Machines that should share its shards, if they are free.
     prefer: tuple[str, ...] = ()
+    # It is a scout, so it decides nothing.
+    is_hint: bool = False
 
 
 class Release(Struct, frozen=True):

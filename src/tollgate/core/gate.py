@@ -199,6 +199,25 @@ class Gate:
         passes = self.state.passes.get(shard)
         return passes.limit if passes and self.state.job == self._job_digest else UNLEARNT
 
+    def changes_in(self, build_id: int) -> set[int] | None:
+        """Those of the build's changes that have not merged. None once it is archived."""
+        state = self.state
+        if build_id not in state.builds:
+            return None
+        members = state.members(state.builds[build_id])
+        return {id for id in members if id in state.changes and state.changes[id].state != "merged"}
+
+    @property
+    def workers_wanted(self) -> int:
+        """How many workers would serve the live builds, and a build for each queued change that has none."""
+        state = self.state
+        front = map(state.changes.__getitem__, state.queue[: self._config.queue.window_ceiling])
+        served = ("waiting", "running", "passed")
+        unserved = sum(
+            not any(build.state in served for build in state.builds_of(change)) for change in front
+        )
+        return max(self.brakes.min_workers, self._ledger.workers_wanted + unserved * self._config.shards)
+
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""
         build = self.state.builds.get(build_id)

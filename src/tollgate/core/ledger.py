@@ -128,6 +128,7 @@ class Ledger:
                 build.only,
                 patience,
                 prefer,
+                is_hint=build.kind == "scout",
             )
         )
 

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from tollgate.core.model import Build, Candidate
-from tollgate.core.records import Paused
+from tollgate.core.records import MAIN, Paused
 from tollgate.core.state import State
 
 UNBUILDABLE_ABORTS = 3
@@ -96,12 +96,12 @@ def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) 
     # The changes behind a deadly one die with it, and theirs may be the only builds that are retried.
     while candidate is not state.root:
         ahead = state.candidates[candidate.parent or 0]
-        passed = ahead is state.root or state.passed(ahead)
+        passed = state.main_passed if ahead is state.root else state.passed(ahead)
         if passed or len(_deaths(state, ahead)) < 2:
             break
         candidate = ahead
     if candidate is state.root:
-        return None
+        return Paused(now, "the builds of main itself keep taking workers down: push a fix, or resume", MAIN)
     reason = f"the builds of change {candidate.change} keep taking workers down: withdraw it, or resume"
     return Paused(now, reason, candidate.change)
 

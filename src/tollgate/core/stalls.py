@@ -16,7 +16,7 @@ STALLED_AFTER_LOSSES = 5
 
 def seconds_without_progress(state: State, now: float) -> float:
     """For how long the first change has been first."""
-    return max(0.0, now - max(state.progress_at, state.head.approved_at)) if state.head else 0.0
+    return max(0.0, now - (state.progress_at or state.head.approved_at)) if state.head else 0.0
 
 
 def stall(state: State, brakes: Brakes, now: float, trouble: str | None = None) -> str | None:

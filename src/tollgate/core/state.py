@@ -66,7 +66,7 @@ class State(Struct, kw_only=True):
 
     # For each machine that aborted a build: the latest start of a shard that passed there.
     proven_at: dict[str, int] = field(default_factory=dict)
-    # When the first change of the queue last ended.
+    # When the first change of the queue became first. Format 1 did not keep it.
     progress_at: float = 0.0
 
     paused: str | None = None

@@ -46,6 +46,9 @@ class Cells:
     def connected(self) -> bool:
         return bool(self._links)
 
+    def is_up(self, cell: str) -> bool:
+        return cell in self._links
+
     def send(self, cell: str, worker: str, order: Order) -> None:
         # Without a link the order is dropped, and the next link begins with a report from every worker.
         if link := self._links.get(cell):

@@ -1,46 +1,181 @@
-"""Tells a bad machine from a bad day.
+"""Tells a bad machine from a bad change or a bad day. It reads no clock.
 
-Each machine has a running log-likelihood ratio (a CUSUM) of "it spoils most of its builds" against "it
-does as the other machines do now". A red main or a broken change fails builds everywhere, which makes
-each failure unsurprising. And a second strike counts only once a build has passed elsewhere since the
-first, so that one event which takes several builds down is one strike.
+A machine is *sour* if its latest builds all went wrong alike, and *slow* if they are all overdue. Either
+run must be too long for chance, at the rate of builds elsewhere. A red main fails builds everywhere, which
+makes each failure unsurprising. And a build counts only as far as its own changes can't be the cause: in
+full if a build that holds them all did well elsewhere, a little if they are its own, and else not at all.
 """
 
 import math
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
-from statistics import fmean
+from itertools import islice
+from statistics import fmean, median
 
-# The share of its builds that a bad machine is taken to spoil.
-BAD_RATE = 0.9
-LEAST_NORMAL_RATE = 0.03
-# A machine like the others crosses this less than once in e**12 builds.
+# A machine like the others has such a run less than once in e**12 builds.
 THRESHOLD = 12.0
-PASS_CREDIT = math.log((1 - LEAST_NORMAL_RATE) / (1 - BAD_RATE))
+LEAST_NORMAL_RATE = 0.02
+# Of builds whose changes have not been seen to do well anywhere.
+LEAST_UNTRIED_RATE = 0.25
 RECENT_BUILDS = 100
 # A sudden rise shows in these before it moves the mean of all the recent ones.
 LATEST_BUILDS = 10
+VISITS_KEPT, VISITS_KEPT_PER_MACHINE, MACHINES_KEPT = 2000, 32, 10_000
+# A build has outlived a failure once it has run this many times as long, and a second more.
+OUTLIVED_FACTOR = 2
+# A build is overdue at this many times the median pass, and some seconds more.
+OVERDUE_FACTOR, OVERDUE_MARGIN_SECONDS = 1.5, 10.0
 DOUBTFUL_STREAK = 3
-FIRST_QUARANTINE_SECONDS = 300.0
-LONGEST_QUARANTINE_SECONDS = 3600.0
 
 
-@dataclass(slots=True)
-class Standing:
-    score: float = 0.0
-    strikes: int = 0
-    passes_at_last_strike: int = -1
-    quarantine_seconds: float = FIRST_QUARANTINE_SECONDS
+@dataclass(slots=True, eq=False)
+class Visit:
+    """The part of one build that ran on one machine."""
+
+    build: int
+    machine: str
+    started: float
+    shards: int
+    unfinished: int
+    # It has every shard of the jobs, so doing well says something of its changes.
+    whole: bool
+    ended: float | None = None
+    passed: bool = False
+    # It was the first part of its build to go wrong, and whether it named a test then.
+    failed: bool = False
+    named_test: bool = False
+    overdue: bool = False
+
+    def end(self, now: float) -> None:
+        if self.ended is None:
+            self.ended = now
+
+    def end_shard(self, now: float) -> None:
+        self.unfinished -= 1
+        if not self.unfinished:
+            self.end(now)
+
+    def age(self, now: float) -> float:
+        return (now if self.ended is None else self.ended) - self.started
+
+
+# Whether a visit went wrong in the way that is being judged. None: it has not shown either way.
+Reading = Callable[[Visit], bool | None]
+
+
+def failing_like(first: Visit, now: float) -> Reading:
+    horizon = OUTLIVED_FACTOR * first.age(now) + 1
+
+    def reading(visit: Visit) -> bool | None:
+        if visit.passed or visit.age(now) > horizon:
+            return False
+        return True if visit.failed and visit.named_test == first.named_test else None
+
+    return reading
+
+
+def being_slow(visit: Visit) -> bool | None:
+    return True if visit.overdue else False if visit.passed else None
 
 
 class Health:
-    def __init__(self) -> None:
-        self._standings: dict[str, Standing] = {}
-        self._recent: deque[tuple[str, bool]] = deque(maxlen=RECENT_BUILDS)
-        self._passes = 0
-        # Builds spoiled in a row, by machine.
+    def __init__(self, changes_in: Callable[[int], Set[int] | None]) -> None:
+        self._changes_in = changes_in
+        self._visits: deque[Visit] = deque(maxlen=VISITS_KEPT)
+        self._by_machine: dict[str, deque[Visit]] = {}
+        self._not_yet_due: deque[Visit] = deque()
+        self._lengths: deque[float] = deque(maxlen=RECENT_BUILDS)
+        self._usual_seconds: float | None = None
+        # Builds that went wrong in a row, by machine.
         self._streaks: Counter[str] = Counter()
+
+    def started(self, build: int, machines: Iterable[str], now: float, *, whole: bool) -> dict[str, Visit]:
+        """`machines` has one for each shard."""
+        visits = {
+            name: Visit(build, name, now, count, count, whole) for name, count in Counter(machines).items()
+        }
+        for name, visit in visits.items():
+            own = self._by_machine.pop(name, None) or deque(maxlen=VISITS_KEPT_PER_MACHINE)
+            own.append(visit)
+            self._by_machine[name] = own
+        if len(self._by_machine) > MACHINES_KEPT:
+            del self._by_machine[next(iter(self._by_machine))]
+        self._visits += visits.values()
+        self._not_yet_due += visits.values()
+        return visits
+
+    def passed(self, visits: Iterable[Visit], now: float) -> None:
+        """Every shard of their build has passed."""
+        for visit in visits:
+            visit.passed = True
+            del self._streaks[visit.machine]
+            if visit.whole:
+                self._lengths.append(visit.age(now))
+                self._usual_seconds = median(self._lengths)
+
+    def failed(self, visit: Visit, now: float, *, named_test: bool = False, died: bool = False) -> int:
+        """Returns how many builds have gone wrong there, if they are too many for chance, else 0."""
+        self._streaks[visit.machine] += 1
+        own = self._by_machine.get(visit.machine, ())
+        # A machine that goes down takes all its builds along, and that is one event.
+        if died and any(each.failed and (each.ended or 0) >= visit.started for each in own):
+            return 0
+        visit.failed, visit.named_test, visit.ended = True, named_test, now
+        maturity = min(OUTLIVED_FACTOR * visit.age(now), self._usual_seconds or 0)
+        return self._judge(visit.machine, failing_like(visit, now), maturity, now)
+
+    def slow_machines(self, now: float) -> Iterator[tuple[str, int]]:
+        """Those that are found slow just now, each with how many of its builds are overdue."""
+        waiting, usual = self._not_yet_due, self._usual_seconds
+        limit = math.inf if usual is None else OVERDUE_FACTOR * usual + OVERDUE_MARGIN_SECONDS
+        while waiting and (waiting[0].ended is not None or now - waiting[0].started > limit):
+            visit = waiting.popleft()
+            # One straggling shard is common.
+            if visit.ended is None and 2 * visit.unfinished >= visit.shards:
+                visit.overdue = True
+                if count := self._judge(visit.machine, being_slow, limit, now):
+                    yield visit.machine, count
+
+    def _judge(self, machine: str, reading: Reading, maturity: float, now: float) -> int:
+        """A visit that is younger than `maturity` has had time to go wrong, and none to do well."""
+        run: list[Visit] = []
+        for visit in reversed(self._by_machine.get(machine, ())):
+            if (bad := reading(visit)) is False:
+                break
+            if bad:
+                run.append(visit)
+        if len(run) * -math.log(LEAST_NORMAL_RATE) < THRESHOLD:
+            return 0
+        mature = (each for each in reversed(self._visits) if each.passed or now - each.started >= maturity)
+        shown = (each for each in mature if each.machine != machine and reading(each) is not None)
+        elsewhere = list(islice(shown, RECENT_BUILDS))
+        good = [each for each in elsewhere if each.whole and not reading(each)]
+        # Unless a build that started no earlier has done well, the trouble may be everywhere by now.
+        if not good or good[0].started < run[-1].started:
+            return 0
+        bad_ones = [bool(reading(each)) for each in elsewhere]
+        rate = max(fmean(bad_ones), fmean(bad_ones[:LATEST_BUILDS]), LEAST_NORMAL_RATE)
+        if len(run) * -math.log(rate) < THRESHOLD:
+            return 0
+        return len(run) if self._surprise(run, good[: 3 * LATEST_BUILDS], rate) >= THRESHOLD else 0
+
+    def _surprise(self, run: Sequence[Visit], good: Sequence[Visit], rate: float) -> float:
+        sound = [changes for each in good if (changes := self._changes_in(each.build)) is not None]
+        cleared, counted, surprise = set[int]().union(*sound), set[int](), 0.0
+        for changes in (self._changes_in(visit.build) for visit in run):
+            if changes is None:
+                continue
+            if any(changes <= other for other in sound):
+                surprise -= math.log(rate)
+            elif counted.isdisjoint(untried := changes - cleared or changes):
+                counted |= untried
+                surprise -= math.log(max(rate, LEAST_UNTRIED_RATE))
+        return surprise
+
+    def forget(self, machine: str) -> None:
+        self._by_machine.pop(machine, None)
+        del self._streaks[machine]
 
     def doubtful(self, machines: int) -> list[str]:
         """Not yet shown to be bad, but no place for a retry, on which a change's verdict may rest.
@@ -52,37 +187,3 @@ class Health:
             return found
         self._streaks.clear()
         return []
-
-    def passed(self, machines: Iterable[str]) -> None:
-        """Every shard of a build passed on these."""
-        self._passes += 1
-        for machine in machines:
-            self._recent.append((machine, False))
-            del self._streaks[machine]
-            if standing := self._standings.get(machine):
-                standing.score -= PASS_CREDIT
-                if standing.score <= 0:
-                    del self._standings[machine]
-
-    def spoiled(self, machine: str) -> int:
-        """A build failed or was lost here. Returns its strikes if they are too many for chance, else 0."""
-        self._streaks[machine] += 1
-        elsewhere = [bad for other, bad in self._recent if other != machine]
-        standing = self._standings.setdefault(machine, Standing())
-        if not self._recent or self._recent[-1] != (machine, True):
-            self._recent.append((machine, True))
-        if elsewhere and standing.passes_at_last_strike != self._passes:
-            rates = (fmean(elsewhere), fmean(elsewhere[-LATEST_BUILDS:]), LEAST_NORMAL_RATE)
-            normal_rate = min(max(rates), BAD_RATE)
-            standing.score += math.log(BAD_RATE / normal_rate)
-            standing.strikes += 1
-            standing.passes_at_last_strike = self._passes
-        return standing.strikes if standing.score >= THRESHOLD else 0
-
-    def sentence(self, machine: str) -> float:
-        """How long to keep it out. It returns on probation, and a relapse doubles the time."""
-        standing = self._standings[machine]
-        seconds = standing.quarantine_seconds
-        standing.quarantine_seconds = min(2 * seconds, LONGEST_QUARANTINE_SECONDS)
-        standing.score = THRESHOLD / 2
-        return seconds

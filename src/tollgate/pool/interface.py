@@ -1,6 +1,6 @@
 """What the pool tells its owner. The core decides what each report is worth."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import Protocol
 
 from tollgate.core.hangs import HangLimit
@@ -28,6 +28,9 @@ class PoolListener(Protocol):
 
     def hang_limit(self, shard: int) -> HangLimit:
         """By the passes of that shard that were reported so far."""
+
+    def changes_in(self, build: int) -> Set[int] | None:
+        """Those of its changes that have not merged, or None if it is forgotten. It is seldom asked."""
 
     async def stored(self) -> None:
         """Returns once all that was reported so far is in the store: results may then be acknowledged."""

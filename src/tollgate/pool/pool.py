@@ -24,6 +24,7 @@ TICK_SECONDS = 0.1
 # How long a new leader waits to hear from every cell before it goes on with those that answered.
 ROLL_CALL_SECONDS = 2.0
 NEWS_PER_TURN = 1000
+MOST_NAMED = 3
 
 
 class LogChunk(Struct, frozen=True):
@@ -66,7 +67,22 @@ class Pool:
 
     @property
     def busy(self) -> int:
-        return len(self._roster.busy)
+        return self._roster.busy_in_service
+
+    @property
+    def notices(self) -> list[str]:
+        """What an operator should know about cells and machines."""
+        roster = self._roster
+        down = (
+            [] if self._unheard_cells else [cell for cell in self._cell_names if not self._cells.is_up(cell)]
+        )
+        notices = [f"cell {cell} is down, or out of the leader's reach" for cell in down]
+        for machines, what in ((roster.quarantined, "out of service"), (roster.slow, "slow, and is avoided")):
+            present = [name for name in machines if roster.has(name)]
+            notices += [f"machine {name} is {what}: {machines[name]}" for name in present[:MOST_NAMED]]
+            if present[MOST_NAMED:]:
+                notices.append(f"so are {len(present) - MOST_NAMED} more: see `tollgate machines`")
+        return notices
 
     def summary(self) -> list[MachineSummary]:
         return self._roster.summary()

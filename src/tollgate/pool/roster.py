@@ -3,6 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
+from itertools import chain, islice, zip_longest
 
 from msgspec import Struct
 
@@ -18,6 +19,8 @@ class MachineSummary(Struct, frozen=True, kw_only=True):
     drained: bool
     # Why it was taken out of service.
     quarantined: str | None
+    # Why it is used only when no other is free.
+    slow: str | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -53,12 +56,22 @@ class Roster:
         self.live = 0
         self.live_machines = 0
         self.quarantined: dict[str, str] = {}
+        self.slow: dict[str, str] = {}
         self._free = 0
         self._drained: set[str] = set()
         self._machines: dict[str, Machine] = {}
         self._shards = shards
         # Machines in service by their free workers, up to a build's worth. The longest unused come first.
         self._shelves: list[OrderedDict[str, Machine]] = [OrderedDict() for _ in range(shards + 1)]
+
+    @property
+    def busy_in_service(self) -> int:
+        """Never more than `live`: a drained or quarantined machine may still be finishing its work."""
+        out = (self._machines[name] for name in self._machines.keys() & {*self._drained, *self.quarantined})
+        return len(self.busy) - sum(name in self.busy for machine in out for name in machine.workers)
+
+    def has(self, machine: str) -> bool:
+        return machine in self._machines
 
     def heard(self, cell: str, report: Report) -> Worker | None:
         """Returns the worker if this is news of it."""
@@ -108,7 +121,7 @@ class Roster:
         """`count` free workers on as few machines as may be, or none.
 
         It waits for machines outside `avoid`. Unless `strictly`, not if those could never hold the build.
-        Each machine in `prefer` gives one worker, if it has one free.
+        The machines in `prefer` come first, and take turns.
         """
         if self._free < count:
             return None
@@ -118,7 +131,8 @@ class Roster:
         if self._free - sum(machine.counted_free for machine in avoided) < count:
             return None
         wanted = (self._machines[name] for name in prefer if name in self._machines)
-        taken = [next(iter(machine.free.values())) for machine in wanted if machine.counted_free][:count]
+        in_turn = zip_longest(*(machine.free.values() for machine in wanted if machine.counted_free))
+        taken = list(islice(filter(None, chain.from_iterable(in_turn)), count))
         for worker in taken:
             self.mark(worker, busy=True)
         while needed := count - len(taken):
@@ -146,9 +160,15 @@ class Roster:
         if why:
             self.quarantined[name] = why
         else:
-            del self.quarantined[name]
+            self.quarantined.pop(name, None)
         if name in self._machines:
             self._recount(self._machines[name])
+
+    def set_slow(self, name: str, why: str | None) -> None:
+        if why:
+            self.slow[name] = why
+        else:
+            self.slow.pop(name, None)
 
     def summary(self) -> list[MachineSummary]:
         names = self._machines.keys() | self._drained | self.quarantined.keys()
@@ -162,6 +182,7 @@ class Roster:
             busy=sum(name in self.busy for name in machine.workers),
             drained=machine.name in self._drained,
             quarantined=self.quarantined.get(machine.name),
+            slow=self.slow.get(machine.name),
         )
 
     def _best_fit(self, needed: int, avoid: Set[str]) -> Machine | None:

@@ -9,20 +9,18 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
-import structlog
 from msgspec.structs import replace
 
 from tollgate.config import Config
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Build, Seat, ShardResult
 from tollgate.packs.ticket import Ticket
-from tollgate.pool.health import Health
+from tollgate.pool.health import Health, Visit
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.link import silence_seconds
 from tollgate.pool.protocol import Held, Limit, Order, Report, Start, Stop
+from tollgate.pool.quarantine import Quarantine
 from tollgate.pool.roster import Roster, Worker
-
-log = structlog.get_logger()
 
 # As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5
@@ -52,6 +50,8 @@ class Placement:
     spoiled: bool = False
     # The machines on which a shard has been silent for unusually long.
     silent_on: set[str] = field(default_factory=set)
+    # By machine. Empty if an earlier leader started it.
+    visits: dict[str, Visit] = field(default_factory=dict)
     # Empty until one of its workers has been heard.
     tree: str = ""
     # Shards by index: those not yet seen on their worker, and those whose result was passed on.
@@ -83,7 +83,8 @@ class Scheduler:
         self._epoch = epoch
         self._listener = listener
         self._send = send
-        self._health = Health()
+        self._health = Health(listener.changes_in)
+        self._quarantine = Quarantine(self.roster, max(config.queue.min_workers or 0, config.shards))
         self._now = 0.0
         self._queued: dict[int, Request] = {}
         # (priority, build). An entry that no longer matches `_queued` is skipped.
@@ -99,7 +100,6 @@ class Scheduler:
         # Deadlines. An absent worker's comes with whether its machine is to blame.
         self._unseen_until: dict[Placement, float] = {}
         self._absent_until: dict[str, tuple[float, bool]] = {}
-        self._quarantined_until: dict[str, float] = {}
         self._deferring_until: float | None = None
         self._deferred: set[str] = set()
 
@@ -178,11 +178,10 @@ class Scheduler:
             elif deadline <= now and placement in self._unseen_until:
                 worker = placement.seats[min(placement.unseen)].worker
                 self._lose(placement, f"worker {worker} was not found holding its shard", None)
-        for machine, deadline in list(self._quarantined_until.items()):
-            if deadline <= now:
-                del self._quarantined_until[machine]
-                self.roster.set_quarantined(machine, None)
-                log.info("trying a machine again", machine=machine)
+        for machine, count in self._health.slow_machines(now):
+            self._quarantine.found_slow(machine, count, now)
+        for machine in self._quarantine.tick(now):
+            self._health.forget(machine)
         while self._inherited and now >= self._lease:
             self._reconcile_all(self._inherited.popitem()[1])
         if self._deferring_until is not None and self._deferring_until <= now:
@@ -190,20 +189,20 @@ class Scheduler:
             self._deferred.clear()
 
     def _take(self, request: Request) -> list[Worker] | None:
-        """Copies of one tree go to different machines. A copy waits for one if the other seems to hang."""
-        dispatch, count = request.dispatch, len(request.shards)
-        doubtful = self._health.doubtful(self.roster.live_machines) if dispatch.attempt > 1 else ()
-        shunned = {*dispatch.avoid, *doubtful} - {*dispatch.prefer}
+        """A build would rather wait than go where it is shunned, but not where it is only unwelcome."""
+        dispatch, count, quarantine = request.dispatch, len(request.shards), self._quarantine
         copies = self._by_tree.get(dispatch.tree, ())
-        used = {seat.machine for copy in copies for seat in copy.seats.values()}
-        if (
-            used
-            and not dispatch.prefer
-            and (workers := self.roster.take(count, shunned | used, strictly=True))
-        ):
-            return workers
-        hanging = {machine for copy in copies for machine in copy.silent_on}
-        return self.roster.take(count, shunned | hanging, prefer=dispatch.prefer)
+        doubtful = self._health.doubtful(self.roster.live_machines) if dispatch.attempt > 1 else ()
+        hanging = (machine for copy in copies for machine in copy.silent_on)
+        shunned = {*dispatch.avoid, *doubtful, *hanging, *quarantine.barred} - {*dispatch.prefer}
+        # A machine is tried again on a hint, which decides nothing if it goes wrong.
+        prefer = dispatch.prefer or (quarantine.awaiting_trial[:1] if dispatch.is_hint else ())
+        sick = quarantine.avoided - {*prefer}
+        used = {seat.machine for copy in copies for seat in copy.seats.values()} - {*prefer}
+        for unwelcome in filter(None, (sick | used, sick)):
+            if workers := self.roster.take(count, shunned | unwelcome, strictly=True, prefer=prefer):
+                return workers
+        return self.roster.take(count, shunned, prefer=prefer)
 
     def _index(self, placement: Placement, tree: str) -> None:
         if not placement.tree:
@@ -236,6 +235,11 @@ class Scheduler:
             for shard, worker in zip(request.shards, workers, strict=True)
         }
         placement = Placement(request.dispatch.build, seats, request)
+        machines = (seat.machine for seat in seats.values())
+        placement.visits = self._health.started(
+            placement.build, machines, self._now, whole=not request.dispatch.only
+        )
+        self._quarantine.started(placement.visits.values())
         self._index(placement, request.dispatch.tree)
         self._seat(placement, self._lease * ACCEPT_SHARE)
 
@@ -250,6 +254,8 @@ class Scheduler:
 
     def _unseat(self, placement: Placement) -> None:
         del self._placements[placement.build]
+        for visit in placement.visits.values():
+            visit.end(self._now)
         if copies := self._by_tree.get(placement.tree):
             copies.remove(placement)
             if not copies:
@@ -363,10 +369,14 @@ class Scheduler:
                 self._lose(placement, why, None)
         elif ending := held.ending:
             placement.ended.add(shard)
+            if visit := placement.visits.get(seat.machine):
+                visit.end_shard(self._now)
             if ending.outcome != "passed":
-                self._blame(placement, seat.machine, f"build {placement.build} failed")
+                self._blame(
+                    placement, seat.machine, f"build {placement.build} failed", named_test=bool(ending.test)
+                )
             elif len(placement.ended) == len(placement.seats) and not placement.spoiled:
-                self._health.passed({seat.machine for seat in placement.seats.values()})
+                self._health.passed(placement.visits.values(), self._now)
             self.unacknowledged.append((placement, shard))
             result = ShardResult(
                 shard=shard,
@@ -427,26 +437,20 @@ class Scheduler:
             placement.lost = True
             self._unseen_until.pop(placement, None)
             if machine:
-                self._blame(placement, machine, why)
+                self._blame(placement, machine, why, died=True)
             self._listener.build_lost(placement.build, why, machine)
 
-    def _blame(self, placement: Placement, machine: str, why: str) -> None:
+    def _blame(
+        self, placement: Placement, machine: str, why: str, *, named_test: bool = False, died: bool = False
+    ) -> None:
         """Only a build's first mishap counts against a machine."""
         if placement.spoiled:
             return
         placement.spoiled = True
-        strikes = self._health.spoiled(machine)
-        least_workers = max(self._config.queue.min_workers or 0, len(self._jobs))
-        if (
-            strikes
-            and machine not in self.roster.quarantined
-            and self.roster.can_spare(machine, least_workers)
+        if (visit := placement.visits.get(machine)) and (
+            count := self._health.failed(visit, self._now, named_test=named_test, died=died)
         ):
-            seconds = self._health.sentence(machine)
-            reason = f"{strikes} builds went wrong here while others passed elsewhere. The last: {why}"
-            self._quarantined_until[machine] = self._now + seconds
-            self.roster.set_quarantined(machine, reason)
-            log.warning("took a machine out of service", machine=machine, seconds=seconds, why=reason)
+            self._quarantine.found_sour(visit, count, why, self._now)
 
 
 def _fresh(held: Held) -> Held:

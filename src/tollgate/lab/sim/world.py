@@ -108,6 +108,9 @@ class Leader:
     def hang_limit(self, shard: int) -> HangLimit:
         return self.gate.hang_limit(shard)
 
+    def changes_in(self, build: int) -> set[int] | None:
+        return self.gate.changes_in(build)
+
     async def stored(self) -> None:
         """`World.step` acknowledges the results itself."""
 

@@ -14,7 +14,7 @@ from tollgate.store.backend import MAX_VALUE_BYTES
 from tollgate.store.etcd import MemberError, Members
 from tollgate.store.guard import peers, tunnel
 from tollgate.store.guard.member import Member
-from tollgate.store.guard.process import find_etcd, lock_folder
+from tollgate.store.guard.process import check_members, find_etcd, lock_folder
 from tollgate.tokens import Tokens
 
 # The only parts of etcd's API that can be reached from outside the member's directory.
@@ -24,8 +24,7 @@ FORWARDED = ("kv/range", "kv/txn", "kv/deleterange", "maintenance/status", "main
 async def run_store(config: Config, name: str, folder: Path, init: bool) -> None:
     program = find_etcd()
     urls = config.cluster.stores
-    if len({*map(str.lower, urls)}) < len(urls) or len({*urls.values()}) < len(urls):
-        raise TollgateError("the members in cluster.stores need different addresses and names, case aside")
+    check_members(urls)
     async with contextlib.AsyncExitStack() as stack:
         members = Members(urls, config.security)
         stack.push_async_callback(members.close)

@@ -9,7 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -59,6 +59,11 @@ def find_etcd() -> Path:
             f"{found} is {match[0]}, and the store needs 3.4.20, 3.5.6 or a later release of either"
         )
     return Path(found).absolute()
+
+
+def check_members(urls: Mapping[str, str]) -> None:
+    if len({*map(str.lower, urls)}) < len(urls) or len({*urls.values()}) < len(urls):
+        raise TollgateError("the members in cluster.stores need different addresses and names, case aside")
 
 
 def peer_socket(name: str) -> str:

@@ -1,0 +1,257 @@
+"""No change, machine or bug stops the queue in silence: it drains, or the gate names the cause."""
+
+import pytest
+
+from tests.stories.story import Story
+from tollgate.core import apply, ledger, main_health, rules
+from tollgate.core import records as r
+from tollgate.core.hangs import UNLEARNT
+from tollgate.core.ledger import BrokenInvariant
+from tollgate.core.losses import DEADLY_LOSSES
+from tollgate.policy.classic import Classic
+
+
+def stall(gate):
+    return gate.world.gate.stall(gate.world.now)
+
+
+@pytest.mark.parametrize(
+    ("workers", "machines", "shards"), [(60, 30, 2), (8, 4, 1), (4, 2, 2), (2, 2, 2), (2, 1, 2)]
+)
+def test_a_change_that_cannot_be_built_fails_and_those_behind_it_land(
+    begin, policy, workers, machines, shards
+):
+    gate = begin(policy, workers=workers, machines=machines, shards=shards)
+    gate.approve("A")
+    gate.approve("U", effect="aborts")
+    gate.approve("C")
+    gate.play(rounds=60)
+    gate.expect(merged="AC", failed="U")
+    change = gate.change("U")
+    assert change.reason == "unbuildable" and "File name too long" in change.evidence[0]
+    assert gate.world.state.builds[change.build].state == "failed"
+
+
+def test_machines_that_abort_every_tree_fail_no_change(begin, policy):
+    gate = begin(policy, workers=12, machines=6)
+    gate.approve("A")
+    broken = set()
+    for _ in range(100):
+        for run in gate.workers.runs:
+            # The first four machines that the change is tried on turn out to be broken.
+            if gate.name(run.build) and len(broken) < 4:
+                broken.add(run.seats[0].machine)
+            if run in gate.workers.runs:
+                (gate.aborts if run.seats[0].machine in broken else gate.passes)(run)
+        gate.wait(30)
+    gate.expect(merged="A")
+
+
+def test_an_outage_that_ends_just_before_main_is_tried_fails_no_change(gate):
+    gate.approve("A")
+    for _ in range(3):
+        gate.aborts("A")
+    assert gate.builds("A")[-1].reason == "unbuildable"
+    gate.play()
+    gate.expect(merged="A")
+
+
+def test_a_server_that_is_down_blames_nobody_and_is_named(begin, policy):
+    gate = begin(policy)
+    gate.approve("A")
+    for _ in range(30):
+        for name in gate.running:
+            gate.loses(name, machine_died=False) if name else gate.passes(name)
+        gate.wait(30)
+    gate.expect(queued="A")
+    assert "in a row were lost" in stall(gate) and "its disk is full" in stall(gate)
+    gate.play()
+    assert (gate.change("A").state, stall(gate)) == ("merged", None)
+
+
+def test_a_main_that_cannot_be_built_is_red_and_blames_nobody(begin, policy):
+    gate = begin(policy)
+    gate.pushes_to_main("X", effect="aborts")
+    gate.approve(*"AB")
+    gate.play(rounds=20)
+    assert gate.records(r.PauseChanged)[-1].kind == "red_main"
+    gate.expect(queued="AB")
+    gate.pushes_to_main("Y", repairs="X")
+    gate.play()
+    gate.expect(merged="AB")
+
+
+def kill_machines(gate, deadly):
+    """Until no build that is `deadly` runs. Returns how many were lost."""
+    for _ in range(50):
+        for name in filter(deadly, gate.running):
+            if name in gate.running:
+                gate.loses(name)
+        gate.wait(30)
+    assert not any(map(deadly, gate.running))
+    return sum(ended.state == "lost" for ended in gate.records(r.BuildEnded))
+
+
+@pytest.mark.parametrize("paused_first", [True, False])
+def test_an_admins_pause_and_the_guard_against_deadly_builds_hold_side_by_side(gate, paused_first):
+    gate.approve("K")
+    if paused_first:
+        gate.pause("release freeze")
+    assert kill_machines(gate, bool) == DEADLY_LOSSES
+    if not paused_first:
+        gate.pause("release freeze")
+    gate.fail_over()
+    assert kill_machines(gate, bool) == DEADLY_LOSSES
+    assert "keep taking workers down" in gate.paused
+    gate.withdraw("K")
+    assert gate.paused == "release freeze"
+    gate.resume()
+
+
+def test_a_deadly_change_that_is_resumed_gets_as_many_tries_again(gate):
+    gate.approve("K")
+    kill_machines(gate, bool)
+    gate.resume()
+    assert kill_machines(gate, bool) == 2 * DEADLY_LOSSES
+    gate.withdraw("K")
+
+
+def test_a_main_that_takes_machines_down_pauses_the_gate_until_it_moves(gate):
+    gate.pushes_to_main("X")
+    gate.approve("A")
+    assert kill_machines(gate, lambda name: True) <= 2 * DEADLY_LOSSES
+    assert "main itself keep taking workers down" in gate.paused
+    gate.pushes_to_main("Y")
+    gate.play()
+    gate.expect(merged="A")
+
+
+def ends(gate, name, outcome, silence):
+    for job in [job for job in gate.workers.jobs if gate.name(job.run.build) == name]:
+        if job.running:
+            gate.world.end(job, outcome, silence=silence)
+            gate.settle()
+
+
+def taught(gate):
+    """Has a change pass after 1,000 s, with 50 s of silence at most."""
+    gate.approve("A")
+    gate.wait(1000)
+    ends(gate, "A", "passed", 50)
+
+
+def test_the_limit_is_learnt_from_passes_and_outlives_the_leader_but_not_the_jobs(gate):
+    assert gate.world.gate.hang_limit(0) == UNLEARNT
+    taught(gate)
+    gate.fail_over()
+    limit = gate.world.gate.hang_limit(0)
+    assert 1000 < limit.length < 1500 and 50 < limit.silence < 250
+    gate.approve("B")
+    assert {job.held.limit for job in gate.workers.jobs} == {limit}
+    gate.fail_over(jobs=(type(gate.world.config.jobs[0])(command="slower", shards=2),))
+    assert {job.held.limit for job in gate.workers.jobs} == {UNLEARNT}
+    gate.play()
+
+
+def test_timeouts_blame_nobody_once_main_itself_turns_out_to_be_as_silent(gate):
+    taught(gate)
+    gate.approve("B")
+    for _ in range(2):
+        ends(gate, "AB", "timeout", 1200)
+    assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == [""]
+    ends(gate, "", "passed", 2000)
+    gate.passes("AB")
+    gate.expect(merged="AB")
+
+
+def test_a_commit_that_timed_out_gets_longer_when_it_is_approved_again_and_so_do_those_on_top(gate):
+    taught(gate)
+    gate.approve("B")
+    for _ in range(2):
+        ends(gate, "AB", "timeout", 1200)
+    ends(gate, "", "passed", 50)
+    assert gate.change("B").reason == "timeout"
+    gate.approve(*"CBD")
+    patience = {gate.name(job.run.build): job.order.patience for job in gate.workers.jobs}
+    assert patience == {"AC": 1, "ACB": 4, "ACBD": 4}
+    gate.play()
+
+
+def test_a_head_that_does_not_move_for_three_runs_is_named_with_its_cause(gate):
+    taught(gate)
+    run = gate.world.state.trend.run_seconds
+    gate.approve("B")
+    gate.wait(2.9 * run)
+    assert stall(gate) is None
+    gate.wait(0.2 * run + 30)
+    gate.fail_over()
+    build, machine = gate.run("AB").build, gate.run("AB").seats[0].machine
+    assert f"change {gate.ids['B']} has been first" in stall(gate)
+    assert f"build {build} has run for" in stall(gate) and f"shard 0 on {machine} has not ended" in stall(
+        gate
+    )
+    gate.pause("release freeze")
+    assert stall(gate).endswith("merging is paused: release freeze")
+    gate.resume()
+    gate.approve("C")
+    gate.wait(10 * run)
+    gate.passes("AB")
+    assert stall(gate) is None
+    gate.play()
+
+
+class Forgiving(Classic):
+    def plan(self, planner):
+        try:
+            super().plan(planner)
+        except Exception:
+            return
+
+
+def fail(*_, **__):
+    raise KeyError("a bug")
+
+
+def apply_badly(state, record):
+    apply.apply(state, record)
+    if isinstance(record, r.Planned | r.Paused):
+        fail()
+
+
+@pytest.mark.parametrize("policy", [Classic, Forgiving])
+@pytest.mark.parametrize(
+    "bug", [(ledger, "apply", apply_badly), (rules, "check_start", fail), (main_health, "watch_main", fail)]
+)
+def test_an_error_in_the_core_ends_the_term_and_the_next_leader_goes_on(monkeypatch, policy, bug):
+    gate = Story(policy)
+    with monkeypatch.context() as patch, pytest.raises((BrokenInvariant, KeyError)):
+        patch.setattr(*bug)
+        gate.world.tolerated = (Exception,)
+        gate.approve("A")
+    assert not gate.records(r.Planned)[1:]
+    gate.fail_over()
+    gate.world.approve("A", "again")
+    gate.settle()
+    gate.play()
+    assert gate.commits == ["A"]
+    gate.the_end()
+
+
+def test_nothing_more_is_stored_after_an_error_that_a_request_handler_swallowed(monkeypatch):
+    gate = Story()
+    with monkeypatch.context() as patch, pytest.raises(BrokenInvariant):
+        patch.setattr(ledger, "apply", apply_badly)
+        gate.world.gate.requests.pause(gate.world.now, "release freeze")
+    with pytest.raises(BrokenInvariant):
+        gate.world.gate.take_output()
+
+
+def test_a_policy_that_keeps_raising_is_named(monkeypatch, gate):
+    gate.world.tolerated = (KeyError,)
+    with monkeypatch.context() as patch:
+        patch.setattr(Classic, "plan", fail)
+        gate.approve("A")
+        gate.wait(10_000)
+        assert "the policy keeps raising KeyError" in stall(gate)
+    gate.play()
+    gate.expect(merged="A")

@@ -1,0 +1,45 @@
+"""The limit that is learnt from passes, in run times of 2,100 s."""
+
+import random
+
+from tollgate.core.hangs import SILENCE_SPAN_PASSES, Passes
+
+RUN = 2100
+
+
+def passes_of(count, stragglers=0.0, silent=False, seed=1):
+    passes, chance = Passes(), random.Random(seed)
+    for _ in range(count):
+        seconds = (
+            RUN * chance.uniform(0.9, 1.1) * (chance.uniform(1.5, 3) if chance.random() < stragglers else 1)
+        )
+        passes.add(seconds, seconds if silent else 0.05 * RUN)
+    return passes
+
+
+def test_stragglers_do_not_put_off_a_hang_and_are_not_taken_for_one():
+    for seed in range(50):
+        limit = passes_of(300, stragglers=0.03, seed=seed).limit
+        assert 1.1 * RUN < limit.hung_at(0.5 * RUN) < 1.4 * RUN
+        assert 0.15 * RUN < limit.silent_at(0) < 0.2 * RUN
+        assert limit.hung_at(2.95 * RUN) > 3 * RUN
+
+
+def test_a_job_that_prints_nothing_is_hung_only_well_past_its_longest_pass():
+    passes = passes_of(300, silent=True)
+    assert 1.5 * RUN < passes.limit.hung_at(0) < 1.8 * RUN
+
+
+def test_one_long_silence_is_remembered_for_long_but_not_for_ever():
+    passes = passes_of(10)
+    passes.add(RUN, RUN / 2)
+    for expected in (RUN / 2, 1):
+        for _ in range(SILENCE_SPAN_PASSES):
+            passes.add(RUN, 1)
+        assert passes.longest_silence == expected
+
+
+def test_passes_that_had_nothing_to_do_leave_time_for_real_work():
+    passes = Passes()
+    passes.add(0.01, 0.01)
+    assert passes.limit.hung_at(0) >= 120
