@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import get_args
 
 import pytest
+from msgspec.structs import replace
 
 from tollgate.audit.evidence import Event, read_lines
 from tollgate.config import Config, Repo
@@ -21,6 +22,7 @@ from tollgate.lab.workload import (
     FaultTarget,
     Header,
     OutsidePush,
+    Sickness,
     Withdraw,
     Workload,
     save_workload,
@@ -57,9 +59,9 @@ def approval(number: int, at: float, **more) -> Approve:
     return Approve(at=at, id=f"c{number}", edits=((number, 0, 0),), **more)
 
 
-def saved(folder: Path, *events) -> Path:
+def saved(folder: Path, *events, **header) -> Path:
     path = folder / "workload.jsonl"
-    save_workload(Workload(HEADER, tuple(sorted(events, key=lambda event: event.at))), path)
+    save_workload(Workload.in_order(replace(HEADER, **header), *events), path)
     return path
 
 
@@ -72,7 +74,7 @@ def test_smoke_with_etcd_is_clean_and_can_be_audited_again(tmp_path):
     assert again["unchecked"] == {}
 
 
-@pytest.mark.parametrize("kind", get_args(FaultKind))
+@pytest.mark.parametrize("kind", [kind for kind in get_args(FaultKind) if kind not in get_args(Sickness)])
 def test_a_fault_of_this_kind_on_every_target_breaks_no_promise(tmp_path, kind):
     if kind == "cut":
         try:
@@ -88,6 +90,21 @@ def test_a_fault_of_this_kind_on_every_target_breaks_no_promise(tmp_path, kind):
     assert (report["merged"], report["failed"]) == (29, 3)
     events = read_lines(tmp_path / "run" / "events.jsonl", Event)
     assert sum(event["type"] == "elected" for event in events) > 1
+
+
+def test_fake_jobs_keep_going_hang_and_suffer_on_a_sour_machine(tmp_path):
+    two_tests = Defect(test="early", at=0.1), Defect(test="late", at=0.4)
+    hang = (Defect(test="h", at=0.3, kind="hang"),)
+    approvals = [approval(n, at=n / 2, defects={2: two_tests, 7: hang}.get(n, ())) for n in range(8)]
+    sour = Fault(at=0, kind="sour", target="machine", seconds=3)
+    workload = saved(tmp_path, sour, *approvals, keep_going=True, shards=1, run_minutes=2 / 60)
+    report = figures(workload, "--speed=1", "--out", tmp_path / "run")
+    assert (report["merged"], report["failed"], report["wrongly_failed"]) == (6, 2, 0)
+    events = read_lines(tmp_path / "run" / "events.jsonl", Event)
+    assert {event["symptom"]["test"] for event in events if "symptom" in event} == {"early", "late", None}
+    results = [event["result"] for event in events if event["type"] == "shard_ended"]
+    endings = {(result["outcome"], result.get("test"), result["seconds"] >= 2) for result in results}
+    assert {("failed", "early", True), ("failed", None, False), ("timeout", None, True)} <= endings
 
 
 def test_the_driver_withdraws_pushes_and_promotes_the_fix_for_a_red_main(tmp_path):

@@ -35,6 +35,37 @@ def test_builds_on_a_lost_machine_are_built_again():
     assert report.merged == 9
 
 
+def test_a_job_that_keeps_going_names_its_failed_test_long_before_it_ends():
+    play = Play(changes(1, 100, {1: defect(0.25)}), Queue(policy="classic"), keep_going=True).until(0.5)
+    (build,) = play.chain_builds(live=True)
+    assert [(symptom.seconds, symptom.test) for symptom in build.symptoms] == [(RUN / 4, "t")]
+
+
+def test_a_hang_shows_as_a_silence_and_ends_at_the_learnt_limit():
+    hang = Defect(test="t", at=0.5, kind="hang")
+    play = Play(changes(2, 0.5, {2: hang}), Queue(policy="classic"))
+    play.to_the_end()
+    first = next(build for build in play.chain_builds() if build.change == 2)
+    assert [symptom.test for symptom in first.symptoms] == [None]
+    assert (play.failed, first.failure.outcome) == ([2], "timeout")
+    assert RUN < first.failure.seconds < 2 * RUN
+
+
+def test_a_sour_machine_is_taken_out_of_service_and_blames_nobody():
+    play = Play(
+        [Fault(at=0, kind="sour", target="machine"), *changes(400, 100)], Queue(policy="wide"), workers=300
+    )
+    (spell,) = play.sim.jobs.spells
+    quarantined = set()
+    play.sim.on_record = lambda _: quarantined.update(play.sim.world.leader.scheduler.roster.quarantined)
+    assert play.to_the_end().failed == 0
+    assert quarantined == spell.machines
+
+
+def test_runs_that_are_longer_than_the_gates_own_limit_get_a_timeout_to_match():
+    assert Play(changes(3, 100), run_minutes=200).to_the_end().merged == 3
+
+
 def test_a_gate_that_never_comes_back_leaves_changes_unfinished():
     report = Play([*changes(3, 100), Fault(at=RUN / 2, kind="kill", target="store", count=2)]).sim.run()
     assert (report.unfinished, report.clean) == (3, False)

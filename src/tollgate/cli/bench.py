@@ -25,7 +25,7 @@ from tollgate.lab.faults import cuttable, plan_faults
 from tollgate.lab.figures import Result
 from tollgate.lab.network import enter_private_network
 from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Fault, Workload, load_workload
+from tollgate.lab.workload import Workload, load_workload
 from tollgate.local.cluster import LocalCluster
 
 COUNT = click.IntRange(min=1)
@@ -176,7 +176,10 @@ def _target(running: Path | None, origin: str | None, script: str | None) -> Tar
 
 
 def _on_running(workload: Workload, speed: float, target: Target, out: Path | None) -> Result:
-    if faults := sum(isinstance(event, Fault) for event in workload.events):
-        say(f"{faults} faults of this workload are left to the cluster's operator", err=True)
+    for fault in workload.outages:
+        victims = f"{fault.share:.0%} of" if fault.share is not None else fault.count
+        lasting = "for good" if fault.seconds is None else f"for {fault.seconds / speed:.0f} s"
+        when = f"{fault.at / speed:.0f} s into the play"
+        say(f"left to the operator: {when}, {fault.kind} {victims} {fault.target} {lasting}", err=True)
     with work_folder(out) as folder, watching() as watcher:
         return run_to_end(play_on_running(workload, speed, target, folder, watcher))

@@ -25,7 +25,7 @@ from tollgate.lab.figures import Result, score
 from tollgate.lab.network import HUB, Network
 from tollgate.lab.repository import Repository
 from tollgate.lab.usage import UsageMeter
-from tollgate.lab.workload import Fault, Header, Workload
+from tollgate.lab.workload import Header, Workload
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Shape
@@ -33,6 +33,8 @@ from tollgate.net import serve
 
 WORKERS_PER_MACHINE = 12
 MOST_MACHINES = 250
+# How long the gate has to say which machines it has.
+JOIN_SECONDS = 30
 # Larger pools get a process for each machine, not for each worker.
 MOST_SINGLE_WORKERS = 64
 
@@ -61,7 +63,7 @@ class Watcher:
 
 def default_shape(workload: Workload, store: Literal["sqlite", "etcd"] | None = None) -> Shape:
     workers = workload.header.workers
-    targets = {event.target for event in workload.events if isinstance(event, Fault)}
+    targets = {fault.target for fault in workload.outages}
     per_machine = max(min(WORKERS_PER_MACHINE, workers // 4), -(-workers // MOST_MACHINES))
     return Shape(
         coordinators=3,
@@ -99,7 +101,9 @@ class Run:
         return Client(urls, self._target.token, self._target.tls_ca, patience)
 
     async def play(self, clock: Clock, beside: Coroutine[Any, Any, None] | None = None) -> None:
-        script = write_script(self._workload, clock.speed, clock.began_at)
+        async with self._connect(self._target.urls, JOIN_SECONDS) as client:
+            machines = [machine["name"] for machine in (await client.get("/v1/machines"))["machines"]]
+        script = write_script(self._workload, clock.speed, clock.began_at, machines)
         try:
             async with _publishing(script, self._target.script), _in_background(self._show_progress(clock)):
                 await self.driver.play(clock, beside)
@@ -138,7 +142,7 @@ class Run:
 async def play_on_running(
     workload: Workload, speed: float, target: Target, folder: Path, watcher: Watcher
 ) -> Result:
-    """Faults are left to the cluster's operator."""
+    """Faults that strike processes are left to the cluster's operator."""
     async with Client(target.urls, target.token, target.tls_ca) as client:
         if (await client.get("/v1/status"))["queued"]:
             raise TollgateError("this gate has changes queued: bench needs one of its own")
@@ -218,9 +222,7 @@ class LocalBench:
 
 
 def fake_job(header: Header, script: str) -> Job:
-    return Job(
-        runner="fake", command=script, shards=header.shards, timeout_seconds=4 * header.run_seconds + 600
-    )
+    return Job(runner="fake", command=script, shards=header.shards, timeout_seconds=header.timeout_seconds)
 
 
 @contextlib.asynccontextmanager

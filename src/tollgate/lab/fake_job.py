@@ -5,7 +5,10 @@ The job's `command` is the file or URL of a script. The gate only passes that na
 
 import asyncio
 import functools
+import itertools
+import math
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 import aiohttp
@@ -13,9 +16,10 @@ import msgspec
 import pygit2
 from pygit2.enums import RepositoryOpenFlag
 
+from tollgate.lab.sickness import Spell, plan_spells, sickness_of
 from tollgate.lab.truth import Fate, Truth
 from tollgate.lab.workload import Approve, FlakeRate, Header, OutsidePush, Workload, marker_path
-from tollgate.worker.runner import LogSink, Runner, Verdict
+from tollgate.worker.runner import Assignment, LogSink, Runner, Verdict
 
 FETCH_SECONDS = 30
 # A directory by its entries' names. A leaf is the id of the change that this file stands for.
@@ -32,12 +36,11 @@ class Script(msgspec.Struct, frozen=True, kw_only=True):
     approvals: list[Approve]
     pushes: list[OutsidePush]
     flake_rates: list[FlakeRate]
+    spells: list[Spell]
 
 
-def write_script(workload: Workload, speed: float, began_at: float) -> bytes:
-    named = {
-        name for owner, defect in Truth(workload).defects for name in (owner, *defect.with_, *defect.unless)
-    }
+def write_script(workload: Workload, speed: float, began_at: float, machines: Collection[str] = ()) -> bytes:
+    named = set(Truth(workload).named_changes)
     commits = [commit for name, commit in workload.commits.items() if name in named]
     script = Script(
         speed=speed,
@@ -46,6 +49,7 @@ def write_script(workload: Workload, speed: float, began_at: float) -> bytes:
         approvals=[commit for commit in commits if isinstance(commit, Approve)],
         pushes=[commit for commit in commits if isinstance(commit, OutsidePush)],
         flake_rates=[event for event in workload.events if isinstance(event, FlakeRate)],
+        spells=plan_spells(workload, machines),
     )
     return msgspec.json.encode(script)
 
@@ -88,16 +92,15 @@ class Oracle:
     def __init__(self, script: Script) -> None:
         workload = Workload(script.header, (*script.approvals, *script.pushes, *script.flake_rates))
         self._script = script
-        self._truth = Truth(workload)
+        self.speed = script.speed
+        self.truth = Truth(workload)
         self.markers = MarkerReader(workload)
 
-    def fate(self, changes: frozenset[str], tree: str, attempt: int, shard: int) -> Fate:
-        """Of a shard that starts now, with its length in real seconds."""
-        speed = self._script.speed
-        fate = self._truth.shard_fate(
-            changes, tree, attempt, shard, (time.time() - self._script.began_at) * speed
-        )
-        return fate._replace(seconds=fate.seconds / speed)
+    def fate(self, changes: frozenset[str], given: Assignment) -> Fate:
+        """Of a shard that starts now."""
+        now = (time.time() - self._script.began_at) * self.speed
+        sickness = sickness_of(self._script.spells, given.machine, now)
+        return self.truth.shard_fate(changes, given.tree, given.attempt, given.shard, now, sickness)
 
 
 async def _load(location: str) -> Oracle:
@@ -142,9 +145,18 @@ class FakeRunner(Runner):
         return str(tree.id)
 
     async def run(self, log: LogSink) -> Verdict:
-        given = self.assignment
-        fate = self._oracle.fate(self._changes, given.tree, given.attempt, given.shard)
-        await asyncio.sleep(fate.seconds)
-        if not fate.passed:
-            log(f"FAILED {fate.test or ''}\n".encode())
+        oracle, began = self._oracle, time.monotonic()
+        fate = oracle.fate(self._changes, self.assignment)
+        last_output = min(fate.seconds, fate.silent_from)
+        beats = itertools.count(0, oracle.truth.output_seconds)
+        dots = [(at, "") for at in (*itertools.takewhile(lambda at: at < last_output, beats), last_output)]
+        for at, test in sorted([*dots, *fate.named]):
+            await asyncio.sleep(began + at / oracle.speed - time.monotonic())
+            log(f"\nFAILED {test}\n".encode() if test else b".")
+            if test:
+                self.report_failure(test)
+        if fate.seconds == math.inf:
+            await asyncio.Event().wait()
+        if not fate.passed and not fate.named:
+            log(f"\nFAILED {fate.test or ''}\n".encode())
         return Verdict(fate.passed, fate.test)

@@ -44,7 +44,7 @@ def plan_faults(workload: Workload, shape: Shape) -> Plan:
     draw = random.Random(workload.header.seed)
     away_until: dict[str, float] = {}
     plan: Plan = []
-    for fault in (event for event in workload.events if isinstance(event, Fault)):
+    for fault in workload.outages:
         population = populations[fault.target]
         if not population:
             needs = "--store etcd" if fault.target == "store" else "more than one coordinator"

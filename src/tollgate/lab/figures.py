@@ -137,7 +137,7 @@ def _worker_seconds(build: Build) -> float:
     if not build.started or not build.endings:
         return 0.0
     freed = {event["result"]["shard"]: event["at"] for event in build.results}
-    shards = range(len(build.started["seats"]))
+    shards = build.planned.get("only") or range(build.planned["shards"])
     return float(sum(freed.get(shard, build.endings[0]["at"]) - build.started["at"] for shard in shards))
 
 
@@ -188,7 +188,7 @@ def largest_storm(history: History, events: Sequence[Event], ran: Sequence[Ran])
     running = max((max(logged["start", id], default=at) for id, at in replacements.items()), default=began)
     return Storm(
         builds=len(stopped),
-        workers=sum(build.planned["shards"] for build in stopped.values()),
+        workers=sum(len(build.started["seats"]) for build in stopped.values() if build.started),
         freed_seconds=round(max(began, *freed) - began, 3) if freed else None,
         replacements=len(replacements),
         restarted_seconds=round(running - began, 3),

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, field
 
+from tollgate.core.hangs import FIXED_LIMIT_SECONDS
 from tollgate.errors import TollgateError
 from tollgate.forms import explain, form
 
@@ -59,6 +60,11 @@ class Header(Line, frozen=True, kw_only=True, omit_defaults=False):
     @property
     def run_seconds(self) -> float:
         return self.run_minutes * 60
+
+    @property
+    def timeout_seconds(self) -> float | None:
+        """What an operator would configure: nothing, unless runs are too long for the gate's own limit."""
+        return None if 3 * self.run_seconds <= FIXED_LIMIT_SECONDS else 4 * self.run_seconds
 
 
 class Defect(Line, frozen=True, kw_only=True):
@@ -147,6 +153,11 @@ class Workload(msgspec.Struct, frozen=True):
     @property
     def approvals(self) -> list[Approve]:
         return [event for event in self.events if isinstance(event, Approve)]
+
+    @property
+    def outages(self) -> list[Fault]:
+        """The faults that strike processes. The others only spoil jobs."""
+        return [event for event in self.events if isinstance(event, Fault) and not event.sickness]
 
     @property
     def commits(self) -> dict[str, Approve | OutsidePush]:

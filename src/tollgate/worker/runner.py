@@ -32,6 +32,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     shard: int
     # A job outlives a frozen worker by no more than this.
     lease_seconds: float = 10.0
+    machine: str = ""
 
 
 class Verdict(Struct, frozen=True):

@@ -136,6 +136,7 @@ class Shard:
             job=order.job,
             shard=order.job_shard,
             lease_seconds=self._uplink.lease_seconds,
+            machine=host.machine,
         )
         runner = runner_named(order.job.runner)(assignment, host.cache, host.dir / self._worker, host.sandbox)
         try:

@@ -9,11 +9,12 @@ from typing import NamedTuple
 
 from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.core.model import Outcome
+from tollgate.lab.sickness import plan_spells, sickness_of
 from tollgate.lab.sim.workers import Job, Node, Run
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
 from tollgate.lab.truth import Fate, Truth
-from tollgate.lab.workload import Fault, Sickness
+from tollgate.lab.workload import Fault, Workload
 from tollgate.pool.link import BEATS_PER_LEASE, silence_seconds
 from tollgate.worker.symptoms import Symptoms
 
@@ -32,14 +33,19 @@ class _Course(NamedTuple):
 
 class WorkloadJobs:
     def __init__(
-        self, world: World, truth: Truth, origin: WorkloadOrigin, at: Schedule, checkout_seconds: float
+        self,
+        world: World,
+        workload: Workload,
+        truth: Truth,
+        origin: WorkloadOrigin,
+        at: Schedule,
+        checkout_seconds: float,
     ) -> None:
         self._world, self._workers, self._truth, self._origin = world, world.workers, truth, origin
         self._at, self._checkout_seconds = at, checkout_seconds
         self._lease = world.config.cluster.worker_lease_seconds
         self._chance = random.Random(truth.header.seed)
-        # By machine.
-        self.sickness: dict[str, list[Sickness]] = defaultdict(list)
+        self.spells = plan_spells(workload, {seat.machine for seat in world.workers.seats})
         self._away: set[Node] = set()
         # The shards of a build begin one after the other, and share these.
         self._latest: tuple[Run, list[Fate]] | None = None
@@ -87,7 +93,10 @@ class WorkloadJobs:
 
     def _fates(self, run: Run) -> list[Fate]:
         if self._latest is None or self._latest[0] is not run:
-            sickness = {shard: self.sickness[run.seat(shard).machine] for shard in run.shards}
+            sickness = {
+                shard: sickness_of(self.spells, run.seat(shard).machine, run.started_at)
+                for shard in run.shards
+            }
             firing = self._origin.firing(self._origin.trees[run.tree])
             self._latest = (
                 run,
@@ -116,10 +125,6 @@ class WorkloadJobs:
             if node not in self._away:
                 units[node.seat.machine if fault.target == "machine" else node.seat.worker].append(node)
         for unit in self._chance.sample(sorted(units), fault.victims(len(units))):
-            if fault.sickness:
-                self.sickness[unit].append(fault.sickness)
-                self._at(back_at, partial(self.sickness[unit].remove, fault.sickness))
-                continue
             for node in units[unit]:
                 self._take_away(node, back_at, silent=fault.kind in ("pause", "cut"))
         self.watch_leases()

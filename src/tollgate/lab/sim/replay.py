@@ -55,7 +55,13 @@ class Delays(NamedTuple):
 def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool = False) -> Config:
     return Config(
         repo=Repo(url="simulated", merge_method="squash" if squash else "merge"),
-        jobs=(Job(command="simulated", shards=workload.header.shards),),
+        jobs=(
+            Job(
+                command="simulated",
+                shards=workload.header.shards,
+                timeout_seconds=workload.header.timeout_seconds,
+            ),
+        ),
         queue=queue or Queue(),
     )
 
@@ -77,7 +83,9 @@ class Simulation:
             config, make_policy or POLICIES[config.queue.policy], self.origin, workers, machines
         )
         self.world.on_record = self._note
-        self.jobs = WorkloadJobs(self.world, self.truth, self.origin, self._at, self._delays.checkout)
+        self.jobs = WorkloadJobs(
+            self.world, workload, self.truth, self.origin, self._at, self._delays.checkout
+        )
         # Called with each record as it is stored.
         self.on_record: Callable[[r.Record], None] = lambda record: None
         # The gate's id for each of the workload's names, and the reverse.
@@ -310,7 +318,7 @@ class Simulation:
                 self._take_down("store", fault.victims(REPLICAS), back_at)
             case "git":
                 self._take_down("git", 1, back_at)
-            case "machine" | "worker":
+            case "machine" | "worker" if not fault.sickness:
                 self.jobs.strike(fault, back_at)
 
     def _take_down(self, kind: str, count: int, back_at: float) -> None:
