@@ -62,6 +62,11 @@ class PackFolder:
             if path.name.partition(".")[0] not in kept:
                 path.unlink(missing_ok=True)
 
+    def take(self, other: "PackFolder") -> None:
+        """Moves its packs here. Readers find a pack by its index, so those come last."""
+        for name, (_, path) in sorted(other._files().items(), key=lambda file: file[0].endswith(".idx")):
+            Path(path).replace(self._path / name)
+
     def mirror(self, folders: Sequence["PackFolder"]) -> None:
         """Makes this folder hard links to their packs, which then outlive any joining or deleting there."""
         self._path.mkdir(parents=True, exist_ok=True)

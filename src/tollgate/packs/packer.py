@@ -3,6 +3,7 @@
 import tempfile
 from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from tollgate.git.command import GitFailed, Run
 from tollgate.packs.format import FRAME, VERSION
@@ -12,6 +13,11 @@ from tollgate.packs.transfer import chunks_of
 Objects = dict[bytes, bytes]
 # The repository's deltas are reused. A search for more would take far longer than it saves.
 _WALK = ("--revs", "--window=0")
+
+
+class Added(NamedTuple):
+    trees: Objects
+    files: Objects
 
 
 class Packer:
@@ -26,21 +32,32 @@ class Packer:
         found = await self._git("cat-file", "--batch-check=%(objectname)", stdin=_lines(names))
         return [line for line in found.decode().splitlines() if " " not in line]
 
-    async def added(self, pairs: Sequence[tuple[str, str]]) -> Objects:
+    async def added(self, pairs: Sequence[tuple[str, str]]) -> list[Added]:
         """What each second tree has that the first has not, at the same path."""
-        objects = {tree.encode(): b"" for _, tree in pairs}
-        if pairs:
-            asked = _lines(f"{base} {tree}" for base, tree in pairs)
-            output = await self._git("diff-tree", "--stdin", "-r", "-t", "--no-renames", stdin=asked)
-            lines = output.splitlines()
-            # Git passes over a pair that it can't read, and still succeeds.
-            if sum(not line.startswith(b":") for line in lines) != len(pairs):
-                raise GitFailed("the mirror lacks a tree that was to be published")
-            for line in lines:
-                # `:MODE MODE ID ID STATUS<tab>PATH`. Leave out deletions, and submodules' commits.
-                if line.startswith(b":") and line[8:14] not in (b"000000", b"160000"):
-                    objects[line[56:96]] = line[99:299]
-        return objects
+        asked = _lines(f"{base} {tree}" for base, tree in pairs)
+        output = (
+            await self._git("diff-tree", "--stdin", "-r", "-t", "--no-renames", stdin=asked) if pairs else b""
+        )
+        results: list[Added] = []
+        for line in output.splitlines():
+            # `BASE TREE`, and then `:MODE MODE ID ID STATUS<tab>PATH` for each difference.
+            if not line.startswith(b":"):
+                results.append(Added({line[41:81]: b""}, {}))
+            elif line[8:14] == b"040000":
+                results[-1].trees[line[56:96]] = line[99:299]
+            elif line[8:14] not in (b"000000", b"160000"):
+                # It is neither a deletion nor a submodule's commit.
+                results[-1].files[line[56:96]] = line[99:299]
+        # Git passes over a pair that it can't read, and still succeeds.
+        if len(results) != len(pairs):
+            raise GitFailed("the mirror lacks a tree that was to be published")
+        return results
+
+    async def parcel(self, files: Objects, verify: bool) -> AsyncIterator[bytes]:
+        """A file that has been swept since is one that no tree needs any more."""
+        present = await self.present(oid.decode() for oid in files)
+        async for chunk in self._frame(_lines(present), verify, "--window=0"):
+            yield chunk
 
     def listed(self, objects: Objects, verify: bool = False) -> AsyncIterator[bytes]:
         return self._frame(b"".join(b"%s %s\n" % entry for entry in objects.items()), verify)
@@ -49,7 +66,8 @@ class Packer:
         """A tree, or a commit without its history, less what the tree or commit `have` holds."""
         trees = await self.present(f"{each}^{{tree}}" for each in (have, oid) if each)
         if len(trees) == 2:
-            frame = self.listed(await self.added([(trees[0], trees[1])]) | {oid.encode(): b""}, verify)
+            [added] = await self.added([(trees[0], trees[1])])
+            frame = self.listed(added.trees | added.files | {oid.encode(): b""}, verify)
         else:
             frame = self._frame(_lines([oid] if oid in trees else [f"--shallow {oid}", oid]), verify, *_WALK)
         async for chunk in frame:

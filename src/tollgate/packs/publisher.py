@@ -13,7 +13,8 @@ from tollgate.errors import NotFound
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror import Main, Mirror
 from tollgate.git.remote import Credentials
-from tollgate.packs.packer import Packer
+from tollgate.packs.packer import Objects, Packer
+from tollgate.packs.parcels import Parcel, divide
 from tollgate.packs.ticket import Ticket
 from tollgate.packs.transfer import KEPT_STREAMS, Log, Shelf, SourceRequest, TreeRequest, parse, wants_fresh
 from tollgate.sources.supplier import Supplier
@@ -21,6 +22,10 @@ from tollgate.tokens import Tokens
 
 # A new machine downloads all of the present stream, so a longer one is closed.
 STREAM_BYTES = 32 * 2**20
+# A new stream repeats all that is queued. So each such size in its largest pack lets one be that much longer.
+LARGE_PACK_BYTES = 8 * 2**20
+# A machine keeps a stream's parcels for as long as it uses the stream.
+MOST_NEW_PARCELS = 8
 
 
 class _Stream:
@@ -33,6 +38,15 @@ class _Stream:
         self.sent: set[bytes] = set()
         # The length at which each tree or commit is complete.
         self.complete_at = {root: 0}
+        # For those that need any.
+        self.parcels_of: dict[str, set[Parcel]] = {}
+        self.parcels: dict[str, Parcel] = {}
+        self.new_parcels = self.largest_pack = 0
+
+    @property
+    def is_full(self) -> bool:
+        longest = STREAM_BYTES * (1 + self.largest_pack // LARGE_PACK_BYTES)
+        return self.log.length > longest or self.new_parcels > MOST_NEW_PARCELS
 
 
 class Publisher:
@@ -77,7 +91,10 @@ class Publisher:
             await self.publish(main, [(main.tree, tree)], base)
         length = max(stream.complete_at[tree], stream.complete_at[base])
         branch, at = self._mirror.repo.branch, planned_at or time.time()
-        return Ticket(tree, stream.root, stream.name, length, base, branch, at, self._checkout)
+        parcels = sorted({each.name for oid in (tree, base) for each in stream.parcels_of.get(oid, ())})
+        return Ticket(
+            tree, stream.root, stream.name, length, base, branch, at, self._checkout, tuple(parcels)
+        )
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/internal/packs/{tail:.*}` to cells."""
@@ -112,9 +129,10 @@ class Publisher:
             for tree, parent in (dict.fromkeys(commits.values(), main.tree) | trees).items():
                 if tree not in complete and tree not in others:
                     others[tree] = parent if parent in complete or parent in others else main.tree
-            objects = await self._packer.added([(other, tree) for tree, other in others.items()])
-            objects |= {commit.encode(): b"" for commit in commits}
-            objects = {oid: path for oid, path in objects.items() if oid not in stream.sent}
+            objects, before = await self._divide(stream, others), stream.log.length
+            for commit, tree in commits.items():
+                objects[commit.encode()] = b""
+                stream.parcels_of[commit] = stream.parcels_of.get(tree, set())
             if objects:
                 await stream.log.append(self._packer.listed(objects))
         except OSError as error:
@@ -122,20 +140,48 @@ class Publisher:
         stream.sent.update(objects)
         complete |= dict.fromkeys([*others, *commits], stream.log.length)
         stream.last_main = main.tree
+        stream.largest_pack = max(stream.largest_pack, stream.log.length - before)
+
+    async def _divide(self, stream: _Stream, others: dict[str, str]) -> Objects:
+        """Returns what the stream lacks of these trees, and notes the parcels that have the rest."""
+        objects: Objects = {}
+        known = self._parcels()
+        all_added = await self._packer.added([(other, tree) for tree, other in others.items()])
+        for (tree, other), added in zip(others.items(), all_added, strict=True):
+            unsent = {
+                oid: path
+                for oid, path in added.files.items()
+                if oid not in stream.sent and oid not in objects
+            }
+            files, parcels = divide(unsent, known.values(), self._mirror.objects.size_of)
+            objects |= files | {oid: path for oid, path in added.trees.items() if oid not in stream.sent}
+            for parcel in parcels:
+                stream.new_parcels += parcel.name not in known
+                known[parcel.name] = stream.parcels[parcel.name] = parcel
+            if parcels := parcels.union(stream.parcels_of.get(other, ())):
+                stream.parcels_of[tree] = parcels
+        return objects
+
+    def _parcels(self) -> dict[str, Parcel]:
+        return {name: parcel for stream in self._streams for name, parcel in stream.parcels.items()}
 
     def _open_stream(self, main: Main) -> _Stream:
         for last in self._streams[-1:]:
-            if last.log.length <= STREAM_BYTES and last.generation == self._mirror.generation:
+            if not last.is_full and last.generation == self._mirror.generation:
                 return last
         fresh = _Stream(Log(self._folder), self._epoch, main.tree, self._mirror.generation)
         self._streams = [*self._streams, fresh][-KEPT_STREAMS:]
         return fresh
 
     async def _pack_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
-        if not (self._mirror.has(wanted.tree, "tree") or self._mirror.has(wanted.tree)):
+        if parcel := self._parcels().get(wanted.tree):
+            frame = self._packer.parcel(parcel.files, verify=fresh)
+        elif self._mirror.has(wanted.tree, "tree") or self._mirror.has(wanted.tree):
+            frame = self._packer.snapshot(wanted.tree, wanted.have, verify=fresh)
+        else:
             raise NotFound(f"this leader has no tree {wanted.tree}")
         try:
-            return await Log.of(self._folder, self._packer.snapshot(wanted.tree, wanted.have, verify=fresh))
+            return await Log.of(self._folder, frame)
         except GitFailed:
             if fresh:
                 # The mirror was damaged, and what it has published may be too.

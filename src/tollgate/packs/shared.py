@@ -43,6 +43,8 @@ class Holdings(Struct):
     streams: dict[str, int] = field(default_factory=dict)
     # Trees and commits that came by themselves, and the stream whose packs they are kept with.
     singles: dict[str, str] = field(default_factory=dict)
+    # The streams that each parcel is kept for.
+    parcels: dict[str, set[str]] = field(default_factory=dict)
     # In the form of git's `packed-refs`, and the latest time for which they were asked.
     tags: bytes = b""
     tags_at: float = 0.0

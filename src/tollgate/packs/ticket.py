@@ -24,6 +24,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     branch: str = "main"
     planned_at: float = 0.0
     checkout: Checkout = Checkout()
+    # These are needed too. Each holds large files that the stream leaves out.
+    parcels: tuple[str, ...] = ()
 
 
 class Supply(NamedTuple):
