@@ -151,23 +151,34 @@ class Load:
         return await timed(self.approve())
 
 
-async def measure(folder, url, commits, options):
-    config = Config(
-        repo=Repo(url=url),
-        jobs=(Job(command="true"),),
-        queue=Queue(policy="classic", window_start=STORM, window_ceiling=STORM),
-        cluster=Cluster(sqlite_file=str(folder / "store.sqlite")),
-    )
+@contextlib.asynccontextmanager
+async def leading(folder, url, queue, **stand_ins):
+    """Yields a running leader and its mirror. `stand_ins` replace parts of the leader, by name."""
+    cluster = Cluster(sqlite_file=str(folder / "store.sqlite"))
+    config = Config(repo=Repo(url=url), jobs=(Job(command="true"),), queue=queue, cluster=cluster)
     store, mirror = await open_store(config), Mirror(folder / "mirror", config.repo)
     await mirror.open()
     await mirror.refresh()
     term, merger = await store.campaign("leader", "http://unused", 0), Merger(mirror)
     premises = Premises(config, folder, None, None, store, mirror, merger, Metrics())
-    stand_ins = {"Pool": HeldPool, "Publisher": lambda *_: mock.AsyncMock()}
     with mock.patch.multiple("tollgate.coordinator.leader", **stand_ins):
         leader = Leader(premises, term, await load_state(store))
-    leading, load = asyncio.create_task(leader.run()), Load(leader, commits)
+    running = asyncio.create_task(leader.run())
     try:
+        yield leader, mirror
+    finally:
+        running.cancel()
+        await asyncio.wait([running])
+        await asyncio.gather(merger.close(), mirror.close(), store.close())
+
+
+async def measure(folder, url, commits, options):
+    queue = Queue(policy="classic", window_start=STORM, window_ceiling=STORM)
+    async with leading(folder, url, queue, Pool=HeldPool, Publisher=lambda *_: mock.AsyncMock()) as (
+        leader,
+        mirror,
+    ):
+        load = Load(leader, commits)
         figures = {"fill": await timed(load.approve_many(options.queued))}
         await mirror.tidy()
         figures |= await load.steady(options.rate, options.seconds)
@@ -175,10 +186,6 @@ async def measure(folder, url, commits, options):
         figures["ack_alone"] = Spread.of([await timed(load.approve()) for _ in range(20)])
         figures["ack_after_outside_push"] = await load.outside_push(Git(folder / "origin.git"))
         return figures
-    finally:
-        leading.cancel()
-        await asyncio.wait([leading])
-        await asyncio.gather(merger.close(), mirror.close(), store.close())
 
 
 def lead(*arguments):
