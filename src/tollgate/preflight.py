@@ -13,10 +13,13 @@ from msgspec import Struct
 
 from tollgate.config import Config
 from tollgate.errors import TollgateError
+from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.assumptions import Trial
+from tollgate.forge.registry import git_credentials, open_forge, settings_of
 from tollgate.git.command import redact
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin
-from tollgate.net import client_context, listen_host, server_context
+from tollgate.net import client_context, client_session, listen_host, server_context
 from tollgate.store.guard.process import check_members, find_etcd
 from tollgate.tokens import Right, Tokens
 from tollgate.worker.runner import runner_named
@@ -94,7 +97,7 @@ async def check_origin(config: Config) -> str:
     if (Path(repo.url) / ".git").exists():
         raise TollgateError(f"{repo.url} has a work tree: the origin must be bare (git clone --bare)")
     with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
-        mirror = Mirror(Path(scratch), repo)
+        mirror = Mirror(Path(scratch), repo, git_credentials(config))
         await mirror.open()
         try:
             # A wrong URL or branch is named best by a read, and nothing is pushed there.
@@ -110,6 +113,14 @@ async def check_origin(config: Config) -> str:
     return f"{redact(repo.url)} takes atomic pushes and custom refs{to_branch}"
 
 
+async def check_forge(config: Config) -> str:
+    async with client_session() as session:
+        standing = await open_forge(config, Tokens(config.security.tokens_dir), session).check()
+    if standing.problems:
+        raise TollgateError(" ".join(standing.problems))
+    return f"connected to {settings_of(config).repo} as {standing.account}"
+
+
 async def check_all(config: Config) -> list[Finding]:
     checks: dict[str, Callable[[Config], Awaitable[str]]] = {
         "jobs": check_jobs,
@@ -119,10 +130,19 @@ async def check_all(config: Config) -> list[Finding]:
         "tls": check_certificates,
         "origin": check_origin,
     }
-    findings = []
-    for name, check in checks.items():
-        try:
-            findings.append(Finding(name, True, await check(config)))
-        except (TollgateError, OSError) as error:
-            findings.append(Finding(name, False, str(error)))
+    if config.forge:
+        checks["forge"] = check_forge
+    findings = [await _finding(name, check(config)) for name, check in checks.items()]
+    if config.github:
+        async with client_session() as session:
+            trial = Trial(config, config.github, GitHubApi(config.github, config.security, session))
+            async with trial.steps() as steps:
+                findings += [await _finding(f"GitHub: {name}", step()) for name, step in steps.items()]
     return findings
+
+
+async def _finding(name: str, check: Awaitable[str]) -> Finding:
+    try:
+        return Finding(name, True, await check)
+    except (TollgateError, OSError) as error:
+        return Finding(name, False, str(error))

@@ -1,9 +1,16 @@
+"""`team` and `new_team` play a story on real Gitea, and again on the stand-in for GitHub."""
+
+import contextlib
 import shutil
 
 import pytest
 
 from tests.forge.gitea_server import running_gitea
-from tests.forge.team import Team
+from tests.forge.gitea_team import GiteaTeam
+from tests.forge.github import schemas
+from tests.forge.github.team import GitHubTeam
+
+FORGES = ("gitea", "github")
 
 
 @pytest.fixture(scope="session")
@@ -13,23 +20,39 @@ def gitea():
         yield server
 
 
-@pytest.fixture
-def new_team(gitea, tmp_path):
+def team_on(forge, request, folder):
     """Its gate is not started."""
-    team = Team(gitea, tmp_path)
-    yield team
-    team.gate.down()
+    if forge == "gitea":
+        return contextlib.closing(GiteaTeam(request.getfixturevalue("gitea"), folder))
+    if not (schemas.FOLDER / "complete").exists():
+        pytest.skip("GitHub's schemas are not unpacked: run scripts/test")
+    return contextlib.closing(GitHubTeam(folder))
 
 
-@pytest.fixture(scope="module")
-def connected(gitea, tmp_path_factory):
-    team = Team(gitea, tmp_path_factory.mktemp("team"))
-    try:
+@pytest.fixture(params=FORGES)
+def new_team(request, tmp_path):
+    with team_on(request.param, request, tmp_path) as team:
+        yield team
+
+
+@pytest.fixture
+def gitea_team(request, tmp_path):
+    with team_on("gitea", request, tmp_path) as team:
+        yield team
+
+
+@pytest.fixture
+def github_team(request, tmp_path):
+    with team_on("github", request, tmp_path) as team:
+        yield team
+
+
+@pytest.fixture(scope="module", params=FORGES)
+def connected(request, tmp_path_factory):
+    with team_on(request.param, request, tmp_path_factory.mktemp("team")) as team:
         team.start()
         team.connect()
         yield team
-    finally:
-        team.gate.down()
 
 
 @pytest.fixture

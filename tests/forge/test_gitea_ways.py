@@ -1,9 +1,11 @@
-"""Where a real Gitea does what its API's description would not lead one to expect."""
+"""Setting up on a real Gitea, the rules that only it has, and where it does what one would not expect."""
+
+import time
 
 import pytest
 
 from tests.cluster.harness import until
-from tests.forge.team import Team
+from tests.forge.gitea_team import GiteaTeam
 from tollgate.config import Gitea, Security
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
@@ -12,9 +14,132 @@ from tollgate.net import client_session
 from tollgate.tokens import Tokens
 
 
+def test_a_deleted_pull_request_is_withdrawn(gitea_team):
+    team = gitea_team
+    team.start()
+    team.connect()
+    team.gate.hold()
+    pull = team.open("deleted")
+    pull.review()
+    change = pull.queued()
+    team.call(team.owner, "DELETE", f"/issues/{pull.number}")
+    assert team.api.verdict(change["id"])["state"] == "withdrawn"
+
+
+def test_an_approved_pull_request_waits_for_its_dependency(gitea_team):
+    team = gitea_team
+    team.start()
+    team.connect()
+    team.gate.hold()
+    needed, pull = team.open("needed"), team.open("dependent")
+    owner, repo = team.repo.split("/")
+    link = {"owner": owner, "repo": repo, "index": needed.number}
+    team.call(team.author, "POST", f"/issues/{pull.number}/dependencies", link)
+    pull.review()
+    pull.shows(f"Not queued: it depends on #{needed.number}")
+    needed.edit(state="closed")
+    assert pull.queued()["commit"] == pull.commit
+
+
+def test_setting_up_names_what_is_missing_and_leaves_older_approvals_alone(gitea_team):
+    team = gitea_team
+    old = team.open("old")
+    old.review()
+    team.start()
+    until(lambda: "no webhook for the gate: run `tollgate gitea connect`" in team.notices())
+
+    team.call(team.owner, "PUT", "/collaborators/gate", {"permission": "write"})
+    assert f"make gate an administrator of {team.repo}" in team.connect(status=1)
+    assert not (team.gate.folder / "tokens" / "gitea-webhook").exists()
+    team.call(team.owner, "PUT", "/collaborators/gate", {"permission": "admin"})
+    team.protect(enable_merge_whitelist=True, merge_whitelist_usernames=["rob"])
+    assert "add gate to those who may merge into main" in team.connect(status=1)
+    until(lambda: "add gate to those who may merge into main" in team.notices())
+    team.protect(enable_merge_whitelist=True, merge_whitelist_usernames=["rob", "gate"])
+    until(lambda: not team.notices())
+
+    team.gate.hold()
+    new = team.open("new")
+    new.say("/merge", team.author)
+    new.shows("Not queued: ann may not merge into main")
+    new.review()
+    new.queued()
+    # Gitea's times are whole seconds. Connecting again must not disown what is queued.
+    time.sleep(1.1)
+    team.connect()
+    assert len(team.call(team.owner, "GET", "/hooks")) == 1
+    team.gate.release()
+    new.merged()
+    assert old.changes() == [] and old.status()["description"] == ""
+    old.say("/merge")
+    old.merged()
+
+
+def test_the_branch_rules_hold_though_the_gate_pushes_past_them(gitea, tmp_path):
+    gitea.owner.call("POST", "/orgs", {"username": "tolls"})
+    details = {
+        "name": "mergers",
+        "permission": "write",
+        "units_map": {"repo.code": "write", "repo.pulls": "write"},
+    }
+    mergers = gitea.owner.call("POST", "/orgs/tolls/teams", details)["id"]
+    team = GiteaTeam(gitea, tmp_path, "tolls")
+    for name in ("rob", "gate"):
+        gitea.owner.call("PUT", f"/teams/{mergers}/members/{name}")
+    team.call(team.owner, "PUT", "/teams/mergers")
+    team.protect(required_approvals=2, enable_status_check=True, status_check_contexts=["tollgate", "ci/*"])
+    team.protect(enable_merge_whitelist=True, merge_whitelist_teams=["mergers"])
+    try:
+        team.start()
+        team.connect()
+        team.gate.hold()
+        pull = team.open("ruled")
+        pull.say("/merge", team.author)
+        pull.shows("Not queued: ann may not merge into main")
+        pull.review()
+        pull.shows("Not queued: it has 1 of 2 required approvals")
+        second = pull.review(team.owner)
+        pull.shows("Not queued: the required check ci/* has not passed")
+        for number in range(7):
+            check = {"context": f"ci/{number}", "state": "success" if number else "failure"}
+            team.call(team.owner, "POST", f"/statuses/{pull.commit}", check)
+        assert pull.changes() == []
+        team.call(team.owner, "POST", f"/statuses/{pull.commit}", {"context": "ci/0", "state": "success"})
+        pull.queued()
+        pull.dismiss(second)
+        assert "1 of 2 required approvals" in pull.is_told("**Withdrawn.**")
+    finally:
+        team.gate.down()
+
+
+def test_nothing_is_withdrawn_while_gitea_is_down_or_hides_the_repository(gitea_team):
+    team = gitea_team
+    team.start()
+    team.connect()
+    team.gate.hold()
+    pull = team.open("patient")
+    pull.review()
+    pull.shows("position 1")
+
+    team.server.stop()
+    try:
+        until(lambda: "does not answer" in team.notices())
+    finally:
+        team.server.start()
+    team.call(team.owner, "DELETE", "/collaborators/gate")
+    pull.say("A webhook about a pull request that the gate can't see")
+    until(lambda: f"GET /api/v1/repos/{team.repo} with 404" in team.notices())
+    team.call(team.owner, "PUT", "/collaborators/gate", {"permission": "admin"})
+    team.protect(enable_push=True, enable_push_whitelist=True, push_whitelist_usernames=["gate"])
+    team.gate.release()
+    pull.merged()
+    assert len(pull.changes()) == 1
+    until(lambda: not team.notices())
+
+
 def test_those_who_may_write_through_a_team_may_merge(gitea, tmp_path):
     gitea.owner.call("POST", "/orgs", {"username": "roads"})
-    team, people, ids = Team(gitea, tmp_path, "roads"), {}, {}
+    team, people, ids = GiteaTeam(gitea, tmp_path, "roads"), {}, {}
     for name, code in (("coders", "write"), ("writers", "read")):
         details = {
             "name": name,
@@ -44,8 +169,8 @@ def test_those_who_may_write_through_a_team_may_merge(gitea, tmp_path):
         team.gate.down()
 
 
-def test_a_change_to_a_protected_file_is_not_queued(new_team):
-    team = new_team
+def test_a_change_to_a_protected_file_is_not_queued(gitea_team):
+    team = gitea_team
     team.protect(protected_file_patterns="LICENSE; keys/*.pem")
     team.start()
     team.connect()
@@ -60,8 +185,8 @@ def test_a_change_to_a_protected_file_is_not_queued(new_team):
     assert "stop requiring signed commits" in team.connect(status=1)
 
 
-def test_connect_refuses_a_token_that_lacks_a_scope(new_team):
-    team = new_team
+def test_connect_refuses_a_token_that_lacks_a_scope(gitea_team):
+    team = gitea_team
     team.start()
     for missing, scopes in {
         "issue": ("read:issue", "read:organization"),
@@ -72,8 +197,8 @@ def test_connect_refuses_a_token_that_lacks_a_scope(new_team):
         assert f"with `{missing}` set to Read" in team.connect(status=1)
 
 
-def test_a_repository_without_an_issue_tracker_is_gated(new_team):
-    team = new_team
+def test_a_repository_without_an_issue_tracker_is_gated(gitea_team):
+    team = gitea_team
     team.call(team.owner, "PATCH", "", {"has_issues": False})
     team.start()
     team.connect()
@@ -84,16 +209,18 @@ def test_a_repository_without_an_issue_tracker_is_gated(new_team):
 
 
 @pytest.fixture
-async def api(new_team, tmp_path):
-    (tmp_path / "gitea").write_text(new_team.bot.new_token(new_team.repo, "read:repository", "read:issue"))
+async def api(gitea_team, tmp_path):
+    (tmp_path / "gitea").write_text(
+        gitea_team.bot.new_token(gitea_team.repo, "read:repository", "read:issue")
+    )
     async with client_session() as session:
         yield GiteaApi(
-            Gitea(url=new_team.server.url, repo=new_team.repo), Security(), Tokens(tmp_path), session
+            Gitea(url=gitea_team.server.url, repo=gitea_team.repo), Security(), Tokens(tmp_path), session
         )
 
 
-async def test_a_timeline_read_in_pages_goes_on_past_empty_ones(new_team, api):
-    pull = new_team.open("long", {"long": "line\n" * 20})
+async def test_a_timeline_read_in_pages_goes_on_past_empty_ones(gitea_team, api):
+    pull = gitea_team.open("long", {"long": "line\n" * 20})
     remarks = [{"path": "long", "body": "Hm.", "new_position": line} for line in range(1, 16)]
     pull.review(event="COMMENT", comments=remarks)
     pull.say("/cancel")
@@ -104,7 +231,7 @@ async def test_a_timeline_read_in_pages_goes_on_past_empty_ones(new_team, api):
     assert paged == await api.all(path, kind) and paged[-1].body == "/cancel"
 
 
-async def test_a_renamed_repository_is_named(new_team, api):
-    new_team.call(new_team.owner, "PATCH", "", {"name": "renamed"})
+async def test_a_renamed_repository_is_named(gitea_team, api):
+    gitea_team.call(gitea_team.owner, "PATCH", "", {"name": "renamed"})
     with pytest.raises(ForgeError, match=r"it is at \S*owner/renamed now"):
         await api.send("GET", api.repo)

@@ -1,6 +1,4 @@
-"""What people do on a pull request, and what they then see there. Gitea and the gate are real."""
-
-import time
+"""What people do on a pull request, and what they then see there. The gate is real."""
 
 import pytest
 
@@ -14,22 +12,22 @@ def test_an_approving_review_shows_progress_and_ends_as_merged(team):
     second.review()
     second.shows("position 2")
     change = second.queued()
-    assert (change["commit"], change["author"]) == (second.commit, "ann")
+    assert (change["commit"], change["author"], change["approved_by"]) == (second.commit, "ann", "rob")
     assert change["title"] == f"Tidy <b>up</b> (#{second.number})"
     assert status["status"] == "pending"
     assert status["target_url"] == f"{team.api.urls[0]}/#/changes/{first.queued()['id']}"
 
     team.gate.release()
-    assert first.merged()["merge_commit_sha"] == first.changes()[0]["merged_as"]
+    assert first.merged()["merged_as"] in first.is_told("**Merged.**")
     second.merged()
-    assert first.status()["status"] == "success"
-    assert len(first.comments()) == 1
+    assert len(first.texts()) == 1
     assert {"first", "second"} <= team.main().keys()
 
     team.gate.hold()
     third = team.open("third")
     third.say("/merge")
-    third.shows("verdict expected at")
+    # The runs before it were short, and it is held.
+    third.shows("Building: position 1, taking longer than usual")
 
 
 def test_a_failure_quotes_the_log_as_text(team):
@@ -41,7 +39,7 @@ def test_a_failure_quotes_the_log_as_text(team):
     assert f"````text\ntesting\n{log}````" in comment
     assert f"/#/builds/{broken.changes()[0]['build']}?shard=0" in comment
     assert broken.shows("Failed")["status"] == "failure"
-    assert broken.read()["state"] == "open"
+    assert broken.state() == "open"
 
 
 def test_a_failed_commit_is_queued_again_only_by_a_new_approval(team):
@@ -63,7 +61,7 @@ UNDOINGS = {
     "dismissed": (lambda pull, review: pull.dismiss(review), "rob's review was dismissed"),
     "rejected": (lambda pull, _: pull.review(event="REQUEST_CHANGES"), "rob"),
     "cancelled": (lambda pull, _: pull.say("/cancel"), "rob cancelled it"),
-    "drafted": (lambda pull, _: pull.edit(title="WIP: wait"), "work in progress"),
+    "drafted": (lambda pull, _: pull.edit(draft=True), "work in progress"),
 }
 
 
@@ -79,19 +77,12 @@ def test_an_approval_is_withdrawn_when_its_pull_request_is(team, name):
     assert [(each["commit"], each["state"]) for each in pull.changes()] == [(pull.commit, "withdrawn")]
 
 
-def test_a_deleted_pull_request_is_withdrawn(team):
-    pull = team.open("deleted")
-    pull.review()
-    change = pull.queued()
-    team.call(team.owner, "DELETE", f"/issues/{pull.number}")
-    assert team.api.verdict(change["id"])["state"] == "withdrawn"
-
-
 def test_reopening_does_not_bring_an_approval_back(team):
-    pull = team.open("reopened", title="WIP: soon")
+    pull = team.open("reopened")
+    pull.edit(draft=True)
     pull.review()
     pull.edit(state="closed")
-    pull.edit(state="open", title="Ready")
+    pull.edit(state="open", draft=False)
     pull.shows("Not queued: the pull request was closed")
     assert pull.changes() == []
 
@@ -122,9 +113,7 @@ def test_a_reader_can_neither_queue_nor_cancel(team):
 def test_a_comment_edited_into_a_command_queues_nothing(team):
     pull = team.open("edited")
     comment = pull.say("Not yet.")
-    # Gitea's times are whole seconds.
-    time.sleep(1.1)
-    team.call(team.author, "PATCH", f"/issues/comments/{comment}", {"body": "/merge"})
+    pull.reword(comment, "/merge")
     pull.shows("Not queued: rob's /merge was edited")
     assert pull.changes() == []
 
@@ -138,17 +127,6 @@ def test_an_approval_is_found_behind_many_reviews_and_comments(team):
     assert pull.queued()["commit"] == pull.commit
 
 
-def test_an_approved_pull_request_waits_for_its_dependency(team):
-    needed, pull = team.open("needed"), team.open("dependent")
-    owner, repo = team.repo.split("/")
-    link = {"owner": owner, "repo": repo, "index": needed.number}
-    team.call(team.author, "POST", f"/issues/{pull.number}/dependencies", link)
-    pull.review()
-    pull.shows(f"Not queued: it depends on #{needed.number}")
-    needed.edit(state="closed")
-    assert pull.queued()["commit"] == pull.commit
-
-
 def test_a_stack_approved_from_the_top_waits_for_its_bottom(team):
     bottom = team.open("bottom")
     top = team.open("top", on=bottom.commit)
@@ -159,15 +137,91 @@ def test_a_stack_approved_from_the_top_waits_for_its_bottom(team):
 
 
 def test_a_pull_request_from_a_fork_lands(team):
-    fork = team.reader.call("POST", f"/repos/{team.repo}/forks", {})["full_name"]
-    commit = team.project.branch("forked", push=False)
-    team.project.git("push", team.reader.git_url(fork), "forked")
-    details = {"head": "eve:forked", "base": "main", "title": "From outside"}
-    number = team.call(team.reader, "POST", "/pulls", details)["number"]
-    team.call(team.reviewer, "POST", f"/issues/{number}/comments", {"body": "/merge"})
+    pull = team.open_from_fork("forked")
+    pull.review()
     team.gate.release()
-    until(lambda: team.call(team.owner, "GET", f"/pulls/{number}")["merged"])
-    assert team.project.git("show", f"{commit}:forked") == team.main()["forked"]
+    pull.merged()
+    assert team.project.git("show", f"{pull.commit}:forked") == team.main()["forked"]
+
+
+def test_every_merge_command_gets_an_answer(team):
+    pull = team.open("answered")
+    pull.say("/merge", team.reader)
+    pull.is_told("eve may not merge into main")
+    pull.say("/merge when you can")
+    pull.is_told("on a line of its own")
+    pull.say("/merge")
+    pull.shows("position 1")
+    if team.forge == "gitea":
+        pull.is_told(f"**Queued** as [change {pull.queued()['id']}]")
+    pull.edit(base="release")
+    pull.say("/merge")
+    pull.is_told("this gate lands only on main")
+    pull.edit(state="closed")
+    pull.say("/merge")
+    pull.is_told("the pull request is closed")
+    answers = [each for each in pull.comments() if "<!-- tollgate: answer" in each]
+    assert len(answers) == (5 if team.forge == "gitea" else 4)
+
+
+def test_a_failure_names_and_links_the_other_change(team):
+    winner, loser = team.open("winner", {"shared": "1\n"}), team.open("loser", {"shared": "2\n"})
+    child = team.open("child", on=loser.commit)
+    for pull in (winner, loser, child):
+        pull.review()
+        pull.queued()
+    team.gate.release()
+    for pull, other, relation in ((loser, winner, "conflicts with"), (child, loser, "depends on")):
+        id = other.changes()[0]["id"]
+        pull.is_told(f"{relation} [change {id}]({team.api.urls[0]}/#/changes/{id}) (#{other.number})")
+        pull.shows(f"{relation} change {id}")
+
+
+def test_a_burst_of_merges_closes_the_issues_that_they_fix_once(team):
+    issues, mentioned = [team.new_issue() for _ in range(6)], team.new_issue()
+    pulls = [team.open(f"fix-{each}", body=f"Fixes #{each}\n\nSee also #{mentioned}.") for each in issues]
+    for pull in pulls:
+        pull.review()
+    for pull in pulls:
+        pull.queued()
+    team.gate.release()
+    for pull, issue in zip(pulls, issues, strict=True):
+        pull.merged()
+        assert not team.is_open(issue)
+    assert team.is_open(mentioned)
+    team.reopen(issues[0])
+    pulls[0].say("/merge")
+    pulls[0].is_told("the pull request is merged")
+    pulls[0].say("/merge")
+    until(lambda: sum("the pull request is merged" in each for each in pulls[0].comments()) == 2)
+    assert team.is_open(issues[0])
+
+
+def test_with_queue_on_command_only_a_command_or_the_label_queues(new_team):
+    team = new_team
+    team.require(approvals=1)
+    team.start(settings='queue_on = "command"\nlabel = "ship it"')
+    team.connect()
+    team.gate.hold()
+    nits, early = team.open("nits"), team.open("early")
+    nits.review()
+    nits.label("bug")
+    nits.shows("Not queued: when it is ready, add its label or comment /merge")
+    nits.label("ship it")
+    nits.queued()
+    nits.label("ship it", on=False)
+    assert "rob removed the label" in nits.is_told("**Withdrawn.**")
+    nits.label("ship it")
+    nits.queued()
+    head = nits.push({"more": "1"}, on=nits.commit)
+    nits.review()
+    nits.shows("Not queued: rob's approval is not of", head)
+    early.say("/merge", team.author)
+    early.shows("Not queued: it has 0 of 1 required approvals")
+    early.review()
+    team.gate.release()
+    early.merged()
+    assert team.main().keys() == {"README", "early"}
 
 
 def test_a_suspect_is_warned_before_its_verdict(new_team):
@@ -181,10 +235,10 @@ def test_a_suspect_is_warned_before_its_verdict(new_team):
     slow.queued()
     broken.review()
     assert broken.shows("Likely to fail: position 2")["status"] == "pending"
-    assert "Not all required status checks" in broken.press_merge()
-    broken.is_told("**Likely to fail.**")
+    assert team.forge != "gitea" or "Not all required status checks" in broken.press_merge()
+    broken.is_told("```text")
     team.gate.release()
     assert "The failing test:\n\n```text\ntest_tolls\n```" in broken.is_told("**Failed.**")
     broken.shows("Failed: test_tolls")
     slow.merged()
-    assert len(broken.comments()) == 2
+    assert len(broken.comments()) == (2 if team.forge == "gitea" else 1)

@@ -1,5 +1,6 @@
 from types import SimpleNamespace
 
+from tollgate.config import ForgeSettings
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.ticker import Ticker
@@ -16,6 +17,7 @@ class Queue:
 
     def view(self, id):
         facts = {"state": "queued", "phase": "waiting", "suspect": False, "expected_at": None}
+        facts |= {"expected_from": None, "overdue": False, "pull": id}
         return SimpleNamespace(
             id=id, key=f"forge/{id}/1", commit=id, position=self.ids.index(id) + 1, **facts
         )
@@ -37,8 +39,9 @@ class Queue:
 
 
 async def test_a_long_queue_costs_few_statuses_and_none_is_far_off():
-    queue, messages = Queue(400), Messages("http://gate")
-    ticker = Ticker(queue, queue, messages, Reconciler(queue, queue, messages, "main"))
+    settings = ForgeSettings(url="http://127.0.0.1", repo="a/b")
+    queue, messages = Queue(400), Messages("http://gate", settings)
+    ticker = Ticker(queue, queue, messages, Reconciler(queue, queue, None, settings, "main"))
     while len(queue.statuses) < 400:
         await ticker.show(await ticker.read_queue())
     while queue.ids:

@@ -73,13 +73,15 @@ async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:
         after = page[-1]["index"]
 
 
-async def read_live(client: Client, origin: str, branch: str, scratch: Path) -> Evidence:
+async def read_live(
+    client: Client, origin: str, branch: str, scratch: Path, credentials: tuple[str, str] | None = None
+) -> Evidence:
     """The gate keeps working meanwhile, so main is read before the record, and the origin copied after it."""
     ref = f"refs/heads/{branch}"
-    access = sign_in(_located(origin))
+    access = sign_in(_located(origin), credentials)
     heads = Git.create(scratch / "empty", access).lines("ls-remote", "--heads", "--", access.url, ref)
     events = [event async for page in read_events(client, 0) for event in page]
-    git = copy_origin(origin, scratch)
+    git = copy_origin(origin, scratch, credentials)
     main = tip(git, branch)
     earlier_main = next((head.split()[0] for head in heads if head.split()[1] == ref), main)
     if earlier_main != main and git.attempt("cat-file", "-e", earlier_main).returncode:
@@ -87,9 +89,9 @@ async def read_live(client: Client, origin: str, branch: str, scratch: Path) -> 
     return Evidence(events, git, main, earlier_main)
 
 
-def copy_origin(origin: str, folder: Path) -> Git:
+def copy_origin(origin: str, folder: Path, credentials: tuple[str, str] | None = None) -> Git:
     """`origin` is a URL, or the path of a repository or a bundle."""
-    copy, access = folder / "origin.git", sign_in(_located(origin))
+    copy, access = folder / "origin.git", sign_in(_located(origin), credentials)
     Git.create(folder / "empty", access).run("clone", "--quiet", "--mirror", "--", access.url, str(copy))
     return Git(copy)
 

@@ -13,6 +13,7 @@ from tollgate.cli.options import FOLDER, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.config import CONFIG_FILE, load_config
 from tollgate.errors import TollgateError
+from tollgate.forge.registry import git_credentials
 
 MOST_SHOWN = 50
 
@@ -78,12 +79,15 @@ def print_findings(findings: Findings) -> None:
 
 
 async def _read_live(gate: Gate, repo: str | None, branch: str | None, scratch: Path) -> Evidence:
+    credentials = None
     if gate.folder:
-        configured = load_config(gate.folder / CONFIG_FILE).repo
-        repo, branch = repo or configured.url, branch or configured.branch
+        config = load_config(gate.folder / CONFIG_FILE)
+        if not repo and (provider := git_credentials(config)):
+            credentials = await provider()
+        repo, branch = repo or config.repo.url, branch or config.repo.branch
     if not repo:
         raise TollgateError(
             "which origin? Give --repo, so that the audit need not take the gate's word for it"
         )
     async with gate.client() as client:
-        return await evidence.read_live(client, repo, branch or "main", scratch)
+        return await evidence.read_live(client, repo, branch or "main", scratch, credentials)

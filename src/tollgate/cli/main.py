@@ -41,7 +41,8 @@ SECTIONS = {
     "Deploy": {
         "init": ("setup", "Write a deployment's configuration and tokens."),
         "check": ("setup", "Check a configuration and its git host."),
-        "gitea": ("gitea", "Connect the gate to a Gitea repository."),
+        "gitea": ("forge", "Connect the gate to a Gitea repository."),
+        "github": ("forge", "Connect the gate to a GitHub repository."),
         "coordinator": ("roles", "Run a coordinator."),
         "store": ("store", "Run, back up or restore the store."),
         "cell": ("roles", "Run a cell."),

@@ -35,6 +35,7 @@ from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
 from tollgate.errors import Unavailable
 from tollgate.forge.bridge import Bridge
+from tollgate.forge.registry import git_credentials
 from tollgate.git.merger import Merger
 from tollgate.git.mirror import Mirror
 from tollgate.git.origin import Origin, PushRefused
@@ -115,7 +116,9 @@ class Leader:
         )
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
-        self.publisher = Publisher(mirror, premises.folder, premises.tokens, term.epoch, config.checkout)
+        self.publisher = Publisher(
+            mirror, premises.folder, premises.tokens, term.epoch, config.checkout, git_credentials(config)
+        )
         self._origin = origin = Origin(mirror)
         self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
         self._takeover = Takeover(store, term, engine, origin, last_epoch)
@@ -142,7 +145,7 @@ class Leader:
             outcome_known=self._lander.outcome_known,
             notices=self._notices,
         )
-        self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.gitea else None
+        self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.forge else None
 
     async def run(self) -> None:
         """Only ends by raising."""

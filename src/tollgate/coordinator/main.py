@@ -10,6 +10,7 @@ from tollgate.coordinator.api import Api
 from tollgate.coordinator.election import Election
 from tollgate.coordinator.leader import Premises
 from tollgate.coordinator.metrics import Metrics
+from tollgate.forge.registry import git_credentials
 from tollgate.git.merger import Merger
 from tollgate.git.mirror import Mirror
 from tollgate.net import client_session, serve
@@ -28,7 +29,7 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         session = await stack.enter_async_context(client_session(config.security.tls_ca))
         store = await open_store(config)
         stack.push_async_callback(store.close)
-        mirror = Mirror(folder / "mirror", config.repo)
+        mirror = Mirror(folder / "mirror", config.repo, git_credentials(config))
         merger = Merger(mirror)
         premises = Premises(config, folder, tokens, session, store, mirror, merger, Metrics())
         election = Election(premises, name)

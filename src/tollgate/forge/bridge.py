@@ -13,14 +13,16 @@ import structlog
 from aiohttp import web
 
 from tollgate.config import Config
-from tollgate.errors import TollgateError
-from tollgate.forge.gitea.forge import GiteaForge
-from tollgate.forge.interface import Desk, Forge, ForgeError
+from tollgate.errors import NotFound, TollgateError, Unavailable
+from tollgate.forge.interface import Deferred, Desk, ForgeError
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
+from tollgate.forge.registry import open_forge, settings_of
+from tollgate.forge.reporter import Reporter
 from tollgate.forge.ticker import Ticker
 from tollgate.net import json_response
 from tollgate.tokens import Tokens
+from tollgate.views import ApprovalRequest
 
 log = structlog.get_logger()
 
@@ -32,20 +34,18 @@ SYNCS_PER_RETRY = 6
 SYNCS_PER_SWEEP = 720
 # The last leader may have gone between one of these endings and the telling of it.
 RECENT_ENDINGS = 200
-# Pull requests that are looked at side by side. Approvals within a few seconds may change places.
-AT_ONCE = 4
 MOST_DUE = 10_000
 MOST_ERRORS_SHOWN = 3
 
 
 class Bridge:
     def __init__(self, config: Config, tokens: Tokens, session: aiohttp.ClientSession, desk: Desk) -> None:
-        if config.gitea is None:
-            raise TollgateError("the configuration has no [gitea] table")
-        self._forge: Forge = GiteaForge(config, config.gitea, tokens, session)
-        self._desk, self._sync_seconds = desk, config.gitea.sync_seconds
-        messages = Messages(config.dashboard_url)
-        self._reconciler = Reconciler(self._forge, desk, messages, config.repo.branch)
+        self._forge, settings = open_forge(config, tokens, session), settings_of(config)
+        self._desk, self._sync_seconds = desk, settings.sync_seconds
+        desk.vet = self._vet
+        messages = Messages(config.dashboard_url, settings)
+        reporter = Reporter(self._forge, desk, messages)
+        self._reconciler = Reconciler(self._forge, desk, reporter, settings, config.repo.branch)
         self._ticker = Ticker(self._forge, desk, messages, self._reconciler)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
@@ -57,7 +57,7 @@ class Bridge:
         self._in_hand: set[int] = set()
         self._work = asyncio.Event()
         self._since: float | None = None
-        self._syncs = 0
+        self._syncs, self._sweep_due = 0, False
         self._problems: list[str] = []
         # The last error of each activity, until it next succeeds.
         self._errors: dict[str, str] = {}
@@ -67,10 +67,24 @@ class Bridge:
         return [*dict.fromkeys(self._errors.values())][:MOST_ERRORS_SHOWN] + self._problems
 
     async def handle(self, request: web.Request) -> web.Response:
-        number = self._forge.notified(request.headers, await request.read())
-        if number is not None and len(self._due) < MOST_DUE:
-            self._add(self._due, [number])
+        if request.match_info["forge"] != self._forge.name:
+            raise NotFound(f"this gate takes webhooks from {self._forge.name} only")
+        numbers = self._forge.notified(request.headers, await request.read())
+        if len(self._due) < MOST_DUE:
+            self._add(self._due, numbers)
         return json_response({}, 202)
+
+    async def _vet(self, request: ApprovalRequest) -> int:
+        """For an approval by a token: the commit's pull request. Raises unless that one may merge."""
+        if self._since is None:
+            raise Unavailable(self._errors.get("sync", "the forge's rules have not been read yet: try again"))
+        if request.key.startswith(f"{self._forge.name}/"):
+            raise TollgateError(
+                f"keys that start with {self._forge.name}/ are the gate's own: choose another"
+            )
+        if request.commit not in self._forge.heads.values():
+            await self._catch_up()
+        return await self._reconciler.vet(request.commit)
 
     async def run(self) -> None:
         while self._since is None:
@@ -81,30 +95,39 @@ class Bridge:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat("sync", self._sync))
             tasks.create_task(self._repeat("status", self._tick))
-            for _ in range(AT_ONCE):
+            for _ in range(self._forge.at_once):
                 tasks.create_task(self._serve())
 
     async def _start(self) -> None:
-        self._problems = await self._forge.check()
+        self._problems = (await self._forge.check()).problems
         queue = await self._ticker.read_queue()
         ended = (await self._desk.changes(None, 0, RECENT_ENDINGS, True)).changes
         numbers, since = await self._forge.updated(None)
-        known = [number for change in (*queue, *ended) if (number := self._reconciler.number_of(change))]
-        self._add(self._backlog, [*known, *numbers])
+        known = {each.id: number for each in (*queue, *ended) if (number := self._reconciler.adopt(each))}
+        for id, number in known.items():
+            self._ticker.follow(id, number)
+        self._add(self._backlog, [*known.values(), *numbers])
         self._since = since
+
+    async def _catch_up(self) -> None:
+        numbers, self._since = await self._forge.updated(self._since)
+        self._add(self._due, numbers)
 
     async def _sync(self) -> float:
         self._syncs += 1
-        numbers, self._since = await self._forge.updated(self._since)
-        self._add(self._due, numbers)
-        self._add(self._backlog, sorted(self._failed))
-        if self._syncs % SYNCS_PER_RETRY == 0 or self._problems:
+        await self._catch_up()
+        self._add(self._backlog, [*sorted(self._failed), *await self._ticker.late_news()])
+        self._sweep_due |= self._syncs % SYNCS_PER_SWEEP == 0
+        if self._syncs % SYNCS_PER_RETRY == 0 or (self._problems and self._forge.has_spare_quota):
             before = self._problems
             with self._noting("settings"):
-                self._problems = await self._forge.check()
-            self._add(self._backlog, sorted(self._unsettled))
-            if self._syncs % SYNCS_PER_SWEEP == 0 or before != self._problems:
-                self._add(self._backlog, (await self._forge.updated(None))[0])
+                self._problems = (await self._forge.check()).problems
+            self._sweep_due |= before != self._problems
+            if self._forge.has_spare_quota:
+                self._add(self._backlog, sorted(self._unsettled))
+                if self._sweep_due:
+                    self._add(self._backlog, (await self._forge.updated(None))[0])
+                    self._sweep_due = False
         return self._sync_seconds
 
     async def _tick(self) -> float:
@@ -161,6 +184,8 @@ class Bridge:
             if str(error) not in self._errors.values():
                 log.warning("the forge failed", during=activity, error=str(error))
             self._errors[activity] = str(error)
+        except Deferred:
+            pass
         except TollgateError as error:
             log.info("the gate can't serve the forge now", during=activity, error=str(error))
         except Exception:

@@ -1,13 +1,16 @@
 """What the bridge needs from a forge, and from the gate."""
 
-from collections.abc import Mapping
-from typing import Literal, Protocol
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from typing import Any, Literal, Protocol
 
 from msgspec import Struct
 
 from tollgate.errors import Unavailable
+from tollgate.tokens import Caller
 from tollgate.views import ApprovalRequest, ChangePage, ChangeView, Status, Story
 
+# The name of the gate's own status or check run.
+CONTEXT = "tollgate"
 WEBHOOKS = "/v1/webhooks"
 
 
@@ -15,14 +18,30 @@ class ForgeError(Unavailable):
     """The forge is down or has refused. Nothing may be concluded from it about a pull request."""
 
 
-class Signal(Struct, frozen=True):
-    """An approving review, or a `/merge` comment. Each puts its pull request in the queue once at most."""
+class Refused(ForgeError):
+    def __init__(self, text: str, code: int) -> None:
+        super().__init__(text)
+        self.code = code
 
-    id: int
-    # Why it does not stand for the present head. Empty if it does.
-    void: str = ""
-    # It was given before the gate was connected, so not with a merge in mind. It queues nothing.
-    early: bool = False
+
+class Deferred(Unavailable):
+    """A report was held back, as when the quota is short. Nothing is wrong, and it is tried again."""
+
+
+class Event(Struct, frozen=True, kw_only=True):
+    """Something that happened to a pull request."""
+
+    id: str
+    kind: Literal["approval", "rejection", "comment", "label", "unlabel", "push", "retarget", "close"]
+    # By the forge's clock.
+    at: float
+    by: str = ""
+    # A comment's body, a label's name, or the new target.
+    text: str = ""
+    # The commit that was reviewed, or that a push made the head.
+    commit: str = ""
+    edited: bool = False
+    dismissed: bool = False
 
 
 class CommitStatus(Struct, frozen=True):
@@ -30,6 +49,10 @@ class CommitStatus(Struct, frozen=True):
     state: str
     text: str
     link: str
+    # Markdown, for a forge that shows more than a line.
+    detail: str = ""
+    # It is among the first to give way when the forge's quota is short.
+    minor: bool = False
 
 
 class Pull(Struct, frozen=True, kw_only=True):
@@ -43,41 +66,95 @@ class Pull(Struct, frozen=True, kw_only=True):
     target: str = ""
     head: str = ""
     # Oldest first.
-    signals: tuple[Signal, ...] = ()
-    # The first of the forge's own rules that forbids the merge. The gate's push would get past them.
+    events: tuple[Event, ...] = ()
+    # Another gate looks after its target, and will answer there.
+    has_other_gate: bool = False
+    # All that the forge said of it, for that forge's own use.
+    reading: Any = None
+
+
+class Ruling(Struct, frozen=True, kw_only=True):
+    """What the forge's own rules say of a pull request. The gate's push would get past them."""
+
+    # Those of the people asked about who may merge it.
+    mergers: frozenset[str] = frozenset()
+    # Whether the branch lets only some of those who may write merge.
+    restricted: bool = False
+    # The first rule that forbids the merge, or that the gate can't judge.
     blocker: str = ""
-    # What the gate has put there already.
-    comments: tuple[str, ...] = ()
-    status: CommitStatus | None = None
+
+
+class Standing(Struct, frozen=True):
+    """The gate's place in the repository."""
+
+    account: str
+    # Older approvals were not given with a gate in mind.
+    connected_at: float
+    # What an admin should put right in the repository's settings.
+    problems: list[str]
 
 
 class Forge(Protocol):
     name: str
+    # How many pull requests may be looked at side by side.
+    at_once: int
+    # It limits what may be created, so only a failure gets a comment. The status says the rest.
+    terse: bool
+    # Of the open pull requests for the gate's branch, as last seen.
+    heads: dict[int, str]
+    # As `check` last found it.
+    standing: Standing
 
-    async def check(self) -> list[str]:
-        """What an admin should put right in the repository's settings. Must succeed once before `pull`."""
+    @property
+    def has_spare_quota(self) -> bool:
+        """Whether pull requests may be read again without a sign that they have changed."""
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> int | None:
-        """The pull request that a webhook is about. Raises unless the webhook is signed."""
+    async def connect(self, gate_url: str, secret: str) -> None:
+        """Sets what the gate can set by itself, the webhook included. Safe to repeat."""
+
+    async def require_access(self) -> None:
+        """Raises unless the gate's credential is enough for `connect`."""
+
+    async def check(self) -> Standing:
+        """Must succeed once before `pull`."""
+
+    def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
+        """The pull requests that a webhook is about. Raises unless the webhook is signed."""
 
     async def updated(self, since: float | None) -> tuple[list[int], float]:
         """Pull requests changed since then, or else all open ones, latest last; and the next `since`."""
 
-    async def pull(self, number: int) -> Pull:
-        """One that was deleted counts as closed."""
+    async def pull(self, number: int, *, glance: bool = False) -> Pull:
+        """One that was deleted counts as closed. After a glance, `updated` still reports it as changed."""
 
-    async def parent(self, pull: Pull) -> int | None:
-        """The nearest open pull request for the gate's branch that this one is built on."""
+    async def ruling(self, pull: Pull, people: set[str]) -> Ruling: ...
+
+    def commits(self, pull: Pull) -> AsyncIterator[str]:
+        """The latest first."""
+
+    async def status(self, pull: Pull) -> CommitStatus | None:
+        """What the gate has put on its head."""
 
     async def set_status(self, commit: str, status: CommitStatus) -> None: ...
 
-    async def comment(self, number: int, text: str) -> None: ...
+    async def comment(self, number: int, text: str, *, minor: bool = False) -> None: ...
 
-    async def mark_merged(self, number: int, commit: str) -> None: ...
+    async def edit_comment(self, comment: Event, text: str) -> None: ...
+
+    async def mark_merged(self, pull: Pull, change: ChangeView) -> None:
+        """Raises Deferred while the forge is given time to notice the merge by itself."""
+
+    async def close_issues(self, pull: Pull) -> None:
+        """Those that it says it fixes, and that are still open."""
 
 
 class Desk(Protocol):
-    async def approve(self, request: ApprovalRequest, /) -> tuple[ChangeView, bool]: ...
+    # Asked about each approval by a token that is not an admin's.
+    vet: Callable[[ApprovalRequest], Awaitable[int]] | None
+
+    async def approve(
+        self, request: ApprovalRequest, by: Caller, pull: int, /
+    ) -> tuple[ChangeView, bool]: ...
 
     async def withdraw(self, change: int, note: str, /) -> object: ...
 

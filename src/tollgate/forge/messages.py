@@ -3,20 +3,20 @@
 import re
 import time
 
-from tollgate.forge.interface import CommitStatus
-from tollgate.reasons import FAILURES
+from tollgate.config import ForgeSettings
+from tollgate.forge.interface import CommitStatus, Event
+from tollgate.reasons import failure_cause, named_changes
 from tollgate.views import ChangeView, Story
 
 MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40
 MOST_BLOCK_CHARACTERS = 6000
-AGAIN = "To queue it again, approve it or comment `/merge`."
 PHASES = {
     "waiting": "Queued",
     "scouting": "Queued",
     "building": "Building",
     "passed": "Passed",
-    "failing": "A build failed",
+    "failing": "Likely to fail",
     "landing": "Landing",
 }
 _TERMINAL_CODES = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]|[\x00-\x08\x0b-\x1f\x7f]")
@@ -27,54 +27,92 @@ def marker(change: ChangeView) -> str:
     return f"<!-- tollgate: {change.key} {change.id} {change.state} -->"
 
 
+def answer_marker(command: Event) -> str:
+    return f"<!-- tollgate: answer {command.id} -->"
+
+
 def stage(change: ChangeView) -> str:
     return "Likely to fail" if change.suspect else PHASES[change.phase or "waiting"]
 
 
 class Messages:
-    def __init__(self, dashboard_url: str) -> None:
+    def __init__(self, dashboard_url: str, settings: ForgeSettings) -> None:
         self._dashboard = dashboard_url.rstrip("/")
+        ways = {"approve it": settings.queue_on == "review", "add its label": settings.label}
+        self._ways = " or ".join([*(way for way, works in ways.items() if works), "comment `/merge`"])
 
-    def not_queued(self, why: str) -> CommitStatus:
-        return CommitStatus("pending", _line(f"Not queued: {why}"), f"{self._dashboard}/")
+    def not_queued(self, why: str, *, minor: bool = True) -> CommitStatus:
+        return CommitStatus("pending", _line(f"Not queued: {why}"), f"{self._dashboard}/", minor=minor)
 
-    def progress(self, change: ChangeView, paused: str | None) -> CommitStatus:
+    def not_asked(self) -> CommitStatus:
+        return self.not_queued(f"when it is ready, {self._ways.replace('`', '')}")
+
+    def progress(self, change: ChangeView, paused: str | None, *, minor: bool) -> CommitStatus:
         text = f"{stage(change)}: position {change.position}"
-        if paused:
-            text += f". Merging is paused: {paused}"
-        elif change.expected_at:
-            text += time.strftime(", verdict expected at %H:%M UTC on %d %b", time.gmtime(change.expected_at))
+        text += f". Merging is paused: {paused}" if paused else _expected(change)
+        detail = _block("\n".join(change.evidence)) if change.suspect else ""
         # Even for a suspect: Gitea takes "warning" for a pass, and would unlock its merge button.
-        return CommitStatus("pending", _line(text), self._link(change))
+        return CommitStatus("pending", _line(text), self._link(change), detail, minor)
 
     def ending(self, story: Story) -> CommitStatus:
         change, link = story.change, self._link(story.change)
+        detail = "\n\n".join(self._account(story))
         if change.state == "merged":
-            return CommitStatus("success", f"Merged as {(change.merged_as or change.commit)[:10]}", link)
+            return CommitStatus(
+                "success", f"Merged as {(change.merged_as or change.commit)[:10]}", link, detail
+            )
         if change.state == "withdrawn":
-            return CommitStatus("pending", _line(f"Withdrawn: {change.note}"), link)
+            return CommitStatus("pending", _line(f"Withdrawn: {change.note}"), link, detail)
         test = next((build.test for build in story.builds if build.id == change.build), None)
-        return CommitStatus("failure", _line(f"Failed: {test or FAILURES[change.reason or 'tests']}"), link)
+        cause = failure_cause(change.reason or "tests", change.because_of)
+        why = _line(f"Failed: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
+        return CommitStatus("failure", why, link, detail)
 
     def comment(self, story: Story, head: str) -> str:
         """For a suspect, or a change that has ended. `head` is the pull request's."""
-        change = story.change
+        change, parts = story.change, self._account(story)
+        if change.state == "merged" and head != change.commit:
+            parts.append("What was pushed after that commit has **not** landed. It needs a new approval.")
+        return "\n\n".join([marker(change), *parts])
+
+    def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:
+        waiting = f"**Waiting.** It will be queued once this is settled:\n\n{_block(obstacle)}"
+        return f"{answer_marker(command)}\n\n" + (
+            f"**Queued** as {self.name(change)}." if change else waiting
+        )
+
+    def refusal(self, command: Event, why: str) -> str:
+        return f"{answer_marker(command)}\n\n**Not queued.**\n\n{_block(why)}"
+
+    def name(self, change: ChangeView) -> str:
+        return f"[change {change.id}]({self._link(change)})"
+
+    def _account(self, story: Story) -> list[str]:
+        change, again = story.change, f"To queue it again, {self._ways}."
         subject = f"[Change {change.id}]({self._link(change)}), commit {change.commit},"
+        evidence = _block("\n".join(story.evidence))
         if change.state == "queued":
             parts = [
                 f"**Likely to fail.** {subject} keeps its place, and its own build will decide.",
-                _block("\n".join(story.evidence)),
+                evidence,
             ]
         elif change.state == "withdrawn":
-            parts = [f"**Withdrawn.** {subject} will not land.", _block(change.note), AGAIN]
+            parts = [f"**Withdrawn.** {subject} will not land.", _block(change.note), again]
         elif change.state == "failed":
-            why = FAILURES[change.reason or "tests"]
-            parts = [f"**Failed.** {subject} did not land: {why}.", *self._failure(story), AGAIN]
+            parts = [f"**Failed.** {subject} did not land: {self._cause(story)}.", *self._failure(story)]
+            parts += [evidence, again]
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
-            if head != change.commit:
-                parts.append("What was pushed after that commit has **not** landed. It needs a new approval.")
-        return "\n\n".join(filter(None, [marker(change), *parts]))
+        return list(filter(None, parts))
+
+    def _cause(self, story: Story) -> str:
+        """Each other change is a link, with its pull request beside it."""
+        links = {
+            named_changes([each.id]): self.name(each) + (f" (#{each.pull})" if each.pull else "")
+            for each in story.causes
+        }
+        cause = failure_cause(story.change.reason or "tests", story.change.because_of)
+        return re.sub(r"change \d+", lambda name: links.get(name[0], name[0]), cause)
 
     def _failure(self, story: Story) -> list[str]:
         build = next((each for each in story.builds if each.id == story.change.build), None)
@@ -93,6 +131,20 @@ class Messages:
 
     def _link(self, change: ChangeView) -> str:
         return f"{self._dashboard}/#/changes/{change.id}"
+
+
+def _expected(change: ChangeView) -> str:
+    if change.overdue:
+        return ", taking longer than usual"
+    if not (middle := change.expected_at):
+        return ""
+    first, last = (
+        time.gmtime(moment)
+        for moment in (change.expected_from or middle, (change.expected_by or middle) + 59)
+    )
+    day = " on %d %b" if first.tm_yday != last.tm_yday else ""
+    since, until = time.strftime(f"%H:%M{day}", first), time.strftime("%H:%M UTC on %d %b", last)
+    return f", verdict expected between {since} and {until}"
 
 
 def _line(text: str) -> str:

@@ -8,25 +8,41 @@ import asyncio
 import re
 import weakref
 
+from tollgate.config import ForgeSettings
 from tollgate.errors import Conflict, TollgateError, Unavailable
-from tollgate.forge.interface import Desk, Forge, Pull
-from tollgate.forge.messages import Messages, marker
+from tollgate.forge.interface import Desk, Forge, Pull, Ruling
+from tollgate.forge.reporter import Outcome, Reporter
+from tollgate.forge.timeline import Signal, Timeline
+from tollgate.tokens import Caller
 from tollgate.views import ApprovalRequest, ChangeView
 
 
 class Reconciler:
-    def __init__(self, forge: Forge, desk: Desk, messages: Messages, branch: str) -> None:
-        self._forge, self._desk, self._messages, self._branch = forge, desk, messages, branch
+    def __init__(
+        self, forge: Forge, desk: Desk, reporter: Reporter, settings: ForgeSettings, branch: str
+    ) -> None:
+        self._forge, self._desk, self._reporter = forge, desk, reporter
+        self._settings, self._branch = settings, branch
         self._turns: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
         # By change id, the pull requests that have yet to be told of an ending.
         self.watched: dict[int, int] = {}
         # Approved pull requests, each with the one beneath it that must be queued first.
         self.held: dict[int, int] = {}
+        # The latest change of each pull request. The key of one that a token approved does not lead to it.
+        self._latest: dict[int, int] = {}
 
     def number_of(self, change: ChangeView) -> int | None:
-        """The pull request that the change was queued for."""
-        match = re.fullmatch(rf"{self._forge.name}/([0-9]{{1,18}})/[0-9]+", change.key)
-        return int(match[1]) if match else None
+        """The pull request that the change was queued for. Format 1 has it only in the key."""
+        match = re.fullmatch(rf"{self._forge.name}/([0-9]{{1,18}})/[^/]+", change.key)
+        return change.pull or (int(match[1]) if match else None)
+
+    def adopt(self, change: ChangeView) -> int | None:
+        """Notes a change that was queued for a pull request, and returns that one's number."""
+        if number := self.number_of(change):
+            self._latest[number] = max(change.id, self._latest.get(number, 0))
+            if change.state == "queued":
+                self.watched.setdefault(change.id, number)
+        return number
 
     def turn(self, number: int) -> asyncio.Lock:
         """Held while a pull request is read and written, so that nothing acts on an older reading."""
@@ -37,42 +53,85 @@ class Reconciler:
         async with self.turn(number):
             pull = await self._forge.pull(number)
             self.held.pop(number, None)
-            spent = {
-                signal.id: await self._desk.by_key(self._key(pull, signal.id)) for signal in pull.signals
-            }
-            ids = {*self._watched_for(number), *(change.id for change in spent.values() if change)}
-            changes = {id: await self._desk.change(id) for id in sorted(ids)}
-            settled = await self._withdraw_outdated(pull, changes)
-            fresh = [each.id for each in pull.signals if not (each.void or each.early or spent[each.id])]
-            obstacle = await self._enqueue(pull, fresh, changes) if self._in_play(pull) else ""
+            timeline, watched = Timeline(pull, self._settings), self._watched_for(number)
+            if not (timeline.speakers or watched or number in self._latest):
+                return True
+            ruling = await self._forge.ruling(pull, timeline.speakers) if self._in_play(pull) else Ruling()
+            signals = timeline.signals(ruling.mergers)
+            spent = {each: await self._desk.by_key(self._key(pull, each)) for each in signals}
+            ids = {*watched, self._latest.get(number), *(change.id for change in spent.values() if change)}
+            changes = {id: await self._desk.change(id) for id in sorted(filter(None, ids))}
+            settled = await self._withdraw_outdated(pull, ruling, changes)
+            since = self._forge.standing.connected_at
+            current = {signal: change for signal, change in spent.items() if signal.event.at >= since}
+            obstacle = await self._enqueue(pull, ruling, current, changes)
+            outcome = Outcome(
+                pull=pull,
+                mergers=ruling.mergers,
+                signals=current,
+                changes=list(changes.values()),
+                watched=watched,
+                obstacle=obstacle,
+                elsewhere=self._elsewhere(pull),
+            )
+            told = await self._reporter.report(outcome)
             for change in changes.values():
-                await self._tell(pull, change)
-            await self._show(pull, list(changes.values()), obstacle)
-            return settled and not obstacle
+                if change.state == "queued":
+                    self.watched.setdefault(change.id, number)
+                else:
+                    self.watched.pop(change.id, None)
+            if told and pull.state != "open":
+                self._latest.pop(number, None)
+            return settled and told and not obstacle
 
-    def _key(self, pull: Pull, signal: int) -> str:
-        return f"{self._forge.name}/{pull.number}/{signal}"
+    async def vet(self, commit: str) -> int:
+        """The pull request whose head this is. Raises unless the forge's rules would let it merge."""
+        why = f"it is not the head of an open pull request for {self._branch}"
+        for number in [number for number, head in self._forge.heads.items() if head == commit]:
+            pull = await self._forge.pull(number, glance=True)
+            if self._in_play(pull) and pull.head == commit:
+                timeline = Timeline(pull, self._settings)
+                ruling = await self._forge.ruling(pull, timeline.speakers)
+                if not (obstacle := _forbids(timeline, ruling) or await self._beneath(pull)):
+                    return number
+                why = f"pull request #{number} may not merge yet, as {obstacle}"
+        raise Conflict(
+            f"{commit[:12]} can't be approved: {why}. Only an admin may approve past the forge's rules"
+        )
+
+    def _key(self, pull: Pull, signal: Signal) -> str:
+        return f"{self._forge.name}/{pull.number}/{signal.event.id}"
 
     def _in_play(self, pull: Pull) -> bool:
-        return pull.state == "open" and pull.target == self._branch
+        return not self._elsewhere(pull)
 
-    def _objection(self, pull: Pull, change: ChangeView) -> str:
+    def _elsewhere(self, pull: Pull) -> str:
+        if pull.state != "open":
+            return f"the pull request is {pull.state}"
+        return "" if pull.target == self._branch else f"this gate lands only on {self._branch}"
+
+    def _objection(self, pull: Pull, ruling: Ruling, change: ChangeView) -> str:
         if pull.state != "open":
             return "the pull request was closed"
         if pull.target != self._branch:
             return f"the target changed to {pull.target}"
         if pull.head != change.commit:
             return f"{pull.head[:10]} was pushed after the approval"
-        if all(signal.void for signal in pull.signals):
-            return pull.signals[-1].void if pull.signals else "the approval was edited or deleted"
-        return pull.blocker
+        timeline = Timeline(pull, self._settings)
+        signals = timeline.signals(ruling.mergers)
+        if any(not signal.void for signal in signals):
+            return ruling.blocker
+        if not change.key.startswith(f"{self._forge.name}/"):
+            return timeline.reset_since(change.approved_at, ruling.mergers) or _forbids(timeline, ruling)
+        own = [signal for signal in signals if self._key(pull, signal) == change.key] or signals
+        return own[-1].void if own else "the approval was edited or deleted"
 
-    async def _withdraw_outdated(self, pull: Pull, changes: dict[int, ChangeView]) -> bool:
-        """False if one is being pushed just now. A change that was queued some other way is left alone."""
+    async def _withdraw_outdated(self, pull: Pull, ruling: Ruling, changes: dict[int, ChangeView]) -> bool:
+        """False if one is being pushed just now. A change that an admin queued is left alone."""
         settled = True
         for change in changes.values():
             own = change.state == "queued" and self.number_of(change) == pull.number
-            if own and (objection := self._objection(pull, change)):
+            if own and (objection := self._objection(pull, ruling, change)):
                 try:
                     await self._desk.withdraw(change.id, objection)
                 except Conflict:
@@ -80,19 +139,20 @@ class Reconciler:
                 changes[change.id] = await self._desk.change(change.id)
         return settled
 
-    async def _enqueue(self, pull: Pull, signals: list[int], changes: dict[int, ChangeView]) -> str:
+    async def _enqueue(
+        self,
+        pull: Pull,
+        ruling: Ruling,
+        signals: dict[Signal, ChangeView | None],
+        changes: dict[int, ChangeView],
+    ) -> str:
         """Spends every signal, so that none can undo a later withdrawal. Returns what is in the way."""
-        if not signals or any(
-            each.state == "merged" and each.commit == pull.head for each in changes.values()
-        ):
+        fresh = [signal for signal, change in signals.items() if not (signal.void or change)]
+        if not fresh or any(each.state == "merged" and each.commit == pull.head for each in changes.values()):
             return ""
-        if pull.blocker:
-            return pull.blocker
-        # Queued first, it would take the other's commits along, whether those are approved or not.
-        if (parent := await self._forge.parent(pull)) and not await self._is_queued(parent):
-            self.held[pull.number] = parent
-            return f"it is built on #{parent}, which must be queued first"
-        for signal in signals:
+        if obstacle := ruling.blocker or await self._beneath(pull):
+            return obstacle
+        for signal in fresh:
             request = ApprovalRequest(
                 commit=pull.head,
                 key=self._key(pull, signal),
@@ -101,52 +161,39 @@ class Reconciler:
                 ref=pull.branch,
             )
             try:
-                change, _ = await self._desk.approve(request)
+                change, _ = await self._desk.approve(request, Caller(signal.event.by, "admin"), pull.number)
             except Unavailable:
                 raise
             except TollgateError as refusal:
                 return str(refusal)
-            changes[change.id] = change
+            signals[signal] = changes[change.id] = change
             self.watched[change.id] = pull.number
         return ""
 
-    async def _is_queued(self, number: int) -> bool:
-        return any([(await self._desk.change(id)).state == "queued" for id in self._watched_for(number)])
+    async def _beneath(self, pull: Pull) -> str:
+        """Queued first, it would take along the commits of the one that it is built on, approved or not."""
+        heads = self._forge.heads
+        numbers = {head: number for number, head in heads.items() if head != pull.head}
+        async for commit in self._forge.commits(pull):
+            if number := numbers.get(commit):
+                if await self._is_queued(number, commit):
+                    break
+                await self._forge.pull(number, glance=True)
+                if heads.get(number) == commit:
+                    self.held[pull.number] = number
+                    return f"it is built on #{number}, which must be queued first"
+        return ""
+
+    async def _is_queued(self, number: int, commit: str) -> bool:
+        changes = [await self._desk.change(id) for id in self._watched_for(number)]
+        return any(change.state == "queued" and change.commit == commit for change in changes)
 
     def _watched_for(self, number: int) -> list[int]:
         return [id for id, watcher in self.watched.items() if watcher == number]
 
-    async def _tell(self, pull: Pull, change: ChangeView) -> None:
-        queued = change.state == "queued"
-        if queued:
-            self.watched.setdefault(change.id, pull.number)
-        said = any(comment.startswith(marker(change)) for comment in pull.comments)
-        # At the front, the verdict is too near for a warning to be of use.
-        due = not queued or (change.suspect and change.position != 1)
-        # A pull request that was deleted has no head, and takes no comments.
-        if due and not said and pull.head:
-            story = await self._desk.story(change.id)
-            if change.commit != pull.head and not queued:
-                await self._forge.set_status(change.commit, self._messages.ending(story))
-            await self._forge.comment(pull.number, self._messages.comment(story, pull.head))
-        # Before the status turns green, which would set off a merge that was scheduled on the forge.
-        if change.state == "merged" and change.commit == pull.head and self._in_play(pull):
-            await self._forge.mark_merged(pull.number, change.merged_as or change.commit)
-        if not queued:
-            self.watched.pop(change.id, None)
 
-    async def _show(self, pull: Pull, changes: list[ChangeView], obstacle: str) -> None:
-        """`changes` are oldest first. The status of a queued change is the ticker's to keep."""
-        latest = next((each for each in reversed(changes) if each.commit == pull.head), None)
-        if latest and latest.state == "queued":
-            return
-        if obstacle:
-            status = self._messages.not_queued(obstacle)
-        elif latest:
-            status = self._messages.ending(await self._desk.story(latest.id))
-        elif self._in_play(pull) and (signals := [each for each in pull.signals if not each.early]):
-            status = self._messages.not_queued(signals[-1].void)
-        else:
-            return
-        if status != pull.status:
-            await self._forge.set_status(pull.head, status)
+def _forbids(timeline: Timeline, ruling: Ruling) -> str:
+    """For an approval by a token, which is nobody on the forge."""
+    if ruling.restricted and not timeline.is_vouched_for(ruling.mergers):
+        return ruling.blocker or "none of those who may merge into the branch has approved it"
+    return ruling.blocker

@@ -16,6 +16,8 @@ DRIFT = 0.2
 LEAST_DRIFT_SECONDS = 120
 # The front of the queue comes first. The rest have their turn in the next rounds.
 MOST_STATUSES_A_ROUND = 50
+# The search for the partner that a change fails with takes a few runs.
+LATE_SECONDS = 6 * 3600
 
 
 class Ticker:
@@ -24,6 +26,8 @@ class Ticker:
         # By change id: the change and the pause as they were when its status was last set.
         self._shown: dict[int, tuple[ChangeView, str | None]] = {}
         self._warned: set[int] = set()
+        # By change id, the pull requests of the latest changes to end, while a cause may yet be found.
+        self._ended: dict[int, int] = {}
 
     async def read_queue(self) -> list[ChangeView]:
         """The queued changes that have a pull request. One may be missed while the queue moves."""
@@ -31,8 +35,7 @@ class Ticker:
         while page := (await self._desk.changes(None, len(queue), PAGE, False)).changes:
             queue += page
         for change in queue:
-            if number := self._reconciler.number_of(change):
-                watched.setdefault(change.id, number)
+            self._reconciler.adopt(change)
         return [change for change in queue if change.id in watched]
 
     def news(self, queue: list[ChangeView]) -> list[int]:
@@ -42,24 +45,55 @@ class Ticker:
         self._warned = (self._warned & queued) | suspects
         self._shown = {id: shown for id, shown in self._shown.items() if id in queued}
         watched = self._reconciler.watched
+        self._ended |= {id: number for id, number in watched.items() if id not in queued}
         return [number for id, number in watched.items() if id not in queued or id in suspects]
+
+    def follow(self, change: int, number: int) -> None:
+        self._ended[change] = number
+
+    async def late_news(self) -> list[int]:
+        """The pull requests whose failure has been put down to another change since the verdict."""
+        numbers = []
+        for id, number in list(self._ended.items()):
+            change = await self._desk.change(id)
+            unexplained = change.state == "failed" and not change.because_of
+            if change.state != "queued" and (
+                not unexplained or time.time() - (change.ended_at or 0) > LATE_SECONDS
+            ):
+                del self._ended[id]
+                if change.because_of:
+                    numbers.append(number)
+        return numbers
 
     async def show(self, queue: list[ChangeView]) -> None:
         paused = (await self._desk.status()).paused
-        stale = [change.id for change in queue if self._outdated(change, paused)]
-        for id in stale[:MOST_STATUSES_A_ROUND]:
-            async with self._reconciler.turn(self._reconciler.watched.get(id, 0)):
+        stale = [change for change in queue if self._outdated(change, paused)]
+        stale.sort(key=self._is_minor)
+        for id in [change.id for change in stale[:MOST_STATUSES_A_ROUND]]:
+            # One that is being looked at may be waiting for its pin. It has its turn in the next round.
+            if (turn := self._reconciler.turn(self._reconciler.watched.get(id, 0))).locked():
+                continue
+            async with turn:
                 # Read again, or this could overwrite the status of its ending.
                 change = await self._desk.change(id)
                 if change.state == "queued":
-                    await self._forge.set_status(change.commit, self._messages.progress(change, paused))
+                    status = self._messages.progress(change, paused, minor=self._is_minor(change))
+                    await self._forge.set_status(change.commit, status)
                     self._shown[id] = (change, paused)
+
+    def _is_minor(self, change: ChangeView) -> bool:
+        """The first status is the answer to an approval, and an early warning is worth more than a place."""
+        return change.id in self._shown and self._shown[change.id][0].suspect == change.suspect
 
     def _outdated(self, change: ChangeView, paused: str | None) -> bool:
         if change.id not in self._shown:
             return True
         shown, shown_pause = self._shown[change.id]
-        if (stage(shown), shown_pause is None) != (stage(change), paused is None):
+        if (stage(shown), shown.overdue, shown_pause is None) != (
+            stage(change),
+            change.overdue,
+            paused is None,
+        ):
             return True
         position, expected_at = change.position or 0, change.expected_at or 0
         slack_seconds = max(LEAST_DRIFT_SECONDS, DRIFT * (expected_at - time.time()))

@@ -1,7 +1,6 @@
 """Calls to Gitea's HTTP API, as the gate's account."""
 
 import contextlib
-import ssl
 from collections.abc import AsyncIterator, Callable, Iterator
 from email.utils import parsedate_to_datetime
 from typing import TypeVar
@@ -13,7 +12,8 @@ from yarl import URL
 
 from tollgate.config import Gitea, Security
 from tollgate.errors import TollgateError
-from tollgate.forge.interface import ForgeError
+from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.tls import forge_context
 from tollgate.tokens import Tokens
 
 T = TypeVar("T")
@@ -25,12 +25,6 @@ PAGE = 50
 MOST_PAGES = 10_000
 # In a filtered list, this many empty pages in a row are taken for its end.
 EMPTY_PAGES = 4
-
-
-class Refused(ForgeError):
-    def __init__(self, text: str, code: int) -> None:
-        super().__init__(text)
-        self.code = code
 
 
 class _Complaint(msgspec.Struct):
@@ -47,10 +41,7 @@ class GiteaApi:
     ) -> None:
         self._url, self._tokens, self._session = str(URL(settings.url)).rstrip("/"), tokens, session
         self.repo = f"/repos/{settings.repo}"
-        # Gitea's certificate may come from a public authority or from the gate's own.
-        self._tls = ssl.create_default_context()
-        if security.tls_ca:
-            self._tls.load_verify_locations(security.tls_ca)
+        self._tls = forge_context(security)
         # Gitea's own time at its latest reply.
         self.clock = 0.0
         # Unknown until the settings have been read.

@@ -1,18 +1,19 @@
 """The forge interface over Gitea's API."""
 
-import hmac
-from collections.abc import Mapping
-from typing import Literal
+import functools
+from collections.abc import AsyncIterator, Mapping
+from typing import Literal, NamedTuple
 
 import aiohttp
 import msgspec
 
 from tollgate.config import Config, Gitea
-from tollgate.forge.gitea import rights, rules, wire
-from tollgate.forge.gitea.api import PAGE, GiteaApi, Refused
-from tollgate.forge.gitea.settings import SECRET_FILE, Standing, read_standing
-from tollgate.forge.interface import CommitStatus, Pull
-from tollgate.tokens import Tokens, Unauthorized
+from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, wire
+from tollgate.forge.gitea.api import PAGE, GiteaApi
+from tollgate.forge.interface import CONTEXT, CommitStatus, Event, Pull, Refused, Ruling, Standing
+from tollgate.forge.webhooks import require_signature
+from tollgate.tokens import Tokens
+from tollgate.views import ChangeView
 
 # Gitea's times are whole seconds, and one is taken before its transaction commits.
 OVERLAP_SECONDS = 3
@@ -20,30 +21,41 @@ OVERLAP_SECONDS = 3
 RECENT_PAGE = 10
 
 
+class _Reading(NamedTuple):
+    pull: wire.PullRequest
+    reviews: list[wire.Review]
+
+
 class GiteaForge:
     name = "gitea"
-    _standing: Standing
+    # Approvals within a few seconds may change places.
+    at_once = 4
+    terse = False
+    has_spare_quota = True
+    standing: Standing
 
-    def __init__(
-        self, config: Config, settings: Gitea, tokens: Tokens, session: aiohttp.ClientSession
-    ) -> None:
-        self._api = GiteaApi(settings, config.security, tokens, session)
+    def __init__(self, config: Config, gitea: Gitea, tokens: Tokens, session: aiohttp.ClientSession) -> None:
+        self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
-        # Of the open pull requests for the branch, as last seen. Gitea can't look one up by its commit.
-        self._heads: dict[int, str] = {}
+        self.heads: dict[int, str] = {}
+        self._gated: set[str] = set()
 
-    async def check(self) -> list[str]:
-        self._standing = await read_standing(self._api, self._branch)
-        return self._standing.problems
+    async def require_access(self) -> None:
+        await settings.require_admin(self._api)
+        await settings.require_scopes(self._api)
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> int | None:
-        shown = headers.get("X-Gitea-Signature", "").encode(errors="replace")
-        expected = (hmac.new(secret.encode(), body, "sha256") for secret in self._tokens.lines(SECRET_FILE))
-        if not any(hmac.compare_digest(shown, each.hexdigest().encode()) for each in expected):
-            raise Unauthorized(f"missing or wrong signature: the webhook's secret must be in {SECRET_FILE}")
+    async def connect(self, gate_url: str, secret: str) -> None:
+        await settings.connect(self._api, self._branch, gate_url, secret)
+
+    async def check(self) -> Standing:
+        self.standing, self._gated = await settings.read_standing(self._api, self._settings, self._branch)
+        return self.standing
+
+    def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
+        require_signature(self._tokens, self.name, headers.get("X-Gitea-Signature", ""), body)
         delivery = msgspec.json.decode(body, type=wire.Delivery)
         subject = delivery.pull_request or (delivery.issue if delivery.is_pull else None)
-        return subject.number if subject else None
+        return [subject.number] if subject else []
 
     async def updated(self, since: float | None) -> tuple[list[int], float]:
         # With the latest first, an update during the listing repeats an entry, and never hides one.
@@ -57,7 +69,7 @@ class GiteaForge:
             found[pull.number] = (pull.updated_at, pull.number)
         return sorted(found, key=found.__getitem__), (began or self._api.clock) - OVERLAP_SECONDS
 
-    async def pull(self, number: int) -> Pull:
+    async def pull(self, number: int, *, glance: bool = False) -> Pull:
         # The head is read first. A push after that shows in the timeline, or at the next look.
         pull = await self._read(number)
         if pull is None:
@@ -67,7 +79,8 @@ class GiteaForge:
         if any(event.type.startswith("review") for event in events):
             reviews = await self._api.filtered(f"{self._repo}/pulls/{number}/reviews", list[wire.Review])
         state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
-        found = Pull(
+        by_id = {review.id: review for review in reviews}
+        return Pull(
             number=number,
             state="merged" if pull.merged else state,
             title=pull.title,
@@ -75,48 +88,51 @@ class GiteaForge:
             branch=pull.head.label,
             target=pull.base.label,
             head=pull.head.sha,
-            comments=tuple(e.body for e in events if e.type == "comment" and e.by == self._standing.account),
-        )
-        timeline = rules.Timeline(pull, events, reviews)
-        if not timeline.speakers:
-            return found
-        checks = await self._checks(pull.head.sha)
-        own = next((check for check in checks if check.context == rules.CONTEXT), None)
-        mergers, blocker = set[str](), ""
-        if state == "open":
-            rule = await rights.read_protection(self._api, self._branch)
-            mergers = {each for each in timeline.speakers if await rights.may_merge(self._api, each, rule)}
-            blocker = (
-                rules.blocker(pull, rule, reviews, checks)
-                or await self._open_dependency(number)
-                or await self._protected_file(number, rule)
-            )
-        return msgspec.structs.replace(
-            found,
-            signals=timeline.signals(mergers, self._standing.connected_at),
-            blocker=blocker,
-            status=own and CommitStatus(own.state, own.description, own.target_url),
+            events=tuple(filter(None, (_event(each, by_id) for each in sorted(events, key=lambda e: e.id)))),
+            has_other_gate=pull.base.label in self._gated - {self._branch},
+            reading=_Reading(pull, reviews),
         )
 
-    async def parent(self, pull: Pull) -> int | None:
-        numbers = {head: number for number, head in self._heads.items() if head != pull.head}
+    async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
+        reading: _Reading = pull.reading
+        rule = await rights.read_protection(self._api, self._branch)
+        workflows = self._settings.required_workflows or ()
+        blocker = (
+            rules.beyond_judging(self._api.version, rule, self._settings)
+            or rules.blocker(reading.pull, rule, reading.reviews, await self._checks(pull.head), workflows)
+            or await self._open_dependency(pull.number)
+            or await self._guarded_file(pull, rule)
+        )
+        mergers = [each for each in people if await rights.may_merge(self._api, each, rule)]
+        return Ruling(mergers=frozenset(mergers), restricted=rule.enable_merge_whitelist, blocker=blocker)
+
+    async def commits(self, pull: Pull) -> AsyncIterator[str]:
         path = f"{self._repo}/pulls/{pull.number}/commits?verification=false&files=false"
         async for commit in self._api.paged(path, list[wire.Commit], list):
-            if number := numbers.get(commit.sha):
-                await self._read(number)
-                if self._heads.get(number) == commit.sha:
-                    return number
+            yield commit.sha
+
+    async def status(self, pull: Pull) -> CommitStatus | None:
+        for check in await self._checks(pull.head):
+            if check.context == CONTEXT:
+                return CommitStatus(check.state, check.description, check.target_url)
         return None
 
     async def set_status(self, commit: str, status: CommitStatus) -> None:
         body = {"state": status.state, "description": status.text, "target_url": status.link}
-        await self._api.send("POST", f"{self._repo}/statuses/{commit}", body | {"context": rules.CONTEXT})
+        await self._api.send("POST", f"{self._repo}/statuses/{commit}", body | {"context": CONTEXT})
 
-    async def comment(self, number: int, text: str) -> None:
+    async def comment(self, number: int, text: str, *, minor: bool = False) -> None:
         await self._api.send("POST", f"{self._repo}/issues/{number}/comments", {"body": text})
 
-    async def mark_merged(self, number: int, commit: str) -> None:
-        path = f"{self._repo}/pulls/{number}"
+    async def edit_comment(self, comment: Event, text: str) -> None:
+        await self._api.send("PATCH", f"{self._repo}/issues/comments/{comment.id}", {"body": text})
+
+    async def close_issues(self, pull: Pull) -> None:
+        said = [pull.title, pull.reading.pull.body, *(each.text for each in pull.events)]
+        await issues.close_fixed(self._api, pull.reading.pull, "\n".join(said))
+
+    async def mark_merged(self, pull: Pull, change: ChangeView) -> None:
+        path, commit = f"{self._repo}/pulls/{pull.number}", change.merged_as or change.commit
         try:
             await self._api.send("POST", f"{path}/merge", {"Do": "manually-merged", "MergeCommitID": commit})
         except Refused:
@@ -131,9 +147,9 @@ class GiteaForge:
 
     def _note_head(self, number: int, pull: wire.PullRequest | None) -> None:
         if pull and pull.state == "open" and pull.base.label == self._branch:
-            self._heads[number] = pull.head.sha
+            self.heads[number] = pull.head.sha
         else:
-            self._heads.pop(number, None)
+            self.heads.pop(number, None)
 
     async def _checks(self, commit: str) -> list[wire.Check]:
         pages = self._api.paged(
@@ -141,14 +157,16 @@ class GiteaForge:
         )
         return [check async for check in pages] if commit else []
 
-    async def _protected_file(self, number: int, rule: wire.Protection) -> str:
-        """Gitea would refuse the gate's push, and that would hold up the whole queue."""
-        if rule.protected_file_patterns:
-            async for file in self._api.paged(f"{self._repo}/pulls/{number}/files", list[wire.File], list):
-                for path in (file.filename, file.previous_filename):
-                    if path and rules.protects(rule, path):
-                        return f"it changes {path}, which is a protected file"
-        return ""
+    async def _guarded_file(self, pull: Pull, rule: wire.Protection) -> str:
+        if not (rule.protected_file_patterns or rule.block_on_codeowner_reviews):
+            return ""
+        files = self._api.paged(f"{self._repo}/pulls/{pull.number}/files", list[wire.File], list)
+        paths = [path async for file in files for path in (file.filename, file.previous_filename) if path]
+        # Gitea would refuse the gate's push, and that would hold up the whole queue.
+        for path in paths:
+            if rules.protects(rule, path):
+                return f"it changes {path}, which is a protected file"
+        return await code_owners.blocker(self._api, pull, rule, pull.reading.reviews, paths)
 
     async def _open_dependency(self, number: int) -> str:
         path = f"{self._repo}/issues/{number}/dependencies"
@@ -161,3 +179,22 @@ class GiteaForge:
             if error.code != 404:
                 raise
         return ""
+
+
+def _event(entry: wire.Event, reviews: Mapping[int, wire.Review]) -> Event | None:
+    event = functools.partial(Event, id=str(entry.id), at=entry.created_at.timestamp(), by=entry.by)
+    review = reviews.get(entry.review_id)
+    match entry.type:
+        case "review" if review and review.state in ("APPROVED", "REQUEST_CHANGES"):
+            kind: Literal["approval", "rejection"] = "approval" if review.state == "APPROVED" else "rejection"
+            return event(kind=kind, commit=review.commit_id, dismissed=review.dismissed)
+        case "comment":
+            return event(kind="comment", text=entry.body, edited=entry.updated_at != entry.created_at)
+        case "label" if entry.label:
+            return event(kind="label" if entry.body else "unlabel", text=entry.label.name)
+        case "pull_push":
+            commits = msgspec.json.decode(entry.body, type=wire.Push).commit_ids
+            return event(kind="push", commit=commits[-1] if commits else "")
+        case "change_target_branch":
+            return event(kind="retarget", text=entry.new_ref)
+    return event(kind="close") if entry.type == "close" else None

@@ -1,19 +1,37 @@
 """Who may merge into the gate's branch, and the rule that protects it."""
 
+import msgspec
+
 from tollgate.forge.gitea import wire
-from tollgate.forge.gitea.api import GiteaApi, Refused, segment
-from tollgate.forge.interface import ForgeError
+from tollgate.forge.gitea.api import GiteaApi, segment
+from tollgate.forge.interface import ForgeError, Refused
 
 WRITE = ("write", "admin", "owner")
+# The rest of a rule's fields, up to Gitea 28. They govern pushes, loosen a rule, or show in a review's own
+# flags. A branch that is behind main is what the gate makes up for.
+_NOT_FOR_THE_GATE = (
+    *("id", "branch_name", "priority", "created_at", "updated_at", "unprotected_file_patterns"),
+    *("enable_push", "enable_push_whitelist", "enable_force_push", "enable_force_push_allowlist"),
+    *(
+        f"{list}_{who}"
+        for list in ("push_whitelist", "force_push_allowlist")
+        for who in ("usernames", "teams", "deploy_keys")
+    ),
+    *("enable_bypass_allowlist", "bypass_allowlist_usernames", "bypass_allowlist_teams"),
+    *("enable_approvals_whitelist", "approvals_whitelist_username", "approvals_whitelist_teams"),
+    *("dismiss_stale_approvals", "block_on_outdated_branch", "block_admin_merge_override"),
+)
 
 
 async def read_protection(api: GiteaApi, branch: str) -> wire.Protection:
     found = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
     if not found.protected:
         return wire.Protection()
-    for rule in await api.all(f"{api.repo}/branch_protections", list[wire.Protection]):
-        if rule.rule_name == found.effective_branch_protection_name:
-            return rule
+    for fields in await api.all(f"{api.repo}/branch_protections", list[dict[str, object]]):
+        if fields.get("rule_name") == found.effective_branch_protection_name:
+            known = {*wire.Protection.__struct_fields__, *_NOT_FOR_THE_GATE}
+            unknown = [name for name, value in fields.items() if value and name not in known]
+            return msgspec.convert(fields | {"unknown": unknown}, wire.Protection)
     raise ForgeError(f"Gitea does not say which rule protects {branch}")
 
 
@@ -27,6 +45,15 @@ async def may_merge(api: GiteaApi, login: str, rule: wire.Protection) -> bool:
     if not rule.enable_merge_whitelist or login in (rule.merge_whitelist_usernames or ()):
         return True
     return await _in_any(api, login, _allowlisted(await _teams(api), rule))
+
+
+async def is_in_team(api: GiteaApi, login: str, name: str) -> bool:
+    """`name` is ORGANIZATION/TEAM. A team with no access to the repository counts as empty."""
+    organization, _, team = name.casefold().partition("/")
+    own = api.repo.casefold().startswith(f"/repos/{organization}/")
+    return own and await _in_any(
+        api, login, [each for each in await _teams(api) if each.name.casefold() == team]
+    )
 
 
 async def hidden_teams(api: GiteaApi, rule: wire.Protection) -> list[str]:

@@ -1,29 +1,22 @@
 """What the gate needs of the repository's settings: how to check it, and how to set it."""
 
-from datetime import datetime
+from urllib.parse import quote
 
-from msgspec import Struct
+from yarl import URL
 
-from tollgate.forge.gitea import rights, wire
-from tollgate.forge.gitea.api import GiteaApi, Refused, segment
-from tollgate.forge.interface import ForgeError
+from tollgate.config import Gitea
+from tollgate.forge.gitea import rights, rules, wire
+from tollgate.forge.gitea.api import GiteaApi, segment
+from tollgate.forge.interface import WEBHOOKS, ForgeError, Refused, Standing
 
-WEBHOOK_PATH = "/v1/webhooks/gitea"
-SECRET_FILE = "gitea-webhook"
-
-
-class Standing(Struct, frozen=True):
-    """The gate's place in the repository."""
-
-    account: str
-    # When its first webhook was made. Older approvals were not given with a gate in mind.
-    connected_at: datetime
-    problems: list[str]
+WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 
 
-async def read_standing(api: GiteaApi, branch: str) -> Standing:
+async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> tuple[Standing, set[str]]:
+    """Also gives the branches that have a gate."""
     account, repository = await require_admin(api)
-    hooks = await _hooks(api)
+    every = await _hooks(api)
+    hooks = every.get(branch) or every.get("")
     if not hooks:
         raise ForgeError("the Gitea repository has no webhook for the gate: run `tollgate gitea connect`")
     main = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
@@ -42,17 +35,20 @@ async def read_standing(api: GiteaApi, branch: str) -> Standing:
         problems.append(
             f"Add {account} to these Gitea teams, or their members' approvals don't count: {teams}."
         )
-    return Standing(account, min(hook.created_at for hook in hooks), problems)
+    if why := rules.beyond_judging(api.version, rule, settings):
+        problems.append(f"No pull request is queued, as {why}.")
+    return Standing(account, min(hook.created_at for hook in hooks).timestamp(), problems), set(every)
 
 
-async def connect(api: GiteaApi, gate_url: str, secret: str) -> None:
+async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> None:
     """Lets pull requests be marked as merged, and gives the gate its webhook. Safe to repeat."""
     # Unless Gitea detects a merge by itself, it may first recompute the diff, against a main that has it.
     styles = {"has_pull_requests": True, "allow_manual_merge": True, "autodetect_manual_merge": True}
     await api.send("PATCH", api.repo, styles)
     # Gitea can't change a webhook's secret through its API, so each is replaced.
-    earlier = await _hooks(api)
-    target = {"url": gate_url.rstrip("/") + WEBHOOK_PATH, "content_type": "json", "secret": secret}
+    every, url = await _hooks(api), gate_url.rstrip("/") + WEBHOOK_PATH
+    earlier = every.get(branch, []) + [hook for hook in every.get("", ()) if hook.config["url"] == url]
+    target = {"url": f"{url}?branch={quote(branch, safe='')}", "content_type": "json", "secret": secret}
     hook = {"type": "gitea", "active": True, "events": ["pull_request"], "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
     for each in earlier:
@@ -87,6 +83,10 @@ async def require_scopes(api: GiteaApi) -> None:
                 raise ForgeError(f"make the Gitea token anew, with {scope}") from None
 
 
-async def _hooks(api: GiteaApi) -> list[wire.Hook]:
-    hooks = api.paged(f"{api.repo}/hooks", list[wire.Hook], list)
-    return [hook async for hook in hooks if hook.config.get("url", "").endswith(WEBHOOK_PATH)]
+async def _hooks(api: GiteaApi) -> dict[str, list[wire.Hook]]:
+    """The gates' webhooks, by the branch that each names. Those of Tollgate 0.1 name none."""
+    found: dict[str, list[wire.Hook]] = {}
+    async for hook in api.paged(f"{api.repo}/hooks", list[wire.Hook], list):
+        if (url := URL(hook.config.get("url", ""))).path.endswith(WEBHOOK_PATH):
+            found.setdefault(url.query.get("branch", ""), []).append(hook)
+    return found

@@ -61,6 +61,9 @@ class Protection(Struct):
     merge_whitelist_teams: list[str] | None = None
     protected_file_patterns: str = ""
     require_signed_commits: bool = False
+    block_on_codeowner_reviews: bool = False
+    # Not Gitea's: the fields that are set, and that the gate has never heard of.
+    unknown: list[str] = []
 
 
 class End(Struct):
@@ -90,7 +93,19 @@ class PullRequest(Issue):
     draft: bool
     head: End
     base: End
+    body: str = ""
+    html_url: str = ""
     user: User | None = None
+
+
+class Label(Struct):
+    name: str
+
+
+class Source(Struct):
+    """The issue or pull request that refers to another."""
+
+    html_url: str
 
 
 class Event(Struct):
@@ -103,6 +118,9 @@ class Event(Struct):
     body: str = ""
     review_id: int = 0
     new_ref: str = ""
+    label: Label | None = None
+    ref_action: str = ""
+    ref_issue: Source | None = None
     user: User | None = None
 
     @property
@@ -124,6 +142,11 @@ class Review(Struct):
     official: bool
     stale: bool
     dismissed: bool
+    user: User | None = None
+
+
+class Content(Struct):
+    content: bytes | None = None
 
 
 class Check(Struct):

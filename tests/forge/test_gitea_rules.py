@@ -1,59 +1,46 @@
-"""Orders of events that a real Gitea gives only in a race, and rules too many to try there one by one."""
+"""Gitea's rules, which are too many to try one by one on a real server."""
 
-import json
 from datetime import UTC, datetime
 
 import pytest
 
-from tollgate.forge.gitea.rules import Timeline, blocker
-from tollgate.forge.gitea.wire import Check, End, Event, Protection, PullRequest, Review, User
+from tollgate.config import Gitea
+from tollgate.forge.gitea.rules import beyond_judging, blocker
+from tollgate.forge.gitea.wire import Check, End, Protection, PullRequest, Review
 
-OLD, HEAD = "a" * 40, "b" * 40
-AT = datetime(2030, 1, 1, tzinfo=UTC)
+HEAD = "b" * 40
 PULL = PullRequest(
     number=1,
     state="open",
-    updated_at=AT,
+    updated_at=datetime(2030, 1, 1, tzinfo=UTC),
     title="Tolls",
     merged=False,
     draft=False,
     head=End("topic", HEAD),
     base=End("main", "c" * 40),
-    user=User("ann"),
 )
 
 
-def push(commit):
-    return "pull_push", json.dumps({"commit_ids": [commit]})
-
-
-def say(text):
-    return "comment", text
-
-
-TIMELINES = {
-    "after the push": ([push(HEAD), say("/merge")], [True]),
-    "with a remark below": ([push(HEAD), say("/merge\r\nThanks!")], [True]),
-    "before the push": ([push(OLD), say("/merge"), push(HEAD)], [False]),
-    "the push is not recorded yet": ([push(OLD), say("/merge")], [False]),
-    "a force push wiped the earlier one": ([say("/merge"), push(HEAD)], [False]),
-    "the full id needs no record": ([push(OLD), say(f"/merge {HEAD}")], [True]),
-    "a short id could be forged later": ([say(f"/merge {HEAD[:10]}"), push(HEAD)], [False]),
-    "another commit is named": ([push(HEAD), say(f"/merge {OLD[:10]}")], [False]),
-    "retargeted between two": (
-        [push(HEAD), say("/merge"), ("change_target_branch", ""), say("/merge")],
-        [False, True],
-    ),
-    "only mentioned": ([push(HEAD), say("Shall I\n/merge"), say("> /merge"), say("/merge later")], []),
-}
-
-
-@pytest.mark.parametrize("name", TIMELINES)
-def test_a_merge_comment_stands_only_for_the_commit_that_was_there(name):
-    entries, standing = TIMELINES[name]
-    events = [Event(id, kind, AT, AT, body, user=User("rob")) for id, (kind, body) in enumerate(entries)]
-    signals = Timeline(PULL, events, []).signals({"rob"}, AT)
-    assert [not signal.void for signal in signals] == standing
+@pytest.mark.parametrize(
+    ("version", "settings", "expected"),
+    [
+        ("1.24.7", {}, ""),
+        ("1.26.0+dev-12-gabc", {}, ""),
+        ("1.27.3", {}, "required_workflows"),
+        ("28.3.0", {}, "required_workflows"),
+        ("28.3.0", {"required_workflows": ()}, ""),
+        ("29.0.1", {"required_workflows": ()}, "does not know the rules"),
+        ("29.0.1", {"required_workflows": (), "accepted_version": "29.0"}, ""),
+        ("29.0.1", {"accepted_version": "29.0"}, "required_workflows"),
+        ("29.10.0", {"required_workflows": (), "accepted_version": "29.1"}, "does not know the rules"),
+        ("1.28.0+dev", {"required_workflows": ()}, "does not know the rules"),
+        ("11.0.1+gitea-1.22.0", {}, "does not know the rules"),
+        ("development", {}, "does not know the rules"),
+    ],
+)
+def test_a_version_whose_rules_are_not_all_in_sight_blocks(version, settings, expected):
+    found = beyond_judging(version, Protection("main"), Gitea(url="http://127.0.0.1", repo="a/b", **settings))
+    assert expected in found if expected else found == ""
 
 
 def review(state, *, official=True, stale=False):

@@ -1,0 +1,1 @@
+"""GitHub and GitHub Enterprise Server, with the gate as an App."""

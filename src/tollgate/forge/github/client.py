@@ -1,0 +1,75 @@
+"""gidgethub's client, with the gate's deadline, certificates, limits and errors."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import aiohttp
+import gidgethub.abc
+import msgspec
+from yarl import URL
+
+from tollgate.config import GitHub, Security
+from tollgate.forge.github.limits import Limits, Resource
+from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.tls import forge_context
+
+TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
+MOST_AT_ONCE = 4
+
+
+def addresses(url: str) -> tuple[str, str]:
+    """Of the REST API and of GraphQL, for the site that people open."""
+    site = URL(url)
+    host = (site.host or "").removeprefix("www.").removeprefix("api.")
+    if host == "github.com" or host.endswith(".ghe.com"):
+        return f"https://api.{host}", f"https://api.{host}/graphql"
+    return f"{site.origin()}/api/v3", f"{site.origin()}/api/graphql"
+
+
+class Client(gidgethub.abc.GitHubAPI):
+    def __init__(self, settings: GitHub, security: Security, session: aiohttp.ClientSession) -> None:
+        rest, self.graphql_url = addresses(settings.url)
+        # A reply that has not changed costs no quota.
+        self.replies: dict[str, Any] = {}
+        super().__init__("tollgate", base_url=rest, cache=self.replies)
+        self._session, self._tls = session, forge_context(security)
+        self._turns = asyncio.Semaphore(MOST_AT_ONCE)
+        self.limits = Limits()
+
+    async def _request(
+        self, method: str, url: str, headers: Mapping[str, str], body: bytes = b""
+    ) -> tuple[int, Mapping[str, str], bytes]:
+        async with (
+            self._turns,
+            self._session.request(
+                method, url, headers=headers, data=body, ssl=self._tls, timeout=TIMEOUT, allow_redirects=False
+            ) as response,
+        ):
+            reply = await response.read()
+        resource: Resource = "graphql" if url == self.graphql_url else "core"
+        as_app = headers.get("authorization", "").startswith("bearer ")
+        self.limits.note(None if as_app else resource, response.status, response.headers, reply)
+        return response.status, response.headers, reply
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    @contextlib.contextmanager
+    def explaining(self, call: str) -> Iterator[None]:
+        try:
+            yield
+        except (aiohttp.ClientError, TimeoutError) as error:
+            why = str(error) or "timed out"
+            raise ForgeError(f"GitHub at {self.base_url} does not answer: {why}") from None
+        except (gidgethub.HTTPException, gidgethub.BadGraphQLRequest) as error:
+            code, said = int(error.status_code), str(error)[:300]
+            if 300 <= code < 400:
+                said = "it has moved, so correct `url` or `repo` under [github]"
+            limited = code == 403 and "rate limit" in said.lower()
+            raise Refused(f"GitHub refused {call} with {code}: {said}", 429 if limited else code) from None
+        except gidgethub.GitHubException as error:
+            raise ForgeError(f"GitHub refused {call}: {str(error)[:300]}") from None
+        except (ValueError, msgspec.ValidationError) as error:
+            raise ForgeError(f"the reply to {call} is not one that the gate knows: {error}") from None

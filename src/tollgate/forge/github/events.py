@@ -1,0 +1,76 @@
+"""A GitHub pull request's timeline, in the terms that all forges share."""
+
+import functools
+from collections.abc import Mapping
+from urllib.parse import quote
+
+from tollgate.forge.github import wire
+from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.interface import Event
+from tollgate.forge.timeline import is_command
+
+
+async def read_events(api: GitHubApi, pull: wire.PullRequest, label: str | None) -> list[Event]:
+    """GitHub's timeline leaves out a plain push, and its place decides which commit a `/merge` was for."""
+    dismissals = {each.review.id: each.previous_review_state for each in pull.events.nodes if each.review}
+    found = (_event(entry, dismissals) for entry in pull.events.nodes)
+    events, head = sorted(filter(None, found), key=lambda event: event.at), pull.head_ref_oid
+    asks = [
+        each
+        for each in events
+        if is_command(each) or (each.kind == "label" and each.text.casefold() == (label or "").casefold())
+    ]
+    if pull.state != "OPEN" or not asks:
+        return events
+    # Only a force push takes a commit off the branch. So a review of the head shows that it was there.
+    forced = max((index for index, each in enumerate(events) if each.kind == "push"), default=0)
+    sightings = (index + 1 for index in range(forced, len(events)) if events[index].commit == head)
+    place = next(sightings, None)
+    if (place is None or any(each in asks for each in events[forced:place])) and (
+        pushed := await pushed_at(api, pull)
+    ):
+        # Within one second the order is not known, so the push is taken to be the later.
+        by_time = sum(each.at <= pushed for each in events)
+        place = min(by_time, place or by_time)
+    if place is not None:
+        events.insert(
+            place, Event(id=head, kind="push", at=events[place - 1].at if place else 0, commit=head)
+        )
+    return events
+
+
+async def pushed_at(api: GitHubApi, pull: wire.PullRequest) -> float | None:
+    """When the head was pushed. None if GitHub has yet to record that, or the App can't see the fork."""
+    if not pull.head_repository:
+        return None
+    branch = quote(f"refs/heads/{pull.head_ref_name}", safe="")
+    path = f"/repos/{pull.head_repository.name_with_owner}/activity?ref={branch}&per_page=1"
+    latest = await api.find(path, list[wire.Activity])
+    return latest[0].timestamp.timestamp() if latest and latest[0].after == pull.head_ref_oid else None
+
+
+def _event(entry: wire.Entry, dismissals: Mapping[str, str]) -> Event | None:
+    if not (at := entry.created_at or entry.submitted_at):
+        return None
+    event = functools.partial(
+        Event,
+        id=entry.full_database_id or entry.id.replace("/", "_"),
+        at=at.timestamp(),
+        by=entry.actor.name if entry.actor else "",
+        commit=entry.commit.oid if entry.commit else "",
+    )
+    dismissed = entry.state == "DISMISSED"
+    match entry.kind, dismissals.get(entry.id, "APPROVED") if dismissed else entry.state:
+        case "PullRequestReview", "APPROVED":
+            return event(kind="approval", dismissed=dismissed)
+        case "PullRequestReview", "CHANGES_REQUESTED":
+            return event(kind="rejection", dismissed=dismissed)
+        case "IssueComment", _:
+            return event(kind="comment", text=entry.body, edited=bool(entry.last_edited_at))
+        case "LabeledEvent" | "UnlabeledEvent", _ if entry.label:
+            return event(kind="label" if entry.kind == "LabeledEvent" else "unlabel", text=entry.label.name)
+        case "HeadRefForcePushedEvent", _:
+            return event(kind="push")
+        case "BaseRefChangedEvent", _:
+            return event(kind="retarget", text=entry.current_ref_name)
+    return event(kind="close") if entry.kind == "ClosedEvent" else None

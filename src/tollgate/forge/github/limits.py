@@ -1,0 +1,95 @@
+"""Keeps the gate's calls within GitHub's limits. Every time is by GitHub's own clock."""
+
+import time
+from collections import deque
+from collections.abc import Mapping
+from email.utils import parsedate_to_datetime
+from enum import IntEnum
+from typing import Literal
+
+from gidgethub.sansio import RateLimit
+
+from tollgate.forge.interface import Deferred, ForgeError
+
+HOUR = 3600
+Resource = Literal["core", "graphql"]
+
+
+class Need(IntEnum):
+    """The lower gives way first."""
+
+    MINOR = 0
+    PROGRESS = 1
+    VITAL = 2
+
+
+# By need. GitHub allows 500 created items an hour and 80 a minute, and 180 writes a minute to one endpoint.
+CREATED_AN_HOUR = (420, 460, 500)
+CREATED_A_MINUTE = (50, 65, 75)
+WRITES_A_MINUTE = (100, 130, 160)
+# Minor calls may bring the use of a quota up to this share, evenly over its hour, from a small head start.
+MINOR_SHARE, HEAD_START = 0.45, 0.1
+PROGRESS_SHARE = 0.5
+
+
+class Limits:
+    def __init__(self) -> None:
+        self._skew = 0.0
+        # An Enterprise Server has no limits unless its admins set them, and then it names none.
+        self._quotas: dict[Resource, RateLimit] = {}
+        self._created: deque[float] = deque()
+        self._written: deque[float] = deque()
+        self._quiet_until = 0.0
+
+    @property
+    def now(self) -> float:
+        return time.time() + self._skew
+
+    def used(self, resource: Resource) -> int:
+        quota = self._quotas.get(resource)
+        return 0 if quota is None else quota.limit - quota.remaining
+
+    def has_room(self, resource: Resource, need: Need) -> bool:
+        if (quota := self._quotas.get(resource)) is None:
+            return True
+        if (left := quota.reset_datetime.timestamp() - self.now) <= 0:
+            return True
+        evenly = MINOR_SHARE * min(1, HEAD_START + 1 - left / HOUR)
+        return self.used(resource) < quota.limit * (evenly, PROGRESS_SHARE, 1)[need]
+
+    def admit(self, resource: Resource, need: Need, *, writes: bool, creates: bool) -> None:
+        """Raises unless the call may be made now."""
+        if self.now < self._quiet_until:
+            raise ForgeError("GitHub has asked the gate to slow down, so it waits before it calls again")
+        counts = [
+            (writes, self._written, 60, WRITES_A_MINUTE),
+            (creates, self._created, 60, CREATED_A_MINUTE),
+            (creates, self._created, HOUR, CREATED_AN_HOUR),
+        ]
+        crowded = any(adds and self._within(times, span) >= most[need] for adds, times, span, most in counts)
+        if not self.has_room(resource, need) or (self._quotas and crowded):
+            error = ForgeError if need == Need.VITAL else Deferred
+            raise error("the gate has reached one of GitHub's limits, so pull requests are served late")
+        self._written.extend([self.now] * writes)
+        self._created.extend([self.now] * creates)
+
+    def note(self, resource: Resource | None, status: int, headers: Mapping[str, str], body: bytes) -> None:
+        """`resource` is None for a call of the App itself, which has a quota of its own."""
+        if "date" in headers:
+            self._skew = parsedate_to_datetime(headers["date"]).timestamp() - time.time()
+        quota = RateLimit.from_http(headers)
+        if quota is not None and resource:
+            self._quotas[resource] = quota
+        # On GraphQL a refusal can come with 200.
+        opening = body[:300].lower()
+        refused = status in (403, 429) or opening.startswith((b'{"errors"', b'{"data":null'))
+        if (wait := headers.get("retry-after", "")).isdigit():
+            self._quiet_until = self.now + int(wait) + 1
+        elif refused and (status == 429 or b"rate limit" in opening) and (quota is None or quota.remaining):
+            self._quiet_until = self.now + 61
+
+    def _within(self, times: deque[float], seconds: float) -> int:
+        while times and times[0] < self.now - HOUR - 2:
+            times.popleft()
+        # GitHub's clock is known to the second.
+        return sum(each >= self.now - seconds - 2 for each in times)

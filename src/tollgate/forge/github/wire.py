@@ -1,0 +1,266 @@
+"""The parts of GitHub's replies that the gate reads."""
+
+from datetime import datetime
+from typing import Any, Generic, Literal, TypeVar
+
+from msgspec import Struct, field
+
+T = TypeVar("T")
+
+
+class Installation(Struct):
+    id: int
+    app_slug: str
+    permissions: dict[str, str]
+    events: list[str]
+
+
+class Grant(Struct):
+    token: str
+    expires_at: datetime
+    permissions: dict[str, str] = {}
+
+
+class Access(Struct):
+    permission: str
+
+
+class Membership(Struct):
+    state: str
+
+
+class Rule(Struct):
+    type: str
+    ruleset_id: int = 0
+    parameters: dict[str, Any] = {}
+
+
+class Ruleset(Struct):
+    name: str
+    current_user_can_bypass: str = ""
+
+
+class Activity(Struct):
+    after: str
+    timestamp: datetime
+
+
+class Run(Struct):
+    id: int
+    conclusion: str | None
+
+
+class Runs(Struct):
+    check_runs: list[Run]
+
+
+class End(Struct):
+    ref: str
+    sha: str
+
+
+class Subject(Struct):
+    """A webhook's pull request, issue or check run."""
+
+    number: int = 0
+    head: End | None = None
+    base: End | None = None
+    pull_request: Any = None
+    name: str = ""
+    head_sha: str = ""
+    conclusion: str | None = None
+
+
+class Named(Struct):
+    login: str = ""
+    full_name: str = ""
+
+
+class Delivery(Struct):
+    """A webhook's body. That of a commit status has `sha`, `context` and `state`."""
+
+    action: str = ""
+    repository: Named | None = None
+    sender: Named | None = None
+    pull_request: Subject | None = None
+    issue: Subject | None = None
+    check_run: Subject | None = None
+    sha: str = ""
+    context: str = ""
+    state: str = ""
+
+
+class Node(Struct, rename="camel", kw_only=True):
+    """From GraphQL."""
+
+
+class Nodes(Struct, Generic[T]):
+    nodes: list[T]
+
+
+class Identified(Node):
+    id: str = ""
+    database_id: int | None = None
+
+
+class Actor(Node):
+    kind: str = field(name="__typename")
+    login: str = ""
+
+    @property
+    def name(self) -> str:
+        """As REST has it. Without the suffix, a person could have an App's name."""
+        return f"{self.login}[bot]" if self.kind == "Bot" else self.login
+
+
+class Commit(Node):
+    oid: str
+
+
+class Label(Node):
+    name: str = ""
+    created_at: datetime | None = None
+
+
+class Repository(Node):
+    name_with_owner: str
+
+
+class Entry(Node):
+    """Of the timeline."""
+
+    kind: str = field(name="__typename")
+    id: str
+    created_at: datetime | None = None
+    # A review that is still a draft has none.
+    submitted_at: datetime | None = None
+    last_edited_at: datetime | None = None
+    full_database_id: str | None = None
+    actor: Actor | None = None
+    state: str = ""
+    body: str = ""
+    commit: Commit | None = None
+    label: Label | None = None
+    current_ref_name: str = ""
+    previous_review_state: str = ""
+    review: Identified | None = None
+
+
+class Suite(Node):
+    app: Identified | None
+
+
+class Check(Node):
+    """A check run, or a commit status."""
+
+    kind: str = field(name="__typename")
+    name: str
+    database_id: int | None = None
+    conclusion: str | None = None
+    title: str | None = None
+    details_url: str | None = None
+    check_suite: Suite | None = None
+    state: str = ""
+    creator: Actor | None = None
+
+    @property
+    def app(self) -> int | None:
+        return self.check_suite.app.database_id if self.check_suite and self.check_suite.app else None
+
+
+class Rollup(Node):
+    commit: Commit | None
+    checks: Nodes[Check]
+
+
+class Thread(Node):
+    is_resolved: bool
+
+
+class PullCommit(Node):
+    commit: Commit
+
+
+class Issue(Node):
+    number: int
+    state: str
+    repository: Repository
+
+
+class Summary(Node):
+    number: int
+    state: Literal["OPEN", "CLOSED", "MERGED"]
+    is_draft: bool
+    updated_at: datetime
+    head_ref_oid: str
+    base_ref_name: str
+    review_decision: str | None
+    latest: Nodes[Identified]
+
+
+class PullRequest(Summary):
+    title: str
+    head_ref_name: str
+    author: Actor | None
+    head_repository: Repository | None
+    events: Nodes[Entry]
+    status_check_rollup: Rollup | None
+    threads: Nodes[Thread]
+    commits: Nodes[PullCommit]
+    # An issue that the App may not see is null.
+    fixes: Nodes[Issue | None] | None
+
+    @property
+    def checks(self) -> list[Check]:
+        rollup = self.status_check_rollup
+        return rollup.checks.nodes if rollup and rollup.commit == Commit(oid=self.head_ref_oid) else []
+
+
+class RequiredCheck(Node):
+    context: str
+    app: Identified | None
+
+
+class Allowance(Node):
+    actor: Actor | None
+
+
+class Protection(Node):
+    """A classic branch protection rule."""
+
+    requires_approving_reviews: bool
+    required_approving_review_count: int | None
+    requires_code_owner_reviews: bool
+    require_last_push_approval: bool
+    requires_conversation_resolution: bool
+    requires_status_checks: bool
+    required_status_checks: list[RequiredCheck] | None
+    requires_commit_signatures: bool
+    requires_linear_history: bool
+    requires_deployments: bool
+    lock_branch: bool
+    restricts_pushes: bool
+    pushers: Nodes[Allowance]
+
+
+class Branch(Node):
+    protection: Protection | None
+
+
+class Reading(Node):
+    ref: Branch | None
+    label: Label | None = None
+    pull_request: PullRequest | None = None
+
+
+class Cursor(Node):
+    has_next_page: bool
+    end_cursor: str | None
+
+
+class Page(Nodes[Summary]):
+    next: Cursor
+
+
+class Listing(Node):
+    pull_requests: Page

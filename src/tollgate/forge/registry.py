@@ -1,0 +1,31 @@
+"""The forge that a configuration names."""
+
+import aiohttp
+
+from tollgate.config import Config, ForgeSettings
+from tollgate.errors import TollgateError
+from tollgate.forge.gitea.forge import GiteaForge
+from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.app import App
+from tollgate.forge.github.forge import GitHubForge
+from tollgate.forge.interface import Forge
+from tollgate.git.remote import Credentials
+from tollgate.tokens import Tokens
+
+
+def settings_of(config: Config) -> ForgeSettings:
+    if not config.forge:
+        raise TollgateError("the configuration has no [gitea] or [github] table")
+    return config.forge
+
+
+def open_forge(config: Config, tokens: Tokens, session: aiohttp.ClientSession) -> Forge:
+    if config.github:
+        return GitHubForge(config, config.github, tokens, GitHubApi(config.github, config.security, session))
+    assert config.gitea
+    return GiteaForge(config, config.gitea, tokens, session)
+
+
+def git_credentials(config: Config) -> Credentials | None:
+    """Gives git's user and password for the origin, where they don't last."""
+    return App(config.github, config.security).for_git if config.github else None

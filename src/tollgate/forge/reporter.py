@@ -1,0 +1,125 @@
+"""Tells a pull request what has become of it, once. A marker in each comment shows what has been said."""
+
+import time
+from collections.abc import Awaitable, Set
+
+from msgspec import Struct
+
+from tollgate.forge.interface import CommitStatus, Deferred, Desk, Event, Forge, Pull
+from tollgate.forge.messages import Messages, answer_marker, marker
+from tollgate.forge.timeline import Signal, is_command
+from tollgate.views import ChangeView
+
+# An answer to an older `/merge` would only puzzle.
+ANSWER_SECONDS = 86_400
+
+
+class Outcome(Struct, frozen=True, kw_only=True):
+    """One look at a pull request, after the queue was made to agree with it."""
+
+    pull: Pull
+    mergers: Set[str]
+    # Those since the gate was connected, oldest first, each with the change that it queued.
+    signals: dict[Signal, ChangeView | None]
+    # Oldest first.
+    changes: list[ChangeView]
+    # The ids of those that were still queued at the last look.
+    watched: list[int]
+    # What keeps a signal that stands from queuing it.
+    obstacle: str
+    # Why it is not this gate's to land at all.
+    elsewhere: str
+
+
+class Reporter:
+    def __init__(self, forge: Forge, desk: Desk, messages: Messages) -> None:
+        self._forge, self._desk, self._messages = forge, desk, messages
+
+    async def report(self, outcome: Outcome) -> bool:
+        """False if there is more to tell, once the forge has caught up or has quota to spare."""
+        # A pull request that was deleted has no head, and takes no comments.
+        if not outcome.pull.head:
+            return True
+        done = [await _unless_deferred(self._tell(outcome, change)) for change in outcome.changes]
+        done += [await _unless_deferred(self._answer(outcome, signal)) for signal in outcome.signals]
+        return await _unless_deferred(self._show(outcome)) and all(done)
+
+    async def _tell(self, outcome: Outcome, change: ChangeView) -> None:
+        pull, queued = outcome.pull, change.state == "queued"
+        if self._forge.terse:
+            due = change.state == "failed" or (change.state == "merged" and change.commit != pull.head)
+        else:
+            # At the front, the verdict is too near for a warning to be of use.
+            due = not queued or (change.suspect and change.position != 1)
+        said = self._said(pull, marker(change))
+        if not (said or queued) and change.commit != pull.head and (due or change.id in outcome.watched):
+            await self._forge.set_status(change.commit, await self._ending(change))
+        if due and (not said or change.because_of):
+            story = await self._desk.story(change.id)
+            text = self._messages.comment(story, pull.head)
+            if not said:
+                await self._forge.comment(pull.number, text)
+            # The partner that it fails with may be found after the verdict.
+            elif story.causes and self._messages.name(story.causes[0]) not in said.text:
+                await self._forge.edit_comment(said, text)
+
+    async def _answer(self, outcome: Outcome, signal: Signal) -> None:
+        pull, event, change = outcome.pull, signal.event, outcome.signals[signal]
+        if not is_command(event) or pull.has_other_gate or time.time() - event.at > ANSWER_SECONDS:
+            return
+        if self._said(pull, answer_marker(event)) or (change and change.state != "queued"):
+            return
+        if not change and (
+            why := outcome.elsewhere or signal.void or ("" if outcome.obstacle else "it landed")
+        ):
+            text = self._messages.refusal(event, why)
+            await self._forge.comment(pull.number, text, minor=event.by not in outcome.mergers)
+        # A terse forge has the status for an answer.
+        elif not self._forge.terse:
+            await self._forge.comment(pull.number, self._messages.acceptance(event, change, outcome.obstacle))
+
+    async def _show(self, outcome: Outcome) -> None:
+        """The status of a queued change is the ticker's to keep."""
+        pull = outcome.pull
+        latest = next((each for each in reversed(outcome.changes) if each.commit == pull.head), None)
+        if (latest and latest.state == "queued") or not (status := await self._status(outcome, latest)):
+            return
+        shown = await self._forge.status(pull)
+        # Before the status turns green. That would set off a merge that was scheduled on the forge. It also
+        # shows that the issues were seen to, so that one which is reopened stays open.
+        if latest and latest.state == "merged":
+            if not outcome.elsewhere:
+                await self._forge.mark_merged(pull, latest)
+            if not shown or shown.state != "success":
+                await self._forge.close_issues(pull)
+        if not shown or (shown.state, shown.text) != (status.state, status.text):
+            await self._forge.set_status(pull.head, status)
+
+    async def _status(self, outcome: Outcome, latest: ChangeView | None) -> CommitStatus | None:
+        if outcome.obstacle:
+            return self._messages.not_queued(outcome.obstacle, minor=False)
+        if latest:
+            return await self._ending(latest)
+        if outcome.elsewhere:
+            return None
+        if outcome.signals:
+            return self._messages.not_queued([*outcome.signals][-1].void)
+        since = self._forge.standing.connected_at
+        reviewed = any(each.kind == "approval" and each.at >= since for each in outcome.pull.events)
+        return self._messages.not_asked() if reviewed else None
+
+    async def _ending(self, change: ChangeView) -> CommitStatus:
+        return self._messages.ending(await self._desk.story(change.id))
+
+    def _said(self, pull: Pull, opening: str) -> Event | None:
+        account = self._forge.standing.account
+        own = (each for each in pull.events if each.kind == "comment" and each.by == account)
+        return next((comment for comment in own if comment.text.startswith(opening)), None)
+
+
+async def _unless_deferred(report: Awaitable[None]) -> bool:
+    try:
+        await report
+    except Deferred:
+        return False
+    return True

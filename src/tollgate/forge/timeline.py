@@ -1,0 +1,114 @@
+"""Which requests to merge a pull request still stand, from what has happened to it."""
+
+import re
+from collections.abc import Set
+
+from msgspec import Struct
+
+from tollgate.config import ForgeSettings
+from tollgate.forge.interface import Event, Pull
+
+_MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)
+_MERGE = re.compile(r"\s*/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M | re.I)
+_CANCEL = re.compile(r"\s*/cancel[ \t\r]*$", re.M | re.I)
+
+
+class Signal(Struct, frozen=True):
+    """An approving review, a `/merge` or the label. Each puts its pull request in the queue once at most."""
+
+    event: Event
+    # Why it does not stand for the present head. Empty if it does.
+    void: str
+
+
+def is_command(event: Event) -> bool:
+    """Whether it is a comment that is meant as a `/merge`, well written or not."""
+    return event.kind == "comment" and bool(_MERGE_ATTEMPT.match(event.text))
+
+
+class Timeline:
+    def __init__(self, pull: Pull, settings: ForgeSettings) -> None:
+        self._pull, self._settings = pull, settings
+
+    @property
+    def speakers(self) -> set[str]:
+        """Those whose right to merge matters."""
+        events = self._pull.events
+        return {each.by for each in events if each.kind == "approval" or self._asks(each) or _objects(each)}
+
+    def signals(self, mergers: Set[str]) -> list[Signal]:
+        return [signal for signal in self._approvals(mergers) if self._asks(signal.event)]
+
+    def is_vouched_for(self, mergers: Set[str]) -> bool:
+        """Whether someone who may merge stands behind the head, if only with a review."""
+        return any(not signal.void for signal in self._approvals(mergers))
+
+    def reset_since(self, moment: float, mergers: Set[str]) -> str:
+        """Why an approval that was given at that moment, away from the forge, no longer stands."""
+        # A forge's times are whole seconds.
+        later = (event for event in self._pull.events if event.at >= int(moment))
+        return next(filter(None, (self._reset(event, mergers) for event in later)), "")
+
+    def _approvals(self, mergers: Set[str]) -> list[Signal]:
+        """Walks back in time, so that each knows what has happened since."""
+        signals, reset, pushed = [], "", False
+        for event in reversed(self._pull.events):
+            if event.kind == "approval" or self._asks(event):
+                signals.append(Signal(event, self._flaw(event, mergers, pushed=pushed) or reset))
+            pushed = pushed or event.kind == "push"
+            reset = self._reset(event, mergers) or reset
+        return signals[::-1]
+
+    def _asks(self, event: Event) -> bool:
+        if event.kind == "approval":
+            return self._settings.queue_on == "review"
+        return is_command(event) or (event.kind == "label" and self._is_the_label(event))
+
+    def _is_the_label(self, event: Event) -> bool:
+        label = self._settings.label
+        return label is not None and event.text.casefold() == label.casefold()
+
+    def _reset(self, event: Event, mergers: Set[str]) -> str:
+        """Why the event voids every signal before it, if it does."""
+        if _objects(event) and event.by and (event.by in mergers or event.by == self._pull.author):
+            return f"{event.by} {'cancelled it' if event.kind == 'comment' else 'requested changes'}"
+        if event.kind == "unlabel" and self._is_the_label(event):
+            return f"{event.by} removed the label"
+        if event.kind == "retarget":
+            return f"the target changed to {event.text}"
+        return "the pull request was closed" if event.kind == "close" else ""
+
+    def _flaw(self, event: Event, mergers: Set[str], *, pushed: bool) -> str:
+        head, named = self._pull.head, event.commit
+        if event.by not in mergers:
+            return f"{event.by} may not merge into {self._pull.target}"
+        if event.dismissed:
+            return f"{event.by}'s review was dismissed"
+        if event.kind == "comment":
+            # Anyone who may write can edit another's comment.
+            if event.edited:
+                return f"{event.by}'s /merge was edited: write a new one"
+            if not (command := _MERGE.match(event.text)):
+                return "/merge goes on a line of its own, with nothing after it but a commit's id"
+            named = (command["commit"] or "").lower()
+        if named == head:
+            return ""
+        # Without the full id, only the order of events ties a request to a commit. A forge records a push a
+        # moment after the head has moved, so the last recorded push must be the head's.
+        if (
+            event.kind != "approval"
+            and not pushed
+            and self._recorded_head() == head
+            and head.startswith(named)
+        ):
+            return ""
+        return f"{event.by}'s approval is not of {head[:10]}: comment /merge {head}"
+
+    def _recorded_head(self) -> str | None:
+        return next((each.commit for each in reversed(self._pull.events) if each.kind == "push"), None)
+
+
+def _objects(event: Event) -> bool:
+    if event.kind == "rejection":
+        return not event.dismissed
+    return event.kind == "comment" and bool(_CANCEL.match(event.text))

@@ -1,0 +1,142 @@
+"""The stand-in's GraphQL: GitHub's own schema, executed over the model."""
+
+import re
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import graphql
+
+from tests.forge.github import schemas
+from tests.forge.github.model import REPO, PullRequest, Repository, actor
+
+
+class Failure(Exception):
+    """Its argument is the error's `type`."""
+
+
+class Query:
+    def __init__(self, repository: Repository, page_size: int) -> None:
+        self._repo, self._page_size, self._lists = repository, page_size, 0
+
+    def answer(self, text: str, variables: dict) -> tuple[dict, int]:
+        """The reply, and its cost in points."""
+        root = {"repository": lambda _, owner, name, **defaults: self._repository(f"{owner}/{name}")}
+        result = graphql.execute_sync(schemas.graph(), schemas.query(text), root, variable_values=variables)
+        reply: dict[str, Any] = {"data": result.data}
+        for error in result.errors or ():
+            if not isinstance(error.original_error, Failure):
+                raise schemas.Violation(f"a query: {error.message}")
+            kind = str(error.original_error)
+            reply.setdefault("errors", []).append({"type": kind, "path": error.path, "message": kind})
+        return reply, max(1, round(self._lists / 100))
+
+    def _list(
+        self, items: Iterable, first: int = 0, last: int = 0, after: str | None = None, show: Callable = dict
+    ) -> dict:
+        assert 1 <= (first or last) <= 100, "a list needs `first` or `last`, of at most 100"
+        self._lists += 1
+        items = list(items)
+        start = max(0, len(items) - last) if last else int(after or 0)
+        page = items[start : start + min(first or last, self._page_size)]
+        end = start + len(page)
+        info = {"hasNextPage": end < len(items), "endCursor": str(end) if page else None}
+        return {"nodes": list(map(show, page)), "pageInfo": info}
+
+    def _lister(self, items: Callable[[], Iterable]) -> Callable:
+        return lambda _, excludeUserLinked=None, userLinkedOnly=None, **paging: self._list(items(), **paging)  # noqa: N803
+
+    def _repository(self, name: str) -> dict:
+        if name != REPO:
+            raise Failure("NOT_FOUND")
+        repo = self._repo
+        return {
+            "label": lambda _, name: repo.labels.get(name) and {"createdAt": repo.labels[name]},
+            "ref": lambda _, **asked: (
+                {"branchProtectionRule": self._classic}
+                if asked["qualifiedName"] in repo.git.references
+                else None
+            ),
+            "pullRequest": self._one_pull,
+            "pullRequests": self._pulls,
+        }
+
+    def _classic(self, _: object) -> dict | None:
+        if "administration" not in self._repo.permissions:
+            raise Failure("FORBIDDEN")
+        if not (rule := self._repo.classic):
+            return None
+        fields = schemas.graph().type_map["BranchProtectionRule"].fields
+        unset = {name: False for name, each in fields.items() if str(each.type) == "Boolean!"}
+        assert rule.keys() <= fields.keys()
+        allowances = self._lister(lambda: [{"actor": each} for each in rule.get("pushAllowances", ())])
+        return unset | rule | {"pushAllowances": allowances}
+
+    def _one_pull(self, _: object, number: int) -> dict:
+        if not isinstance(pull := self._repo.issues.get(number), PullRequest):
+            raise Failure("NOT_FOUND")
+        return self._pull(pull)
+
+    def _pulls(self, _: object, states: list[str] | None = None, **paging: Any) -> dict:
+        assert paging.pop("orderBy") == {"field": "UPDATED_AT", "direction": "DESC"}
+        pulls = [each for each in self._repo.pulls if not states or each.state.upper() in states]
+        return self._list(
+            sorted(pulls, key=lambda each: each.updated_at, reverse=True), show=self._pull, **paging
+        )
+
+    def _pull(self, pull: PullRequest) -> dict:
+        repo = self._repo
+
+        def timeline(_: object, **paging: Any) -> dict:
+            kinds = paging.pop("itemTypes")
+            named = {
+                each["__typename"]: re.sub(r"\B([A-Z])", r"_\1", each["__typename"]).upper()
+                for each in pull.timeline
+            }
+            return self._list(
+                [each for each in pull.timeline if named[each["__typename"]] in kinds], **paging
+            )
+
+        def fixes() -> list[dict]:
+            here = {"nameWithOwner": REPO}
+            return [
+                {"number": each.number, "state": each.state.upper(), "repository": here}
+                for each in repo.fixed_by(pull)
+            ]
+
+        return {
+            "number": pull.number,
+            "state": pull.state.upper(),
+            "title": pull.title,
+            "isDraft": pull.draft,
+            "updatedAt": pull.updated_at,
+            "author": actor(pull.author),
+            "headRefOid": pull.head,
+            "headRefName": pull.branch,
+            "headRepository": {"nameWithOwner": pull.fork or REPO},
+            "baseRefName": pull.base,
+            "reviewDecision": repo.review_decision(pull),
+            "timelineItems": timeline,
+            "statusCheckRollup": lambda _: self._rollup(pull.head),
+            "reviewThreads": self._lister(lambda: pull.threads),
+            "commits": self._lister(lambda: [{"commit": {"oid": each}} for each in reversed(pull.commits)]),
+            "closingIssuesReferences": self._lister(fixes),
+        }
+
+    def _rollup(self, commit: str) -> dict | None:
+        checks = [
+            {
+                "__typename": "CheckRun",
+                "databaseId": run["id"],
+                "name": run["name"],
+                "conclusion": run["conclusion"] and run["conclusion"].upper(),
+                "title": run.get("output", {}).get("title"),
+                "detailsUrl": run.get("details_url"),
+                "checkSuite": {"app": {"databaseId": run["app"]["id"]}},
+            }
+            for run in self._repo.runs.values()
+            if run["head_sha"] == commit
+        ] + [
+            {"__typename": "StatusContext", "context": context, "state": state.upper()}
+            for context, state in self._repo.statuses.get(commit, {}).items()
+        ]
+        return {"commit": {"oid": commit}, "contexts": self._lister(lambda: checks)} if checks else None

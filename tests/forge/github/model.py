@@ -1,0 +1,287 @@
+"""What the stand-in for GitHub knows: one repository over real git, and what its people do there.
+
+It follows GitHub's documentation. Where that is silent, it takes the reading that is harder on the gate.
+"""
+
+import itertools
+import re
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import pygit2
+
+from tests.cluster.harness import run
+from tollgate.forge.github.settings import EVENTS, PERMISSIONS
+
+REPO, APP_ID, APP = "acme/shop", 7, "gate[bot]"
+NOTHING = "0" * 40
+
+
+class Clock:
+    """It may run fast, so that an hour's limits can be lived through in minutes."""
+
+    def __init__(self, speed: float = 1) -> None:
+        self.speed, self._began = speed, time.time()
+
+    def now(self) -> float:
+        return self._began + (time.time() - self._began) * self.speed
+
+    def stamp(self, later: float = 0) -> str:
+        return datetime.fromtimestamp(self.now() + later, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+@dataclass
+class Issue:
+    number: int
+    state: str = "open"
+
+
+@dataclass(kw_only=True)
+class PullRequest(Issue):
+    author: str
+    branch: str
+    base: str
+    head: str
+    title: str
+    body: str = ""
+    fork: str | None = None
+    draft: bool = False
+    updated_at: str = ""
+    # Newest first.
+    commits: list[str] = field(default_factory=list)
+    # As GraphQL has them.
+    timeline: list[dict] = field(default_factory=list)
+    threads: list[dict] = field(default_factory=list)
+
+
+def actor(login: str) -> dict:
+    return {"__typename": "Bot" if login.endswith("[bot]") else "User", "login": login.removesuffix("[bot]")}
+
+
+class Repository:
+    def __init__(self, path: Path, clock: Clock, announce: Callable[[str, dict], None]) -> None:
+        self.path, self.clock, self._announce = path, clock, announce
+        self.lock, self.ids = threading.RLock(), itertools.count(1000)
+        self.git = pygit2.Repository(str(path))
+        self.permissions, self.events = dict(PERMISSIONS), list(EVENTS)
+        self.rights = {"owner": "admin", "ann": "write", "rob": "write", "eve": "read"}
+        self.teams: dict[str, set[str]] = {}
+        self.issues: dict[int, Issue] = {}
+        self._numbers = itertools.count(1)
+        self.labels: dict[str, str] = {}
+        self.runs: dict[int, dict] = {}
+        self.statuses: dict[str, dict[str, str]] = {}
+        self.activity: dict[str, dict] = {}
+        # Main's rules, as REST has them; when the App may bypass each ruleset; and the classic protection.
+        self.rules: list[dict] = []
+        self.bypass = {1: "always"}
+        self.classic: dict | None = None
+        # One of these must approve, if a rule asks for a code owner.
+        self.code_owners: set[str] = set()
+        # Things that GitHub is only believed to do.
+        self.notices_merges = self.decides_reviews = True
+        self._tips = self._branches()
+
+    @property
+    def pulls(self) -> list[PullRequest]:
+        return [each for each in self.issues.values() if isinstance(each, PullRequest)]
+
+    def new_issue(self) -> Issue:
+        number = next(self._numbers)
+        return self.issues.setdefault(number, Issue(number))
+
+    def open(self, author: str, branch: str, base: str = "main", **details: Any) -> PullRequest:
+        with self.lock:
+            number, head = next(self._numbers), details.pop("head", None) or self._tips[branch]
+            pull = PullRequest(number=number, author=author, branch=branch, base=base, head=head, **details)
+            self.issues[number] = pull
+            self._set_head(pull, head)
+            self._changed(pull, author, "opened")
+            return pull
+
+    def open_from_fork(self, author: str, clone: Path, branch: str) -> PullRequest:
+        """The fork is private: its commit is here only as the pull request's head."""
+        run(["git", "fetch", "--quiet", clone, branch], self.path)
+        head = run(["git", "rev-parse", "FETCH_HEAD"], self.path).stdout.strip()
+        return self.open(author, branch, head=head, title="From outside", fork=f"{author}/shop")
+
+    def review(self, pull: PullRequest, by: str, state: str, commit: str | None = None) -> dict:
+        with self.lock:
+            facts = {
+                "state": state,
+                "submittedAt": self.clock.stamp(),
+                "commit": {"oid": commit or pull.head},
+            }
+            review = self._record(pull, "PullRequestReview", by, **facts)
+            self._changed(pull, by, "submitted", "pull_request_review")
+            return review
+
+    def dismiss(self, pull: PullRequest, review: dict) -> None:
+        with self.lock:
+            self._record(
+                pull, "ReviewDismissedEvent", "owner", review=review, previousReviewState=review["state"]
+            )
+            review["state"] = "DISMISSED"
+            self._changed(pull, "owner", "dismissed", "pull_request_review")
+
+    def comment(self, pull: PullRequest, by: str, body: str) -> dict:
+        with self.lock:
+            comment = self._record(
+                pull, "IssueComment", by, body=body, fullDatabaseId=str(2**32 + next(self.ids))
+            )
+            self._commented(pull, by, "created")
+            return comment
+
+    def edit_comment(self, id: str, by: str, body: str) -> None:
+        with self.lock:
+            for pull in self.pulls:
+                for entry in pull.timeline:
+                    if entry.get("fullDatabaseId") == id:
+                        entry |= {"body": body, "lastEditedAt": self.clock.stamp()}
+                        self._commented(pull, by, "edited")
+
+    def label(self, pull: PullRequest, by: str, name: str, *, on: bool) -> None:
+        with self.lock:
+            self._record(pull, "LabeledEvent" if on else "UnlabeledEvent", by, label={"name": name})
+            self._changed(pull, by, "labeled" if on else "unlabeled")
+
+    def edit(
+        self, pull: PullRequest, by: str, state: str = "", base: str = "", draft: bool | None = None
+    ) -> None:
+        with self.lock:
+            if state:
+                pull.state = state
+                self._record(pull, "ReopenedEvent" if state == "open" else "ClosedEvent", by)
+                self._changed(pull, by, "reopened" if state == "open" else "closed")
+            if base:
+                pull.base = base
+                self._record(pull, "BaseRefChangedEvent", by, currentRefName=base)
+                self._changed(pull, by, "edited")
+            if draft is not None:
+                pull.draft = draft
+                self._changed(pull, by, "converted_to_draft" if draft else "ready_for_review")
+
+    def set_status(self, commit: str, context: str, state: str) -> None:
+        with self.lock:
+            self.statuses.setdefault(commit, {})[context] = state
+            self._tell("status", "ci", {"sha": commit, "context": context, "state": state})
+
+    def save_run(self, facts: dict, id: int | None = None, app: int = APP_ID) -> dict:
+        with self.lock:
+            id = id or next(self.ids)
+            check = self.runs.setdefault(id, {"id": id, "app": {"id": app}, "conclusion": None})
+            # A conclusion stays, whatever the status is set to afterwards.
+            check |= facts
+            news = {key: check[key] for key in ("id", "name", "head_sha", "conclusion")}
+            self._tell(
+                "check_run",
+                APP,
+                {"action": "completed" if check["conclusion"] else "created", "check_run": news},
+            )
+            return check
+
+    def fixed_by(self, pull: PullRequest) -> list[Issue]:
+        numbers = re.findall(r"(?i)\b(?:close[sd]?|fix(?:e[sd])?|resolve[sd]?):? #(\d+)", pull.body)
+        return [self.issues[int(number)] for number in numbers]
+
+    def review_decision(self, pull: PullRequest) -> str | None:
+        asked = [rule["parameters"] for rule in self.rules if rule["type"] == "pull_request"]
+        counts = [each["required_approving_review_count"] for each in asked]
+        needed = max([*counts, (self.classic or {}).get("requiredApprovingReviewCount") or 0])
+        owners = any(each["require_code_owner_review"] for each in asked) and self.code_owners
+        if not (self.decides_reviews and (needed or owners)):
+            return None
+        reviews = [each for each in pull.timeline if each.get("state") not in (None, "COMMENTED")]
+        latest = {each["author"]["login"]: each["state"] for each in reviews}
+        latest = {
+            login: state for login, state in latest.items() if self.rights.get(login) in ("write", "admin")
+        }
+        approvers = {login for login, state in latest.items() if state == "APPROVED"}
+        if "CHANGES_REQUESTED" in latest.values():
+            return "CHANGES_REQUESTED"
+        return (
+            "APPROVED"
+            if len(approvers) >= needed and (not owners or approvers & owners)
+            else "REVIEW_REQUIRED"
+        )
+
+    def may_push_to_main(self, login: str) -> bool:
+        guards = {
+            rule["ruleset_id"]
+            for rule in self.rules
+            if rule["type"] in ("pull_request", "required_status_checks")
+        }
+        if login == APP:
+            return all(self.bypass[each] in ("always", "exempt") for each in guards)
+        return login == "owner" or not (guards or self.classic)
+
+    def pushed(self, by: str) -> None:
+        """Brings the pull requests up to date with the branches."""
+        with self.lock:
+            before, self._tips = self._tips, self._branches()
+            for branch in before.keys() | self._tips.keys():
+                if (old := before.get(branch)) != (new := self._tips.get(branch)):
+                    self.activity[branch] = {"after": new or NOTHING, "timestamp": self.clock.stamp()}
+                    self._moved(branch, by, old, new)
+
+    def _moved(self, branch: str, by: str, old: str | None, new: str | None) -> None:
+        arrived = set(self._between(old, new)) if old and new and self.notices_merges else set()
+        for pull in [
+            each for each in self.pulls if each.state == "open" and not (each.fork and each.branch == branch)
+        ]:
+            if not new and branch in (pull.branch, pull.base):
+                self.edit(pull, by, state="closed")
+            elif new and pull.branch == branch:
+                if not self.git.descendant_of(new, pull.head):
+                    self._record(pull, "HeadRefForcePushedEvent", by, afterCommit={"oid": new})
+                self._set_head(pull, new)
+                self._changed(pull, by, "synchronize")
+            elif pull.base == branch and pull.head in arrived:
+                self.edit(pull, by, state="merged")
+
+    def _branches(self) -> dict[str, str]:
+        return {name: str(self.git.branches.local[name].target) for name in self.git.branches.local}
+
+    def _between(self, old: str, new: str) -> list[str]:
+        walk = self.git.walk(new, pygit2.enums.SortMode.TOPOLOGICAL)
+        walk.hide(old)
+        return [str(commit.id) for commit in walk]
+
+    def _set_head(self, pull: PullRequest, head: str) -> None:
+        pull.head, pull.commits = head, self._between(self._tips[pull.base], head)
+        self.git.references.create(f"refs/pull/{pull.number}/head", head, force=True)
+
+    def _record(self, pull: PullRequest, kind: str, by: str, **facts: Any) -> dict:
+        entry = {
+            "__typename": kind,
+            "id": f"{kind}_{next(self.ids)}",
+            "createdAt": self.clock.stamp(),
+            **facts,
+        }
+        pull.timeline.append(entry := entry | {"actor": actor(by), "author": actor(by)})
+        return entry
+
+    def _changed(self, pull: PullRequest, by: str, action: str, event: str = "pull_request") -> None:
+        pull.updated_at = self.clock.stamp()
+        ends = {"head": {"ref": pull.branch, "sha": pull.head}, "base": {"ref": pull.base}}
+        self._tell(event, by, {"action": action, "pull_request": {"number": pull.number, **ends}})
+
+    def _commented(self, pull: PullRequest, by: str, action: str) -> None:
+        pull.updated_at = self.clock.stamp()
+        self._tell(
+            "issue_comment",
+            by,
+            {
+                "action": action,
+                "issue": {"number": pull.number, "pull_request": {"url": "https://example.com/"}},
+            },
+        )
+
+    def _tell(self, event: str, by: str, payload: dict) -> None:
+        if event in self.events:
+            self._announce(event, payload | {"repository": {"full_name": REPO}, "sender": {"login": by}})

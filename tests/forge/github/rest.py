@@ -1,0 +1,134 @@
+"""The stand-in's REST endpoints. Each gives the facts that it models: the schema fills in the rest."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from tests.forge.github.model import APP, APP_ID, PullRequest, Repository
+
+REPO_PATH = "/repos/{owner}/{repo}"
+
+
+class Refusal(Exception):
+    def __init__(self, status: int, message: str, **headers: object) -> None:
+        self.status, self.message = status, message
+        self.headers = {name.replace("_", "-"): str(value) for name, value in headers.items()}
+
+
+class Endpoint(NamedTuple):
+    method: str
+    template: str
+    # What the App needs for it, as `name:right`. "app" is for the App's own calls, with its key.
+    needs: str
+    # Takes the repository, the body and the parameters.
+    answer: Callable[..., Any]
+
+
+ENDPOINTS: list[Endpoint] = []
+
+
+def endpoint(request: str, needs: str = "") -> Callable:
+    method, template = request.replace("~", REPO_PATH).split()
+    return lambda answer: ENDPOINTS.append(Endpoint(method, template, needs, answer)) or answer
+
+
+def _found(value: Any) -> Any:
+    if not value:
+        raise Refusal(404, "Not Found")
+    return value
+
+
+@endpoint("GET ~/installation", "app")
+def installation(repo: Repository, _: None) -> dict:
+    return {
+        "id": 1,
+        "app_id": APP_ID,
+        "app_slug": "gate",
+        "permissions": repo.permissions,
+        "events": repo.events,
+    }
+
+
+@endpoint("GET ~/rules/branches/{branch}")
+def rules(repo: Repository, _: None, branch: str) -> list:
+    return repo.rules if branch == "main" else []
+
+
+@endpoint("GET ~/rulesets/{ruleset_id}")
+def ruleset(repo: Repository, _: None, ruleset_id: str) -> dict:
+    return {"id": int(ruleset_id), "current_user_can_bypass": _found(repo.bypass.get(int(ruleset_id)))}
+
+
+@endpoint("GET ~/collaborators/{username}/permission")
+def permission(repo: Repository, _: None, username: str) -> dict:
+    return {"permission": _found(repo.rights.get(username))}
+
+
+@endpoint("GET /orgs/{org}/teams/{team_slug}/memberships/{username}", "members:read")
+def membership(repo: Repository, _: None, org: str, team_slug: str, username: str) -> dict:
+    return _found(username in repo.teams.get(team_slug, ())) and {"state": "active"}
+
+
+@endpoint("GET ~/activity", "contents:read")
+def activity(repo: Repository, _: None, ref: str) -> list:
+    latest = repo.activity.get(ref.removeprefix("refs/heads/"))
+    return [latest | {"ref": ref}] if latest else []
+
+
+@endpoint("GET ~/commits/{ref}/check-runs", "checks:read")
+def check_runs(repo: Repository, _: None, ref: str, check_name: str, app_id: str) -> dict:
+    wanted = (ref, check_name, int(app_id))
+    runs = [run for run in repo.runs.values() if (run["head_sha"], run["name"], run["app"]["id"]) == wanted]
+    return {"total_count": len(runs), "check_runs": runs[-1:]}
+
+
+@endpoint("POST ~/check-runs", "checks:write")
+def create_run(repo: Repository, body: dict) -> dict:
+    if body["head_sha"] not in repo.git:
+        raise Refusal(422, "No commit found for SHA")
+    return repo.save_run(body)
+
+
+@endpoint("PATCH ~/check-runs/{check_run_id}", "checks:write")
+def update_run(repo: Repository, body: dict, check_run_id: str) -> dict:
+    return repo.save_run(body, _found(repo.runs.get(int(check_run_id)))["id"])
+
+
+@endpoint("POST ~/issues/{issue_number}/comments", "pull_requests:write")
+def create_comment(repo: Repository, body: dict, issue_number: str) -> dict:
+    comment = repo.comment(_found(repo.issues.get(int(issue_number))), APP, body["body"])
+    return {"id": int(comment["fullDatabaseId"])}
+
+
+@endpoint("PATCH ~/issues/comments/{comment_id}", "pull_requests:write")
+def update_comment(repo: Repository, body: dict, comment_id: str) -> dict:
+    repo.edit_comment(comment_id, APP, body["body"])
+    return {"id": int(comment_id)}
+
+
+@endpoint("PATCH ~/issues/{issue_number}", "issues:write")
+def update_issue(repo: Repository, body: dict, issue_number: str) -> dict:
+    _found(repo.issues.get(int(issue_number))).state = body["state"]
+    return {"number": int(issue_number), "state": body["state"]}
+
+
+@endpoint("POST ~/labels", "issues:write")
+def create_label(repo: Repository, body: dict) -> dict:
+    if body["name"] in repo.labels or len(body["description"]) > 100:
+        raise Refusal(422, "Validation Failed")
+    repo.labels[body["name"]] = repo.clock.stamp()
+    return body
+
+
+@endpoint("POST ~/pulls", "pull_requests:write")
+def create_pull(repo: Repository, body: dict) -> dict:
+    return {
+        "number": repo.open(APP, body["head"], body["base"], title=body["title"], body=body["body"]).number
+    }
+
+
+@endpoint("PATCH ~/pulls/{pull_number}", "pull_requests:write")
+def update_pull(repo: Repository, body: dict, pull_number: str) -> dict:
+    pull: PullRequest = _found(repo.issues.get(int(pull_number)))
+    if pull.state == "open":
+        repo.edit(pull, APP, state=body["state"])
+    return {"number": pull.number}

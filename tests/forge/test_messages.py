@@ -1,0 +1,27 @@
+from types import SimpleNamespace
+
+import pytest
+
+from tollgate.config import ForgeSettings
+from tollgate.forge.messages import Messages
+
+HOUR = 3600
+
+
+@pytest.mark.parametrize(
+    ("facts", "expected"),
+    [
+        ({}, "Building: position 3, verdict expected between 01:00 and 02:01 UTC on 01 Jan"),
+        (
+            {"expected_by": 25 * HOUR},
+            "Building: position 3, verdict expected between 01:00 on 01 Jan and 01:00 UTC on 02 Jan",
+        ),
+        ({"overdue": True}, "Building: position 3, taking longer than usual"),
+        ({"expected_at": None, "expected_from": None, "expected_by": None}, "Building: position 3"),
+    ],
+)
+def test_the_expected_time_is_a_range(facts, expected):
+    times = {"expected_from": HOUR, "expected_at": 1.5 * HOUR, "expected_by": 2 * HOUR + 1, "overdue": False}
+    change = SimpleNamespace(id=1, position=3, phase="building", suspect=False, **times | facts)
+    messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
+    assert messages.progress(change, None, minor=False).text == expected
