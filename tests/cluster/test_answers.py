@@ -38,6 +38,17 @@ def test_a_failure_names_the_other_change_and_a_stack_is_retried_in_one_go(gate,
     gate.check_promises()
 
 
+def test_a_conflict_names_its_rival(gate):
+    api, project = gate.up("--workers", 4), gate.project
+    rival, between = (api.approve(project.branch(name)) for name in ("shared", "between"))
+    loser = api.approve(project.branch("other", {"shared": "mine\n"}))
+    assert api.endings(rival, between, loser) == ["merged", "merged", "failed"]
+    assert api.change(loser)["because_of"] == [rival]
+    shown = gate.cli("show", loser).stdout
+    assert f"it conflicts with change {rival}" in shown
+    assert "Add shared" in shown and "conflict in shared" in shown
+
+
 def test_search_finds_a_title_an_author_a_commit_and_an_id_in_pages(gate):
     api, project = gate.up("--workers", 4), gate.project
     gate.hold()

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.cluster.harness import DEADLINE_SECONDS, ENVIRONMENT, Gate, Project
+from tests.cluster.harness import DEADLINE_SECONDS, ENVIRONMENT, Api, Gate, Project
 
 MARKUP = '<img src=x onerror="document.title=1"> & "quotes"'
 expect.set_options(timeout=DEADLINE_SECONDS * 1000)
@@ -148,6 +148,131 @@ def test_four_hundred_changes_fit_the_first_screen_and_can_be_filtered(gate, pag
     assert page.locator("html").evaluate("html => html.scrollWidth") == 390
 
 
+def test_a_failed_change_leads_to_its_cause_and_a_phone_shows_verdicts_at_once(gate, page):
+    api, project = gate.up("--workers", 4), gate.project
+    gate.hold()
+    parent = api.approve(
+        commit := project.branch("bad", {"broken": "no\n"}), author="ann", title="Break it " * 12
+    )
+    child = api.approve(project.branch("child", on=commit), author="bo")
+    page.set_viewport_size({"width": 390, "height": 800})
+    visit(page, gate)
+    page.get_by_label("Filter by author").fill("child")
+    expect(page.locator(".queue tbody tr")).to_have_count(1)
+    for column in ("State", "Verdict"):
+        expect(page.locator(f".queue td[data-head={column}]")).to_be_in_viewport(ratio=1)
+    gate.release()
+    verdict = page.locator(".ended td[data-head=Verdict]")
+    expect(verdict).to_contain_text(f"it depends on change {parent}, which did not land")
+    expect(verdict).to_be_in_viewport(ratio=1)
+
+    page.get_by_role("link", name="Add child").click()
+    expect(page.locator(".summary")).to_contain_text(f"tollgate retry {child}")
+    page.locator(".because a").click()
+    expect(page.locator("h1 bdi")).to_contain_text("Break it")
+    expect(page.locator(".reasons")).to_contain_text("on exactly what had landed ahead of it")
+    for address, content in {
+        "/": ".endings li",
+        "/history": ".ended td",
+        "/report": ".projects td",
+        f"/changes/{parent}": ".builds td",
+    }.items():
+        page.goto(f"{api.urls[0]}/#{address}")
+        expect(page.locator(content).first).to_be_visible()
+        assert (
+            page.locator("html, .card").evaluate_all("all => all.filter(e => e.scrollWidth > e.clientWidth)")
+            == []
+        )
+
+
+def test_history_comes_in_pages_and_a_flake_is_shown_but_not_held_against_its_change(gate, page, tmp_path):
+    flaked = tmp_path / "flaked"
+    gate.job = f"test -e unlucky && mkdir {flaked} && echo 'FAILED <b>test_clock' && exit 1; {gate.job}"
+    api = gate.up("--workers", 4, settings="[[jobs]]\nfailure_pattern = '^FAILED (?P<test>.+)'\n")
+    unlucky = api.approve(gate.project.branch("unlucky"), title="The first of all")
+    assert api.endings(unlucky) == ["merged"]
+    gate.hold()
+    for commit in many_commits(gate.project, 22):
+        api.ask("DELETE", f"/v1/changes/{api.approve(commit)}")
+    visit(page, gate)
+    page.get_by_role("link", name="All history").click()
+    expect(page.locator(".ended tbody tr")).to_have_count(20)
+    page.get_by_role("link", name="Next").click()
+    expect(page.locator(".ended tbody tr").last).to_contain_text("The first of all")
+    page.get_by_label("Filter by author").fill(api.change(unlucky)["commit"][:8])
+    expect(page.locator(".ended .aside")).to_have_text("1 change")
+
+    page.get_by_role("link", name="Flakes").click()
+    expect(page.locator(".flakes .name")).to_have_text("<b>test_clock")
+    page.get_by_role("link", name=f"change {unlucky}").click()
+    expect(page.locator(".builds")).to_contain_text("Not held against this change: <b>test_clock")
+    expect(page.locator("main .red")).to_have_count(0)
+
+    api.approve(gate.project.branch("waiting"))
+    gate.cli("pause", "--reason", "release freeze")
+    page.get_by_role("link", name="Report").click()
+    expect(page.locator(".causes li").first).to_contain_text("Merging is paused: release freeze")
+    expect(page.locator(".projects")).to_contain_text("(top level)")
+
+
+def test_a_long_log_opens_at_its_first_failure_as_a_terminal_would_show_it(gate, page):
+    passes = "".join(
+        f"tests/test_errors.py::test_error_{number} PASSED{' .' * 12}\n" for number in range(40_000)
+    )
+    bar = "\x1b]0;title\x07  0%\r\x1b[K 50%\r\x1b[2K\x1b[1m\x1b(B100% done!\b\r\n"
+    failure = "tests/test_cart.py::test_total \x1b[31mFAILED\x1b[0m\r\n"
+    api = gate.up("--workers", 2)
+    log = f"ERRORS: 0\n{passes}{bar}{failure}{passes}FAILED tests/test_cart.py::test_total - no\n"
+    change = api.approve(gate.project.branch("bad", {"broken": log}))
+    assert api.endings(change) == ["failed"]
+    for width in (1280, 390):
+        page.set_viewport_size({"width": width, "height": 800})
+        page.goto("about:blank")
+        page.goto(f"{api.urls[0]}/#/builds/{api.change(change)['build']}?token={viewer_token(gate)}")
+        mark = page.locator(".log mark")
+        expect(mark).to_have_text("tests/test_cart.py::test_total FAILED")
+        expect(mark).to_be_in_viewport(ratio=1)
+        assert mark.evaluate("mark => mark.previousSibling.data") == "\n".join(
+            [*passes.splitlines()[-1:], "100% done", ""]
+        )
+    page.get_by_role("button", name="End").click()
+    expect(mark).not_to_be_in_viewport()
+    page.get_by_role("button", name="First failure").click()
+    expect(mark).to_be_in_viewport()
+
+
+def test_an_outdated_link_signs_nobody_out_and_an_unknown_address_says_so(gate, page):
+    api = gate.up("--workers", 1)
+    visit(page, gate)
+    expect(page.locator(".chain")).to_be_visible()
+    page.goto(f"{api.urls[0]}/#/history?token=rotated-away")
+    expect(page.get_by_role("status")).to_contain_text("The token in that link is out of date")
+    expect(page.locator(".ended")).to_be_visible()
+    page.reload()
+    expect(page.locator(".ended")).to_be_visible()
+    for address in ("#/nowhere", "#nowhere", "#/changes/abc", f"#/changes/{'9' * 30}", "changes/1"):
+        page.goto("about:blank")
+        page.goto(f"{api.urls[0]}/{address}")
+        expect(page.locator("main")).to_contain_text("There is no page at this address")
+    page.get_by_role("link", name="Go to the queue").click()
+    expect(page.locator(".chain")).to_be_visible()
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_it_moves_to_another_coordinator_when_its_own_is_lost(gate, page, blow):
+    api = gate.up("--workers", 1, "--coordinators", 2)
+    visit(page, gate)
+    expect(page.locator(".chain")).to_be_visible()
+    own, other = gate.cluster.nodes("coordinator")
+    gate.cluster.send([own], blow)
+    try:
+        expect(page.get_by_role("status")).to_contain_text(f"This page now reads from {other.name}")
+        Api(api.urls[1:], api.token).approve(gate.project.branch("later"))
+        expect(page.locator("#page:not(.stale) .endings")).to_contain_text("Add later")
+    finally:
+        gate.cluster.send([own], signal.SIGKILL)
+
+
 def test_it_says_why_nothing_merges_and_when_it_has_lost_the_gate(gate, page):
     api = gate.up("--workers", 4)
     banners = page.get_by_role("status")
@@ -165,6 +290,7 @@ def test_it_says_why_nothing_merges_and_when_it_has_lost_the_gate(gate, page):
     expect(banners).to_contain_text("from outside the gate")
     api.approve(project.branch("bystander"))
     expect(banners).to_contain_text("main itself is failing")
+    expect(banners).to_contain_text(re.compile(r"Build \d+ of main alone failed in job test, shard 0"))
     project.git("checkout", "--quiet", red)
     project.git("rm", "--quiet", "broken")
     fix = api.approve(project.branch("fix", on=red))

@@ -15,6 +15,19 @@ def test_a_stack_names_the_change_at_which_it_broke_and_the_nearest_parent(begin
     assert a.evidence[0].startswith(f"Build {a.build} failed A in shard 0")
 
 
+def test_a_failed_parent_is_not_archived_before_its_children_have_ended(gate):
+    gate.approve("A", effect="breaks")
+    gate.approve("B", after="A")
+    gate.approve("X")
+    gate.approve("C", after="B")
+    gate.fails("A")
+    gate.passes("")
+    gate.expect(failed="AB", queued="XC")
+    gate.world.archive_ended(10)
+    gate.play()
+    assert gate.change("C").because_of == (gate.ids["A"], gate.ids["B"])
+
+
 def test_what_a_policy_says_before_a_verdict_stays_only_if_it_came_true(gate):
     gate.approve(*"ABCD")
     a, b, c, d = map(gate.change, "ABCD")

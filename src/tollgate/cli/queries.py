@@ -135,7 +135,10 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
 def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[object]:
     took = build["started_at"] and duration((build["ended_at"] or time.time()) - build["started_at"])
     kind = build["kind"] + (f" of {build['change']}" if build["change"] not in (change["id"], None) else "")
-    return [build["id"], kind, build["state"], took, prefix(build), build["why"], outcome(build)]
+    result = outcome(build)
+    if build["state"] == "failed" and not change["suspect"] and change["state"] != "failed":
+        result = ": ".join(filter(None, ["not held against this change", build["test"]]))
+    return [build["id"], kind, build["state"], took, prefix(build), build["why"], result]
 
 
 def _print_decider(build: Mapping[str, Any]) -> None:

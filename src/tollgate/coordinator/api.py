@@ -20,6 +20,7 @@ from tollgate.coordinator.standbys import CoordinatorHealth
 from tollgate.dashboard.routes import add_routes
 from tollgate.errors import NotFound, TollgateError, Unavailable
 from tollgate.forge.interface import WEBHOOKS
+from tollgate.forms import explain
 from tollgate.net import json_errors, json_response
 from tollgate.store.interface import Term
 from tollgate.tasks import race
@@ -49,7 +50,7 @@ class Api:
         self.app.router.add_get("/openapi.json", self._openapi)
         self.app.router.add_get("/internal/packs/{tail:.*}", self._packs)
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
-        add_routes(self.app)
+        add_routes(self.app, premises.config.cluster.coordinators.values())
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         caller = self._premises.tokens.identify(request.headers.get("Authorization"), *route.rights)
@@ -58,7 +59,9 @@ class Api:
                 {**request.query, **request.match_info}, route.parameters, strict=False
             )
         except msgspec.ValidationError as error:
-            raise (NotFound if "$.id" in str(error) else TollgateError)(f"bad parameter: {error}") from None
+            if "$.id" in str(error):
+                raise NotFound("there is nothing with that id: an id is a whole number") from None
+            raise TollgateError(f"bad parameter: {explain(error)}") from None
         try:
             body = route.body and msgspec.json.decode(await request.read() or b"{}", type=route.body)
         except (UnicodeDecodeError, RecursionError):
@@ -129,8 +132,10 @@ class Api:
                 return web.Response(
                     body=await reply.read(), status=reply.status, content_type=reply.content_type
                 )
-        except (aiohttp.ClientError, TimeoutError) as error:
-            raise Unavailable(f"the leader, {term.name}, does not answer: {error}") from None
+        except aiohttp.ClientSSLError as error:
+            raise Unavailable(f"TLS with the leader, {term.name}, failed: {error.os_error}") from None
+        except (aiohttp.ClientError, TimeoutError):
+            raise Unavailable(f"the leader, {term.name}, does not answer at {term.url}") from None
 
     async def _webhook(self, request: web.Request) -> web.StreamResponse:
         """It has a signature, which the bridge checks, in place of a token."""

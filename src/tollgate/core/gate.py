@@ -377,10 +377,14 @@ class Gate:
         """Ended changes and builds that nothing depends on any more, and that never change again."""
         state = self.state
         self._explained.clear()
+        # A failed parent stays until its children end, so that they can say where their stack broke.
+        needed = {need for id in state.queue for need in state.changes[id].needs}
         changes = [
             change
             for change in state.changes.values()
-            if change.state != "queued" and not any(build.live for build in state.builds_of(change))
+            if change.state != "queued"
+            and change.id not in needed
+            and not any(build.live for build in state.builds_of(change))
         ][:limit]
         builds = [build.id for change in changes for build in state.builds_of(change)]
         of_main = [build.id for build in state.builds.values() if build.kind == "main" and not build.live]

@@ -1,6 +1,7 @@
 """Serves the dashboard's files. They hold no data, so they need no token."""
 
 import hashlib
+from collections.abc import Iterable
 from importlib import resources
 from pathlib import PurePath
 
@@ -8,27 +9,60 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
-HEADERS = {
-    # Trusted Types makes the browser refuse any string that a script would have it parse as HTML.
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
-        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
-    ),
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-    "Cache-Control": "no-cache",
+# Trusted Types makes the browser refuse any string that a script would have it parse as HTML.
+POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src {sources}; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+)
+HEADERS = {"X-Content-Type-Options": "nosniff", "Referrer-Policy": "no-referrer", "Cache-Control": "no-cache"}
+# A page that has lost its coordinator reads from another. Its origin may be a load balancer that the gate
+# does not know, so any is allowed. There are no cookies: a page without a token can read nothing.
+CROSS_ORIGIN = {
+    "Access-Control-Allow-Origin": "*",
+    "Access-Control-Allow-Headers": "Authorization",
+    "Access-Control-Expose-Headers": "Date",
+    "Access-Control-Max-Age": "7200",
 }
 
 
-def add_routes(app: web.Application) -> None:
-    for file in (resources.files(__package__) / "static").iterdir():
+def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
+    """`coordinators` are the addresses that a page may read from, besides its own."""
+    headers = HEADERS | {
+        "Content-Security-Policy": POLICY.format(sources=" ".join(["'self'", *coordinators]))
+    }
+    folder = resources.files(__package__) / "static"
+    for file in folder.iterdir():
         if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
             path = "/" if file.name == "index.html" else f"/static/{file.name}"
-            app.router.add_get(path, _serving(file.read_bytes(), content_type))
+            app.router.add_get(path, _serving(file.read_bytes(), content_type, headers))
+    missing = (folder / "missing.html").read_text()
+
+    @web.middleware
+    async def unrouted(request: web.Request, handler: Handler) -> web.StreamResponse:
+        error = request.match_info.http_exception
+        if error and request.headers.get("Access-Control-Request-Method") == "GET":
+            return web.Response(status=204, headers=CROSS_ORIGIN)
+        if not isinstance(error, web.HTTPNotFound):
+            return await handler(request)
+        if "text/html" in request.headers.get("Accept", ""):
+            return web.Response(status=404, text=missing, content_type="text/html", headers=headers)
+        raise web.HTTPNotFound(
+            text="there is nothing at this address: the dashboard is at /, and /openapi.json lists the API"
+        )
+
+    app.middlewares.append(unrouted)
+    app.on_response_prepare.append(_allow_reads)
 
 
-def _serving(body: bytes, content_type: str) -> Handler:
-    headers = HEADERS | {"ETag": f'"{hashlib.sha256(body).hexdigest()[:16]}"'}
+async def _allow_reads(request: web.Request, response: web.StreamResponse) -> None:
+    if request.method == "GET" and request.path.startswith("/v1/") and "Origin" in request.headers:
+        response.headers.update(CROSS_ORIGIN)
+
+
+def _serving(body: bytes, content_type: str, common: dict[str, str]) -> Handler:
+    # The policy is part of the version: a page must not keep one that lacks a new coordinator.
+    version = hashlib.sha256(body + repr(common).encode()).hexdigest()[:16]
+    headers = common | {"ETag": f'"{version}"'}
 
     async def serve(request: web.Request) -> web.Response:
         if request.headers.get("If-None-Match") == headers["ETag"]:

@@ -99,7 +99,7 @@ class SqliteBackend:
                 f"{self._path}: no answer in {CALL_SECONDS:.0f} s; check its disk"
             ) from None
         except OSError as error:
-            raise StoreUnavailable(f"{self._path}: its SQLite process ended ({error!r})") from None
+            raise StoreUnavailable(f"{self._path}: its SQLite process has ended") from error
         if reply.error:
             raise StoreUnavailable(f"{self._path}: {reply.error}")
         return reply

@@ -1,24 +1,43 @@
-// The token, and reads of the gate's API.
+// The token, and reads of the gate's API from whichever coordinator answers.
 
 const TOKEN_KEY = "tollgate.token";
 const TIMEOUT_MS = 15_000;
+// When a coordinator has been silent this long, the others are asked too.
+const PATIENCE_MS = 2000;
 // The Date header has whole seconds, so a smaller difference between the clocks can't be told.
 const LEAST_SKEW_SECONDS = 3;
 
 let skewSeconds = 0;
+// A token from a link. It replaces the one that all tabs share only once the gate has taken it.
+let offered = null;
+// An empty address is wherever this page came from, which may be a load balancer.
+const HOME = { name: null, url: "" };
+let [source, coordinators] = [HOME, []];
 
 // Kept across tabs, since each link from a pull request opens a new one.
 export const token = {
-  get: () => localStorage.getItem(TOKEN_KEY),
-  set: (text) => localStorage.setItem(TOKEN_KEY, text.replace(/[^!-~]/g, "")),
-  forget: () => localStorage.removeItem(TOKEN_KEY),
+  get: () => offered ?? localStorage.getItem(TOKEN_KEY),
+  set: (text) => localStorage.setItem(TOKEN_KEY, printable(text)),
+  offer: (text) => (token.get() ? (offered = printable(text) || null) : token.set(text)),
+  // Returns whether there is another to fall back on.
+  forget() {
+    if (offered) offered = null;
+    else localStorage.removeItem(TOKEN_KEY);
+    return Boolean(token.get());
+  },
 };
+
+const printable = (text) => text.replace(/[^!-~]/g, "");
 
 // `status` is 0 if no answer came.
 export class ApiError extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;
+  }
+
+  get lasting() {
+    return this.status >= 400 && this.status < 500;
   }
 }
 
@@ -32,19 +51,46 @@ export function query(parameters) {
   return text && `?${text}`;
 }
 
-export async function get(path, parameters = {}) {
-  let response, body;
+// The coordinator that answers in place of this page's own, if one does.
+export const standIn = () => (source === HOME ? null : source);
+
+export const get = (path, parameters = {}) => request(source, path, parameters);
+
+// Moves to another coordinator if the present one is gone, is silent, or is cut off from the leader.
+export async function getStatus() {
+  const ask = async (from) => ({ from, answer: await request(from, "status", {}) });
+  const first = ask(source);
+  let found = await Promise.race([first.catch((error) => error), new Promise((done) => setTimeout(done, PATIENCE_MS))]);
+  if (found?.lasting) throw found;
+  if (!found?.answer?.leader) {
+    const all = [first, ...[HOME, ...coordinators].filter(({ url }) => url !== source.url).map(ask)];
+    const led = all.map((each) => each.then((reply) => (reply.answer.leader ? reply : Promise.reject(reply))));
+    found = await Promise.any(led).catch(() => Promise.any(all)).catch(() => first);
+  }
+  const listed = Object.entries(found.answer.api).map(([name, url]) => ({ name, url: `${url}/` }));
+  [source, coordinators] = [found.from, listed.filter(({ url }) => url !== `${location.origin}/`)];
+  return found.answer;
+}
+
+async function request({ url }, path, parameters) {
+  const shown = token.get();
+  let response;
   try {
-    response = await fetch(`v1/${path}${query(parameters)}`, {
-      headers: { Authorization: `Bearer ${token.get()}` },
+    response = await fetch(`${url}v1/${path}${query(parameters)}`, {
+      headers: { Authorization: `Bearer ${shown}` },
       signal: AbortSignal.timeout(TIMEOUT_MS),
       cache: "no-store",
     });
-    body = await response.json();
   } catch {
-    throw new ApiError(0, "This coordinator does not answer");
+    throw new ApiError(0, coordinators.length ? "No coordinator answers" : "This coordinator does not answer");
   }
-  if (!response.ok) throw new ApiError(response.status, body.error);
+  const body = await response.json().catch(() => null);
+  if (!body) throw new ApiError(0, `The answer, with status ${response.status}, was not the gate's or was cut short`);
+  if (!response.ok) throw new ApiError(response.status, body.error ?? `The gate answered with status ${response.status}`);
+  if (shown === offered) {
+    token.set(shown);
+    offered = null;
+  }
   const skew = (Date.parse(response.headers.get("Date")) - Date.now()) / 1000;
   skewSeconds = Math.abs(skew) > LEAST_SKEW_SECONDS ? skew : 0;
   return body;

@@ -1,48 +1,62 @@
 // Signs in, picks the page that the address names, and keeps it fresh.
 
-import { ApiError, get, query, token } from "./api.js";
+import { ApiError, getStatus, query, standIn, token } from "./api.js";
 import { buildPage } from "./build.js";
 import { changePage } from "./change.js";
 import { h, patch } from "./dom.js";
+import { flakesPage } from "./flakes.js";
 import { sentence } from "./format.js";
+import { historyPage } from "./lists.js";
 import { overviewPage } from "./overview.js";
-import { changeUrl, hash } from "./parts.js";
+import { changeUrl, hash, linked } from "./parts.js";
+import { reportPage } from "./report.js";
 
 const POLL_MS = 1000;
 // A leader that is slow to answer is asked less often: a viewer takes this share of its time at most.
 const BUSY_SHARE = 0.1;
 const LONGEST_POLL_MS = 10_000;
+const PAGES = { "/": overviewPage, "/history": historyPage, "/flakes": flakesPage, "/report": reportPage };
 const TYPING_MS = 200;
 const HEALTH = { green: "green", red: "red", unknown: "grey" };
 
-const [gate, banners, root, author, signIn, signOut] = ["gate", "banners", "page", "author", "sign-in", "sign-out"].map(
+const [gate, links, banners, root, filter, signIn, signOut] = ["gate", "pages", "banners", "page", "filter", "sign-in", "sign-out"].map(
   (id) => document.getElementById(id),
 );
 
 // A page is { element, load(status, parameters) }. `load` resolves to a function that draws what it read.
+// A `slow` one is read less often, and one that `filters` applies the filter itself.
 let page, pagePath, timer, typing;
+// Whether the token in the link that led here was refused.
+let outdatedLink = false;
 // Only the latest refresh may draw.
 let turn = 0;
 
 // #/PATH?PARAMETERS, or #PARAMETERS for the front page.
 function address() {
-  const [, path = "/", search] = location.hash.match(/^#?(\/[^?]*)?(.*)$/s);
-  return { path, parameters: new URLSearchParams(search) };
+  const [, path = "/", search] = location.hash.match(/^#?(\/[^?]*|[^?=]+$)?(.*)$/s);
+  return { path: path.replace(/(?<=.)\/$/, ""), parameters: new URLSearchParams(search) };
 }
 
 function pageAt(path) {
-  const [, kind, id] = path.match(/^\/(changes|builds)\/(\d+)$/) ?? [];
-  return kind ? { changes: changePage, builds: buildPage }[kind](id) : overviewPage();
+  const [, kind, id] = path.match(/^\/(changes|builds)\/(\d{1,15})$/) ?? [];
+  return kind ? { changes: changePage, builds: buildPage }[kind](id) : (PAGES[path] ?? missingPage)();
+}
+
+function missingPage() {
+  const element = h("p.card.empty", {}, "There is no page at this address. ", h("a", { href: "#/" }, "Go to the queue."));
+  return { element, load: async () => () => (document.title = "No such page · Tollgate") };
 }
 
 function navigate() {
   const { path, parameters } = address();
+  outdatedLink = false;
   if (parameters.has("token")) {
-    token.set(parameters.get("token"));
+    token.offer(parameters.get("token"));
     parameters.delete("token");
     history.replaceState(null, "", `#${path}${query(Object.fromEntries(parameters))}`);
   }
-  if (document.activeElement !== author) author.value = parameters.get("author") ?? "";
+  if (document.activeElement !== filter) filter.value = parameters.get("q") ?? parameters.get("author") ?? "";
+  for (const link of links.children) link.ariaCurrent = link.hash === `#${path}` ? "page" : null;
   if (path !== pagePath) {
     [page, pagePath] = [pageAt(path), path];
     root.replaceChildren(page.element);
@@ -55,28 +69,37 @@ async function refresh() {
   clearTimeout(timer);
   const [mine, began] = [++turn, performance.now()];
   signIn.hidden = Boolean(token.get());
-  author.hidden = signOut.hidden = root.hidden = gate.hidden = !token.get();
+  filter.hidden = links.hidden = signOut.hidden = root.hidden = gate.hidden = !token.get();
   if (!token.get()) return;
   let status, draw, trouble;
   try {
-    status = await get("status");
+    status = await getStatus();
     if (status.leader) draw = await page.load(status, address().parameters);
   } catch (error) {
-    if (!(error instanceof ApiError)) throw error;
-    trouble = error;
+    trouble = understood(error);
   }
   if (mine !== turn) return;
-  if (trouble?.status === 401 || trouble?.status === 403) return leave("The gate does not take that token.");
-  const wait = Math.min(LONGEST_POLL_MS, Math.max(POLL_MS, (performance.now() - began) / BUSY_SHARE));
+  if (trouble?.status === 401 || trouble?.status === 403) {
+    outdatedLink = token.forget();
+    return outdatedLink ? refresh() : showSignIn("The gate does not take that token.");
+  }
+  const busy = draw ? (performance.now() - began) / BUSY_SHARE : 0;
+  const wait = draw && page.slow ? Math.max(LONGEST_POLL_MS, busy) : Math.min(LONGEST_POLL_MS, Math.max(POLL_MS, busy));
   if (!document.hidden) timer = setTimeout(refresh, wait);
   draw?.();
   root.classList.toggle("stale", !draw);
   if (status) patch(gate, describeGate(status));
-  patch(banners, trouble && describeTrouble(trouble), status && describeWarnings(status));
+  patch(banners, trouble && describeTrouble(trouble), describeConnection(), status && describeWarnings(status));
 }
 
-function leave(why) {
-  token.forget();
+// A fault in these scripts, as after an upgrade of the gate, goes to the console and does not end the polling.
+function understood(error) {
+  if (error instanceof ApiError) return error;
+  reportError(error);
+  return new ApiError(0, "This page can't show the gate's answer. Reloading it may help");
+}
+
+function showSignIn(why) {
   patch(banners, why && banner("red", why));
   pagePath = null;
   navigate();
@@ -90,25 +113,33 @@ function describeGate(status) {
   const health = `${status.branch} is ${status.main_health === "unknown" ? "not tested yet" : status.main_health}`;
   return [
     h("span.chip", { title: health }, h(`i.${HEALTH[status.main_health]}`), status.branch, hash(status.main)),
-    h("span.chip", {}, h("span.dim", {}, "policy"), status.policy),
-    h("span.chip", {}, h("span.dim", {}, "leader"), status.leader ?? "none"),
+    h("span.chip.wide", {}, h("span.dim", {}, "policy"), status.policy),
+    h("span.chip.wide", {}, h("span.dim", {}, "leader"), status.leader ?? "none"),
   ];
 }
 
 function describeTrouble(error) {
-  const lasting = error.status >= 400 && error.status < 500;
-  return banner("red", `${sentence(error.message)}.`, !lasting && "What you see may be out of date. Trying again.");
+  return banner("red", `${sentence(error.message)}.`, !error.lasting && "What you see may be out of date. Trying again.");
+}
+
+function describeConnection() {
+  const other = standIn();
+  return [
+    outdatedLink && banner("blue", "The token in that link is out of date.", "You are still signed in with the one you had."),
+    other && banner("blue", `This page now reads from ${other.name},`, "since its own coordinator stopped answering. ", h("a", { href: other.url + location.hash }, "Open it there.")),
+  ];
 }
 
 function describeWarnings(status) {
+  const failure = status.main_failure?.summary;
   const fix = status.likely_fix && [
     h("a", { href: changeUrl(status.likely_fix) }, `Change ${status.likely_fix}`),
     " passes on it and is the likely fix. An admin can run ",
     h("code", {}, `tollgate promote ${status.likely_fix}`),
   ];
   return [
-    status.paused && banner("amber", "Merging is paused:", status.paused),
-    status.main_health === "red" && banner("red", `${status.branch} itself is failing, so nobody is blamed.`, fix),
+    status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", "")), status.paused_by && h("span.dim", {}, ` (by ${status.paused_by})`)),
+    status.main_health === "red" && banner("red", `${status.branch} itself is failing, so nobody is blamed.`, failure && [linked(failure), ". "], fix),
     status.notices.map((notice) => banner("blue", "Notice:", notice)),
   ];
 }
@@ -119,13 +150,16 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   refresh();
 });
-signOut.addEventListener("click", () => leave());
-author.addEventListener("input", () => {
+signOut.addEventListener("click", () => {
+  while (token.forget());
+  showSignIn();
+});
+filter.addEventListener("input", () => {
   clearTimeout(typing);
   typing = setTimeout(() => {
-    const target = `#/${query({ author: author.value.trim() })}`;
+    const target = `#${page.filters ? pagePath : "/"}${query({ q: filter.value.trim() })}`;
     // One entry in the history for a search, not one for each letter.
-    if (address().parameters.has("author")) location.replace(target);
+    if (address().parameters.has("q")) location.replace(target);
     else location.assign(target);
   }, TYPING_MS);
 });

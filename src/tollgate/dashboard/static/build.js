@@ -4,7 +4,7 @@ import { get, now } from "./api.js";
 import { h, patch } from "./dom.js";
 import { duration, moment, sentence } from "./format.js";
 import { logView } from "./log.js";
-import { changeLink, facts, hash, heading, pill, several, tone } from "./parts.js";
+import { changeLink, facts, hash, heading, linked, pill, several, tone } from "./parts.js";
 
 const MOST_AHEAD = 20;
 const MOST_CONFLICTS = 50;
@@ -30,7 +30,8 @@ export function buildPanel(shardUrl) {
   const [details, log] = [h("div.stack"), logView()];
   const element = h("section.card.build", { hidden: "" }, details, log.element);
 
-  function show(build, wanted) {
+  // An `excused` build failed, but not by the fault of the change whose page this is.
+  function show(build, wanted, excused) {
     element.hidden = !build;
     const shards = build?.shards ?? [];
     const failed = shards.find((each) => each.outcome && each.outcome !== "passed");
@@ -39,10 +40,10 @@ export function buildPanel(shardUrl) {
       h(
         "a.button",
         { href: shardUrl(build.id, each.shard), "aria-current": each === shard && "true", title: outcomeOf(build, each) },
-        h(`i.${tone(outcomeOf(build, each))}`),
+        h(`i.${excused && each.outcome !== "passed" ? "grey" : tone(outcomeOf(build, each))}`),
         `${each.job} ${each.shard}`,
       );
-    if (build) patch(details, describe(build), shard && h("nav.shards", {}, shards.map(tab), describeShard(build, shard)));
+    if (build) patch(details, describe(build, excused), shard && h("nav.shards", {}, shards.map(tab), describeShard(build, shard)));
     log.follow(build, shard);
   }
 
@@ -58,10 +59,10 @@ function describeShard(build, shard) {
   return h("span.dim", {}, `${sentence(outcomeOf(build, shard))}${took}, on ${shard.worker} of ${shard.machine}`);
 }
 
-function describe(build) {
+function describe(build, excused) {
   const code = (text) => h("code", {}, text);
   return [
-    heading([`Build ${build.id} `, pill(build.state)], build.started_at && `started ${moment(build.started_at)}`),
+    heading([`Build ${build.id} `, pill(build.state, excused ? "grey" : undefined)], build.started_at && `started ${moment(build.started_at)}`),
     facts({
       Kind: kindOf(build),
       Change: build.change && changeLink(build.change),
@@ -70,8 +71,8 @@ function describe(build) {
       Attempt: build.attempt,
       Ran: runTime(build),
       "Failing test": build.test && code(build.test),
-      "Why it was built": build.why,
-      Note: build.note,
+      "Why it was built": build.why && linked(build.why),
+      Note: build.note && linked(build.note),
       Conflicts: several(build.conflicts, MOST_CONFLICTS, code),
       "Changes ahead, nearest first": several(build.ahead.toReversed(), MOST_AHEAD, changeLink),
     }),

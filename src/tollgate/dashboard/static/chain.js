@@ -5,9 +5,9 @@ import { h } from "./dom.js";
 import { count, percent } from "./format.js";
 import { card, changeUrl, empty, legend, standing, titleOf, tone } from "./parts.js";
 
-const STANDINGS = ["landing", "passed", "building", "scouting", "waiting", "suspect", "failing"];
+const STANDINGS = ["landing", "passed", "building", "scouting", "waiting", "suspect"];
 // So that colour is not the only sign.
-const MARKS = { suspect: "!", failing: "×", passed: "✓", landing: "←" };
+const MARKS = { suspect: "!", passed: "✓", landing: "←" };
 // Up to this many, a cell has room for its change's id.
 const MOST_LABELLED = 120;
 
@@ -41,6 +41,6 @@ function cell(change, status, labelled, matched) {
 }
 
 function progress(change, runSeconds) {
-  if (!change.expected_at || !runSeconds) return "0%";
-  return percent(Math.max(0, runSeconds - Math.max(0, change.expected_at - now())), runSeconds);
+  if (!change.building_since || !runSeconds) return "0%";
+  return percent(Math.min(runSeconds, Math.max(0, now() - change.building_since)), runSeconds);
 }

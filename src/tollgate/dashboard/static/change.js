@@ -3,8 +3,8 @@
 import { get, now } from "./api.js";
 import { buildPanel, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
-import { ago, count, duration, moment, percent, plural, sentence, soon } from "./format.js";
-import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleOf, tone } from "./parts.js";
+import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
+import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone } from "./parts.js";
 
 const MOST_COMMITS = 5;
 
@@ -13,37 +13,61 @@ export function changePage(id) {
   const panel = buildPanel((build, shard) => changeUrl(id, { build, shard: String(shard) }));
 
   async function load(status, parameters) {
-    const { change, builds, evidence } = await get(`changes/${id}/story`);
+    const { change, builds, causes } = await get(`changes/${id}/story`);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, evidence), history(change, builds, shown));
-      panel.show(shown, parameters.get("shard"));
+      patch(top, summary(change, causes), history(change, builds, shown));
+      panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
   }
 
   return { element: h("div.stack", {}, top, panel.element), load };
 }
 
-function summary(change, evidence) {
+// A build may fail by a flake, by another change in it, or by main. Only a suspect or a failed change is shown red.
+const excused = (change, build) => build.state === "failed" && !change.suspect && change.state !== "failed";
+
+function reasons(change, causes) {
+  if (!change.evidence.length && !causes.length) return null;
+  return h(
+    `div.banner.${change.suspect ? "amber" : "red"}.reasons`,
+    {},
+    h("strong", {}, change.suspect ? "Why it is a suspect" : "Why it failed"),
+    h("ul", {}, change.evidence.map((each) => h("li", {}, linked(each)))),
+    causes.length > 0 && h("ul.list.because", {}, causes.map((each) => h("li", {}, h("span.dim", {}, "Because of"), titleLink(each), pill(each.state)))),
+  );
+}
+
+function nextStep({ id, state, reason, because_of: others }) {
+  if (state !== "failed") return null;
+  const retry = h("code", {}, `tollgate retry ${id}`);
+  if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
+  if (reason === "conflict" || others.length) return "Merge main into it or rebase it, mend what clashes, and approve the new commit.";
+  return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
+}
+
+function summary(change, causes) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
-  const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : sentence(change.note);
+  const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : change.verdict;
   return h(
     "section.card.summary",
     {},
     h("p.dim", {}, h("a", { href: "#/" }, "Queue"), ` / Change ${change.id}`),
     h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.urgent && h("span.pill.red", {}, "urgent")),
-    h("p.where", {}, linked(where)),
-    evidence.length > 0 && h("div.banner.amber", {}, h("strong", {}, "Why it is a suspect"), h("ul", {}, evidence.map((each) => h("li", {}, linked(each))))),
+    h("p.where", {}, linked(where), "."),
+    reasons(change, causes),
+    nextStep(change) && h("p.dim", {}, nextStep(change)),
     facts({
       Author: change.author && authorLink(change.author),
       Position: change.position && count(change.position),
-      Verdict: change.expected_at && soon(change.expected_at),
+      Verdict: expected(change) && [expected(change), change.overdue && ", as its build is overdue"],
       Approved: when(change.approved_at),
+      "Approved by": change.approved_by,
+      "Promoted by": change.promoted_by,
       Ended: when(change.ended_at),
       Waited: change.ended_at && duration(change.ended_at - change.approved_at),
-      Reason: change.reason,
       From: change.ref,
       After: change.after && changeLink(change.after),
       Commit: hash(change.commit),
@@ -59,12 +83,13 @@ function history(change, builds, shown) {
   const share = (at) => percent(Math.min(Math.max(at, change.approved_at), end) - change.approved_at, end - change.approved_at);
   const rows = builds.map((build) => {
     const span = `left: ${share(build.started_at ?? build.planned_at)}; right: calc(100% - ${share(build.ended_at ?? end)})`;
-    const about = build.test || build.note || build.why;
+    const about = [excused(change, build) && "Not held against this change", build.test || build.note || build.why].filter(Boolean).join(": ");
+    const colour = excused(change, build) ? "grey" : tone(build.state);
     const cells = [
       h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id),
       [kindOf(build), build.id === change.build && h("b", {}, ", deciding")],
-      pill(build.state),
-      h("div.track", {}, h(`i.${tone(build.state)}`, { style: span })),
+      pill(build.state, colour),
+      h("div.track", {}, h(`i.${colour}`, { style: span })),
       runTime(build),
       h("span", { title: about }, about),
     ];

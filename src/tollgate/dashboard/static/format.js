@@ -18,8 +18,18 @@ export function duration(seconds) {
   return minutes < 48 * 60 ? `${+(minutes / 60).toFixed(1)} h` : `${+(minutes / 1440).toFixed(1)} days`;
 }
 
+// A sum over many workers or changes, where days would mislead.
+export const workTime = (seconds) => (seconds < 36_000 ? duration(seconds) : `${count(seconds / 3600)} h`);
+
+// When a queued change's verdict is due, if the gate can tell.
+export function expected({ expected_from: from, expected_by: by, paused }) {
+  if (!by) return paused ? "after the pause" : null;
+  const [first, last] = [from, by].map((at) => duration(Math.max(1, at - now())));
+  const [number, unit] = first.split(" ");
+  return first === last ? `in about ${last}` : `in ${last.endsWith(` ${unit}`) ? number : first} to ${last}`;
+}
+
 export const ago = (at) => `${duration(now() - at)} ago`;
-export const soon = (at) => (at - now() < 1 ? "any moment" : `in ${duration(at - now())}`);
 export const moment = (at) => new Date(at * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
 
 export function clock(at, withSeconds) {

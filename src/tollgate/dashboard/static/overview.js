@@ -1,46 +1,58 @@
 // The front page: the chain, the queue, the pool and the plots.
 
-import { get, now, query } from "./api.js";
+import { get } from "./api.js";
 import { chain } from "./chain.js";
 import { h, patch } from "./dom.js";
-import { ago, count, duration, percent, plural, soon, sum } from "./format.js";
-import { authorLink, card, empty, pill, row, standing, table, titleLink } from "./parts.js";
+import { ago, count, duration, percent, sentence, sum } from "./format.js";
+import { endedList, filterOf, narrows, queueList } from "./lists.js";
+import { card, empty, pill, titleLink } from "./parts.js";
 import { plots } from "./plots.js";
 import { pool } from "./pool.js";
 
 // The chain shows the front of the queue. The table pages through all of it.
 const CHAIN_LENGTH = 600;
-const PAGE_ROWS = 20;
 const LIST_ROWS = 6;
 
 export function overviewPage() {
   const element = h("div.overview");
 
   async function load(status, parameters) {
-    const author = parameters.get("author") ?? "";
-    const pageNumber = Math.max(0, parseInt(parameters.get("page")) || 0);
-    const [front, listed, ended, { machines }, trends] = await Promise.all([
-      get("changes", { limit: CHAIN_LENGTH }),
-      get("changes", { author, offset: pageNumber * PAGE_ROWS, limit: PAGE_ROWS }),
-      get("changes", { author, state: "ended", limit: LIST_ROWS }),
-      get("machines"),
-      get("trends"),
-    ]);
-    const matches = (change) => change.author.toLowerCase().includes(author.toLowerCase());
+    const parts = narrows(filterOf(parameters)) ? results : everything;
+    const content = await parts(status, parameters);
     return () => {
-      document.title = `${status.paused ? "Paused, " : ""}${count(front.total)} queued · Tollgate`;
-      patch(
-        element,
-        tiles(status, front),
-        chain(status, front, matches),
-        plots(trends),
-        queue(listed, author, pageNumber),
-        h("div.side", {}, pool(machines), suspects(front.changes.filter(matches)), endings(ended.changes)),
-      );
+      document.title = `${status.paused ? "Paused, " : ""}${count(status.queued)} queued · Tollgate`;
+      element.classList.toggle("filtered", parts === results);
+      patch(element, content);
     };
   }
 
-  return { element, load };
+  return { element, load, filters: true };
+}
+
+async function everything(status, parameters) {
+  const [front, queue, ended, { machines }, trends] = await Promise.all([
+    get("changes", { limit: CHAIN_LENGTH }),
+    queueList("/", parameters),
+    // The queue is worth showing even if the history can't be read.
+    get("changes", { state: "ended", limit: LIST_ROWS }).catch((error) => error),
+    get("machines"),
+    get("trends"),
+  ]);
+  const side = h("div.side", {}, suspects(front.changes), endings(ended), pool(machines));
+  return [tiles(status, front), chain(status, front, () => true), plots(trends), queue, side];
+}
+
+// What matches comes first, so that a phone shows it without scrolling.
+async function results(status, parameters) {
+  const [front, matching, ...lists] = await Promise.all([
+    get("changes", { limit: CHAIN_LENGTH }),
+    get("changes", { ...filterOf(parameters), limit: CHAIN_LENGTH }),
+    queueList("/", parameters),
+    endedList("/", parameters),
+  ]);
+  const ids = new Set(matching.changes.map((change) => change.id));
+  const strip = chain(status, front, (change) => ids.has(change.id));
+  return [matching.total ? lists : lists.toReversed(), strip, matching.total > 0 && suspects(matching.changes)];
 }
 
 function tile(name, value, note, ...extra) {
@@ -65,30 +77,6 @@ function tiles(status, { changes, total }) {
   );
 }
 
-function queue({ changes, total }, author, pageNumber) {
-  const first = pageNumber * PAGE_ROWS;
-  const turn = (label, page, possible) => h("a.button", { href: possible && `#/${query({ author, page })}` }, label);
-  const pager = (total > PAGE_ROWS || pageNumber > 0) && [
-    changes.length > 0 && `${count(first + 1)}–${count(first + changes.length)} of ${count(total)}`,
-    turn("Previous", Math.min(pageNumber, Math.ceil(total / PAGE_ROWS)) - 1, pageNumber > 0),
-    turn("Next", pageNumber + 1, first + PAGE_ROWS < total),
-  ];
-  const rows = changes.map((change) =>
-    row([
-      count(change.position),
-      [titleLink(change), change.urgent && h("span.pill.red", {}, "urgent")],
-      authorLink(change.author),
-      h("span", { title: `Waiting for ${change.waiting_for}` }, pill(standing(change))),
-      duration(now() - change.approved_at),
-      change.expected_at ? soon(change.expected_at) : "–",
-    ]),
-  );
-  const body = rows.length
-    ? table(["#", "Change", "Author", "State", "Waited", "Verdict"], rows)
-    : empty(total ? "The queue is shorter now." : `Nothing ${author ? "by this author " : ""}is queued.`);
-  return card("queue", author ? `Queue, by ${author}` : "Queue", pager || plural(total, "change"), body);
-}
-
 function suspects(changes) {
   const found = changes.filter((change) => change.suspect);
   const items = found
@@ -98,9 +86,10 @@ function suspects(changes) {
   return card("suspects", "Suspects", aside, items.length ? h("ul.list", {}, items) : empty("Nobody is suspected."));
 }
 
-function endings(changes) {
+function endings({ changes = [], message }) {
   const items = changes.map((change) =>
     h("li", {}, titleLink(change), h("span.dim", {}, ago(change.ended_at)), pill(change.state)),
   );
-  return card("endings", "Latest endings", null, items.length ? h("ul.list", {}, items) : empty("None yet."));
+  const body = items.length ? h("ul.list", {}, items) : empty(message ? `${sentence(message)}.` : "None yet.");
+  return card("endings", "Latest endings", h("a", { href: "#/history" }, "All history"), body);
 }

@@ -2,18 +2,21 @@
 
 import { query } from "./api.js";
 import { h } from "./dom.js";
+import { count } from "./format.js";
 
 // The colour of each state of a change, a build or a shard.
 const TONES = {
   waiting: "grey", scouting: "violet", building: "blue", running: "blue", landing: "teal", suspect: "amber",
-  passed: "green", merged: "green", failing: "red", failed: "red", timeout: "red", lost: "amber",
+  passed: "green", merged: "green", failed: "red", timeout: "red", lost: "amber",
 };
 
 export const tone = (state) => TONES[state] ?? "grey";
-export const pill = (state) => h(`span.pill.${tone(state)}`, {}, state);
+export const pill = (state, colour = tone(state)) => h(`span.pill.${colour}`, {}, state);
 export const hash = (id) => id && h("code", { title: id }, id.slice(0, 10));
 export const empty = (text) => h("p.empty", {}, text);
 export const changeUrl = (id, parameters = {}) => `#/changes/${id}${query(parameters)}`;
+export const buildUrl = (id) => `#/builds/${id}`;
+export const indexing = (left) => left > 0 && h("p.banner.blue", {}, `The gate is still indexing its history, so about ${count(left)} older entries are left out.`);
 export const changeLink = (id) => h("a", { href: changeUrl(id) }, id);
 export const authorLink = (author) => h("a.quiet", { href: `#/${query({ author })}` }, author);
 export const titleOf = (change) => change.title || change.commit.slice(0, 10);
@@ -32,7 +35,7 @@ export function linked(text) {
   return text.split(/\b((?:build|scout|change) \d+)\b/i).map((part, index) => {
     if (index % 2 === 0) return part;
     const [noun, id] = part.toLowerCase().split(" ");
-    return h("a", { href: noun === "change" ? changeUrl(id) : `#/builds/${id}` }, part);
+    return h("a", { href: noun === "change" ? changeUrl(id) : buildUrl(id) }, part);
   });
 }
 
@@ -44,7 +47,9 @@ export function card(name, title, aside, ...body) {
   return h(`section.card.${name}`, {}, heading(title, aside), body);
 }
 
+// On a narrow screen the heads are hidden, and each cell shows its own.
 export function table(heads, rows) {
+  for (const each of rows) heads.forEach((head, column) => (each.children[column].dataset.head = head));
   return h("table", {}, h("thead", {}, h("tr", {}, heads.map((head) => h("th", {}, head)))), h("tbody", {}, rows));
 }
 

@@ -9,7 +9,7 @@ const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [440, 132, 46, 8, 20];
 const MOST_BARS = 28;
 const LEAST_BARS = 12;
 const DAY_SECONDS = 86_400;
-const SUMMED = ["merged", "failed", "wait_seconds_sum", "worker_seconds", "wasted_seconds"];
+const SUMMED = ["merged", "failed", "wait_seconds_sum", "worker_seconds", "wasted_seconds", "scout_seconds"];
 
 export function plots({ periods, period_seconds: periodSeconds }) {
   const recent = periods.filter((period) => period.start > now() - DAY_SECONDS);
@@ -62,14 +62,15 @@ function throughput(bars, seconds, whole) {
 function workerTime(bars, seconds, whole) {
   const series = [
     { colour: "amber", name: "wasted", height: (bar) => bar.worker_seconds, own: (bar) => bar.wasted_seconds },
-    { colour: "blue", name: "useful", height: (bar) => bar.worker_seconds - bar.wasted_seconds },
+    { colour: "violet", name: "scouts", height: (bar) => bar.worker_seconds - bar.wasted_seconds, own: (bar) => bar.scout_seconds },
+    { colour: "blue", name: "useful", height: (bar) => bar.worker_seconds - bar.wasted_seconds - bar.scout_seconds },
   ];
   const unit = [3600, 60].find((size) => bars.some((bar) => bar.worker_seconds > 2 * size)) ?? 1;
-  const headline = whole.worker_seconds && [percent(whole.wasted_seconds, whole.worker_seconds), " wasted on cancelled or lost builds"];
+  const headline = whole.worker_seconds && [percent(whole.wasted_seconds, whole.worker_seconds), " wasted on cancelled, lost or hung builds"];
   return plot("waste", "Worker time", headline, { bars, seconds, series, unit, show: duration });
 }
 
-// The first of `series` is the taller, and is drawn behind the second. `own` is its part above that.
+// Each of `series` is taller than the next, and is drawn behind it. `own` is its part above that.
 function plot(name, title, headline, chart) {
   if (!headline) return card(name, title, null, empty("Nothing to plot yet."));
   const key = legend(chart.series.toReversed().map((each) => [each.colour, each.name]));

@@ -9,8 +9,9 @@ const MOST_EXPLAINED = 8;
 
 export function pool(machines) {
   if (!machines.length) return card("pool", "Pool", null, empty("No worker is connected."));
-  const resting = machines.filter(trouble);
-  const explained = resting
+  const resting = machines.filter((machine) => machine.quarantined || machine.drained || !machine.cell);
+  const explained = machines
+    .filter(trouble)
     .slice(0, MOST_EXPLAINED)
     .map((machine) => h("li", {}, h("b", {}, machine.name), h("span.why", { title: trouble(machine) }, trouble(machine))));
   return card(
@@ -25,7 +26,8 @@ export function pool(machines) {
 function trouble(machine) {
   if (machine.quarantined) return `quarantined: ${machine.quarantined}`;
   if (machine.drained) return "drained";
-  return machine.cell ? "" : "not connected";
+  if (!machine.cell) return "not connected";
+  return machine.slow ? `slow: ${machine.slow}` : "";
 }
 
 function square(machine) {
