@@ -99,7 +99,7 @@ class Origin:
 
     def held(self, *, by_fence: bool = True) -> set[str]:
         """The clients' commits that the gate's refs reach, however those are laid out."""
-        exclude = [] if by_fence else ["--exclude=refs/tollgate/fence"]
+        exclude = [] if by_fence else ["--exclude=refs/tollgate/branches/*/@fence"]
         return self._made.intersection(git(self.repo, "rev-list", *exclude, "--glob=refs/tollgate/*").split())
 
     def expect_pin(self, change: int, commit: str) -> None:

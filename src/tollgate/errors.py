@@ -11,6 +11,10 @@ class NotFound(TollgateError):
     status = 404
 
 
+class Gone(NotFound):
+    status = 410
+
+
 class Conflict(TollgateError):
     """The request is well formed, but the present state rules it out."""
 

@@ -263,6 +263,8 @@ class Status(Struct, kw_only=True):
     run_seconds: float | None = None
     # Things that an operator should know, such as a push to main from outside.
     notices: list[str] = []
+    # While another gate holds the branch, this one does nothing, and this says so.
+    other_gate: str | None = None
     # The address of each coordinator, by name.
     api: dict[str, str] = {}
 

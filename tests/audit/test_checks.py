@@ -107,11 +107,15 @@ def test_a_restored_backup_passes_and_says_what_it_could_not_check(tmp_path):
     backup = list(story.events)
     story.merge(a)
     merged_as = story.main
-    story.merge(story.approve())
+    story.merge(b := story.approve())
+    approval = next(each["approval"] for each in reversed(story.events) if each["type"] == "approved")
     story.events = backup
     story.record("elected", epoch=7, leader="one")
     story.record("restored", next_change=10, next_build=10)
     story.record("arrived", change=a, merged_as=merged_as, note="", build=1)
+    assert [breach.check for breach in story.audit().breaches if breach.promise == 2] == ["acknowledged"]
+    told = approval | {"state": "merged", "merged_as": story.main, "build": 2}
+    story.record("recovered", change=b, ending={"change": told})
     story.move_main(story.main)
     findings = story.audit()
     assert findings.breaches == []

@@ -1,13 +1,13 @@
 import pytest
 
 from tests.coordinator.rig import open_site
-from tollgate.coordinator import lander, snapshots
+from tollgate.coordinator import queue_pins, snapshots
 from tollgate.git import pins
 
 
 @pytest.fixture
 async def site(tmp_path, monkeypatch):
-    monkeypatch.setattr(lander, "FIRST_SWEEP_SECONDS", 2)
+    monkeypatch.setattr(queue_pins, "FIRST_SWEEP_SECONDS", 2)
     async with open_site(tmp_path) as site:
         yield site
 

@@ -15,7 +15,7 @@ from unittest import mock
 
 import msgspec
 
-from tests.git.rig import Host
+from tests.git.rig import PINS, Host
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
@@ -27,7 +27,7 @@ from tollgate.coordinator.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.errors import Unavailable
 from tollgate.git.merger import Merger
-from tollgate.git.mirror import FENCE, PINS, Mirror
+from tollgate.git.mirror import Mirror
 from tollgate.git.remote import OriginDown
 from tollgate.store.connect import open_store
 from tollgate.store.interface import Store, StoreUnavailable, Term
@@ -129,10 +129,17 @@ class WatchedStore:
 class WatchedMirror(Mirror):
     checkpoints: Checkpoints
 
+    async def refresh(self, **options: Any) -> Any:
+        """A frozen leader does not see its successor's fence, and so goes on to try its push."""
+        main = await super().refresh(**options)
+        await self.checkpoints.awake.wait()
+        return main
+
     async def push(self, *arguments: str) -> None:
         refspecs = " ".join(each for each in arguments if not each.startswith("--"))
-        marks = {"check": ["/check/"], "main": [f":{self.branch}"], "unpin": [FENCE, PINS]}
-        marks |= {"fence": [FENCE], "pin": [PINS]}
+        marks = {"check": ["/check/"], "main": [f":{self.branch}"], "move": [":refs/tollgate/fence"]}
+        marks |= {"unpin": [self.fence_ref, self.pins_folder]}
+        marks |= {"fence": [self.fence_ref], "pin": [self.pins_folder], "block": [":refs/tollgate/pins"]}
         kind = next(kind for kind, each in marks.items() if all(mark in refspecs for mark in each))
         await self.checkpoints.around([f"push {kind}"], lambda: Mirror.push(self, *arguments))
 

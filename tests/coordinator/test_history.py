@@ -5,15 +5,10 @@ import asyncio
 import msgspec
 import pytest
 
+from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tollgate.coordinator import snapshots
-from tollgate.coordinator.takeover import EpochTooLow
 from tollgate.errors import Conflict, NotFound, TollgateError
-from tollgate.store.backend import Write, just_after
-from tollgate.store.backup import back_up, restore
-from tollgate.store.connect import open_backend
-from tollgate.store.interface import RESTORED_KEY
-from tollgate.store.layout import archive_key
 
 
 async def three_endings(site):
@@ -154,6 +149,7 @@ async def test_no_row_snapshot_or_deleted_pin_gets_ahead_of_the_record(site, req
     leader = await site.elect()
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
+    leader.checkpoints.tried.clear()
     trap = leader.trap(f"before store {record}", alone=True)
     asked = leader.desk.withdraw(change.id) if record == "withdrawn" else leader.desk.pause("hold")
     site.unanswered.append(asyncio.create_task(asked))
@@ -181,29 +177,6 @@ async def test_a_record_of_a_later_format_stops_a_new_leader(site):
         await site.elect()
 
 
-async def take_backup(site):
-    backend = await open_backend(site.config)
-    await back_up(backend, site.folder / "backup", lambda _: None)
-    await backend.close()
-
-
-async def go_back_to_backup(site, *traps, marked=True):
-    """Unmarked, it is as if someone had copied an old file into place."""
-    await site.use_store(site.folder / "restored.sqlite")
-    backend = await open_backend(site.config)
-    await restore(backend, site.folder / "backup", False, lambda _: None)
-    if not marked:
-        await backend.commit(Write(delete=[(mark := archive_key(RESTORED_KEY), just_after(mark))]))
-    await backend.close()
-    site.farm.running.clear()
-    # As the election does: the first term learns that the origin has seen a later epoch.
-    first = await site.elect()
-    await asyncio.wait([first.task])
-    too_low = first.task.exception()
-    assert isinstance(too_low, EpochTooLow)
-    return await site.elect(*traps, above_epoch=too_low.epoch)
-
-
 @pytest.mark.parametrize(
     "crash",
     [None, "before push fence", "after push fence", "before delete", "after delete", "after store caught_up"],
@@ -227,9 +200,9 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
         await restored.kill()
         await site.elect()
     states = [(await site.change(change.id)).state for change in (*known, landed, queued)]
-    assert states == ["merged", "withdrawn", "merged", "queued"]
+    assert states == ["merged", "failed", "merged", "queued"]
     assert (await site.approve(landed.commit)).merged_as == landed.merged_as
-    assert f"did not land, and why is lost: {known[1].id}." in await site.paused()
+    assert f"These are queued: {queued.id}." in await site.paused()
     site.farm.held = False
     await site.ask(lambda desk: desk.resume())
     assert (await site.verdict(queued.id)).state == "merged"

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
+from tests.git.rig import PINS
 from tollgate.coordinator import desk
 from tollgate.errors import Conflict
 from tollgate.git.merger import Merger
-from tollgate.git.mirror import PINS
 
 REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
 

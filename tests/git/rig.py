@@ -16,6 +16,7 @@ from tollgate.git.mirror import Main, Mirror
 from tollgate.git.origin import LandingStep, Mark, Origin
 
 LINES = "".join(f"line {number}\n" for number in range(20))
+FENCE, PINS = "refs/tollgate/branches/main/@fence", "refs/tollgate/branches/main/@pins/"
 _numbers = itertools.count(1)
 
 
@@ -85,13 +86,15 @@ class Host:
         return [id for id, _ in self.pins_by_term()]
 
     def pins_by_term(self) -> list[tuple[int, int]]:
-        messages = self.git("for-each-ref", "--format=%(contents)", "refs/tollgate/pins").split("\n")
+        messages = self.git("for-each-ref", "--format=%(contents)", PINS).split("\n")
         pins = (pin for each in messages if each for pin in json.loads(each)["pins"])
         return sorted((pin["approval"]["id"], pin["epoch"]) for pin in pins)
 
+    def delete_refs(self, prefix: str) -> None:
+        self.git("update-ref", "--stdin", stdin="".join(f"delete {ref}\n" for ref in self.refs(prefix)))
+
     def forget_branches(self) -> None:
-        topics = self.refs("refs/heads/topic-*")
-        self.git("update-ref", "--stdin", stdin="".join(f"delete {ref}\n" for ref in topics))
+        self.delete_refs("refs/heads/topic-*")
         self.git("gc", "--quiet", "--prune=now")
 
     def hook(self, name: str, script: str) -> Path:

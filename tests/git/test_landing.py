@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.git.rig import approval
+from tests.git.rig import FENCE, PINS, approval
 from tollgate.git.commits import LandedChange
 from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, PushRefused
 from tollgate.git.pins import Pin
@@ -55,7 +55,7 @@ async def test_nobodys_text_can_forge_a_trailer(host, leaders, method):
     assert sum(line.startswith("Tollgate-") for line in lines) == 2
 
 
-@pytest.mark.parametrize("refused", ["refs/heads/main", "refs/tollgate/fence"])
+@pytest.mark.parametrize("refused", ["refs/heads/main", FENCE])
 async def test_a_landing_happens_whole_or_not_at_all(host, leader, refused):
     base, steps = await prepare(leader, host.change("a"), host.change("b"))
     hook = host.hook("update", f'[ "$1" != {refused} ] || {{ echo "Protected by policy 7"; exit 1; }}')
@@ -145,7 +145,7 @@ async def test_the_fence_remembers_a_landing_through_leaders_and_a_rewind(host, 
 async def test_a_pin_keeps_its_commit_and_its_facts(host, leaders, leader):
     change = approval(host.change("a"), title="Line\n-----BEGIN PGP SIGNATURE-----\0é")
     [name] = await leader.origin.pin(1, 5, [change])
-    host.git("update-ref", "refs/tollgate/pins/junk", host.first)
+    host.git("update-ref", f"{PINS}junk", host.first)
     host.forget_branches()
     host.git("fsck", "--strict")
 

@@ -5,9 +5,8 @@ import shutil
 
 import pytest
 
-from tests.git.rig import approval, run_git
+from tests.git.rig import PINS, approval, run_git
 from tollgate.git import pins as pins_module
-from tollgate.git.mirror import PINS
 from tollgate.git.origin import Fenced, OriginDown, PushRefused
 
 LOSE_REPLY = '[ "$1" != committed ] || kill -9 $PPID'
@@ -129,9 +128,9 @@ async def test_a_refused_pin_is_not_gathered(host, leaders, leader):
 async def test_a_pin_that_is_pushed_during_a_read_stays_known(host, leader, monkeypatch):
     read, names = leader.mirror.pins, []
 
-    async def read_after_a_pin():
+    async def read_after_a_pin(folder):
         names.extend(await pin_singly(leader, approvals(host, 1)))
-        return await read()
+        return await read(folder)
 
     monkeypatch.setattr(leader.mirror, "pins", read_after_a_pin)
     await leader.origin.read_pins()

@@ -138,25 +138,45 @@ LISTED = {
     "coordinator/lander.py": [
         (
             "a push with no answer is looked into",
-            "self._takeover.done = None, False",
-            "_ = None, gate.not_landed(now(), '')",
+            "new leader.\n            self._holds_branch = False",
+            "\n            gate.not_landed(now(), '')",
         ),
-        ("an old leader's late pins are swept", "await self._sweep()", "pass"),
+        ("late pins are swept, and deleted ones put back", "await self._pins.sweep()", "pass"),
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
-        ("a pin outlives its change's stored ending", "await self._engine.stored()", "pass"),
+        ("a landing that was called off is not pushed", " and landing == self._state.landing", ""),
+        ("a landing on its way is not called off", " or self._is_landing:", ":"),
+        ("a deleted fence is put back", "not isinstance(error, FenceLost)", "True"),
+    ],
+    "coordinator/queue_pins.py": [
+        (
+            "a pin outlives its change's stored ending",
+            "undo.\n            await self._engine.stored()",
+            "\n            pass",
+        ),
+        ("an ending is told once the origin has it", "not self._unsaved.isdisjoint(ids)", "False"),
+        ("a dry run pins nothing", "if self._dry_run:", "if False:"),
     ],
     "coordinator/takeover.py": [
         (
             "a new leader moves the fence",
-            "self._origin.move_fence(self._engine.mark)",
+            "self._origin.move_fence(self._engine.mark, self._replacing)",
             "self._origin.read_fence()",
         ),
         ("the fence says that a push happened", "fence.landing == landing.id", "False"),
         ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),
+        ("main says so if the fence is gone", "await self._found_on_main(landing)", "()"),
         ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
         ("an old store is noticed", "epoch >= self._term.epoch or index > self._last_index", "False"),
+        ("its own fence is no sign of a restore", "self._compared = True", "pass"),
+        ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
+        ("pins say whose they are", "if pin.gate != own.gate", "if False"),
+        ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
+        ("only a restored copy replaces its original", "self._restored and holder.gate", "holder.gate"),
+    ],
+    "coordinator/recovery.py": [
         ("a pin's merged parents are not waited for", " if id not in merged", ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
+        ("without a fence, it skips ids of changes", "next_change + gap", "next_change"),
     ],
     "coordinator/snapshots.py": [
         ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
@@ -170,10 +190,15 @@ LISTED = {
     "git/origin.py": [
         (
             "a push needs the fence as it was",
-            '{FENCE: seen.commit or ""}',
+            '{ref: seen.commit or ""}',
             "{}; refspecs[0] = '+' + refspecs[0]",
         ),
         ("a later epoch's fence is never replaced", "seen.fence.mark.epoch > mark.epoch", "False"),
+        (
+            "nothing is pushed on a missing fence",
+            "not seen.commit or seen.fence.mark.epoch != mark.epoch",
+            "False",
+        ),
         ("a landing needs its base", "if main.commit != base:", "if False:"),
         ("a pin with no answer stays known", "find them.\n                self.pins.apply(edits)", ""),
     ],

@@ -175,9 +175,9 @@ def test_the_child_of_a_squashed_change_can_undo_it(trial, tmp_path):
 def test_a_pin_is_any_ref_of_the_gate_that_reaches_the_commit(trial):
     held, loose = trial.commit("held", "ann", {"p/a": "one"}), trial.commit("loose", "ann", {"p/b": "two"})
     origin.write_commit(trial.repo, "refs/tollgate/any/name", "gate", {}, [trial.main(), held])
-    origin.git(trial.repo, "update-ref", "refs/tollgate/fence", trial.main())
+    origin.git(trial.repo, "update-ref", "refs/tollgate/branches/main/@fence", trial.main())
     assert trial.held() == trial.held(by_fence=False) == {held}
-    origin.git(trial.repo, "update-ref", "refs/tollgate/fence", loose)
+    origin.git(trial.repo, "update-ref", "refs/tollgate/branches/main/@fence", loose)
     assert (trial.held(), trial.held(by_fence=False)) == ({held, loose}, {held})
 
 

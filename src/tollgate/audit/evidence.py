@@ -64,6 +64,7 @@ class Evidence:
     earlier_main: str
     clients: list[Exchange] = field(default_factory=list)
     ran: list[Ran] = field(default_factory=list)
+    branch: str = "main"
 
 
 async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:
@@ -86,7 +87,7 @@ async def read_live(
     earlier_main = next((head.split()[0] for head in heads if head.split()[1] == ref), main)
     if earlier_main != main and git.attempt("cat-file", "-e", earlier_main).returncode:
         raise TollgateError(f"someone rewound {branch} during the audit: run it again")
-    return Evidence(events, git, main, earlier_main)
+    return Evidence(events, git, main, earlier_main, branch=branch)
 
 
 def copy_origin(origin: str, folder: Path, credentials: tuple[str, str] | None = None) -> Git:
@@ -114,7 +115,7 @@ def load_saved(run: Path, scratch: Path, branch: str) -> Evidence:
     git = copy_origin(str(run / ORIGIN), scratch)
     main = tip(git, branch)
     events, clients = read_lines(run / EVENTS, Event), read_lines(run / CLIENTS, Exchange)
-    return Evidence(events, git, main, main, clients, read_ran([run / WORKERS]))
+    return Evidence(events, git, main, main, clients, read_ran([run / WORKERS]), branch)
 
 
 def read_lines(path: Path, kind: type[Line]) -> list[Line]:

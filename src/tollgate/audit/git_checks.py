@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from functools import cached_property
 
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import Findings
@@ -41,6 +42,7 @@ class GitChecks:
                 merges.append((merge, commit))
         self._contents(merges)
         self._endings()
+        self._endings_on_origin()
         self._main_line()
         self._outside_pushes()
 
@@ -103,10 +105,33 @@ class GitChecks:
             ending, commit = change.ending, self._history.commit_of(change.id)
             if ending and ending["type"] == "arrived" and commit:
                 self._arrival(change.id, commit, ending["merged_as"], ending["index"])
+            elif ending and ending["type"] == "recovered" and commit and change.merged_as:
+                self._arrival(change.id, commit, change.merged_as, ending["index"])
             elif ending and ending["type"] == "rejected":
                 build = self._history.builds.get(ending["build"])
                 if build and build.candidate and build.candidate.broken == "conflict":
                     self._conflict(change.id, commit, ending["main"])
+
+    def _endings_on_origin(self) -> None:
+        """The origin's copy is newer than the record, so it may also tell of later changes and endings."""
+        changes = self._history.changes
+        approved = [id for id, change in changes.items() if change.approval]
+        first = min(approved, default=0) if self._history.trimmed else 0
+        on_record = range(first, max(approved, default=0) + 1)
+        for told in self._origin.endings(self._evidence.branch):
+            id, change = told["id"], changes.get(told["id"])
+            if change and change.state != "queued" and self._history.commit_of(id) == told["commit"]:
+                what = f"the origin says that change {id} was {told['state']}, and the record {change.state}"
+                self._require("answers", change.state == told["state"], what)
+            elif id in on_record and not (self._history.trimmed and self._history.restores):
+                what = f"the origin says that change {id} was acknowledged, and the record has lost it"
+                self._require("acknowledged", change, what)
+
+    @cached_property
+    def _landed_by_other_gates(self) -> set[str]:
+        """They reach this branch when someone moves it to a commit of theirs."""
+        others = set(self._origin.gated_branches()) - {self._evidence.branch}
+        return {told.get("merged_as", "") for branch in others for told in self._origin.endings(branch)}
 
     def _arrival(self, id: int, commit: str, merged_as: str, index: int) -> None:
         if self._on_main(merged_as, index, f"change {id}"):
@@ -130,11 +155,12 @@ class GitChecks:
         for commit in settled.values():
             if commit.id in lost and commit.build:
                 self._skip(RESTORED)
-            elif commit.build:
+            elif commit.build and (commit.id in explained or commit.id not in self._landed_by_other_gates):
                 known = commit.id in explained or commit.build in pending
                 what = f"commit {commit.id[:12]} names build {commit.build}, but no landing on record made it"
                 self._require("unexplained", known, what)
-        landings = Counter(id for commit in self._line.values() for id, *_ in commit.changes)
+        own = (c for c in self._line.values() if c.id in explained or c.id not in self._landed_by_other_gates)
+        landings = Counter(id for commit in own for id, *_ in commit.changes)
         for id, count in landings.items():
             change = history.changes.get(int(id)) if id.isdecimal() else None
             self._require("once", count == 1, f"change {id} is on main {count} times")

@@ -103,6 +103,8 @@ class History:
         # Each time that main was found moved: the record's index, and the commits before and after.
         self.outside_moves: list[tuple[int, str | None, str]] = []
         self.restores: list[Event] = []
+        # Until the gate has caught up after a restore, it answers nobody.
+        self.catching_up = False
 
     def apply(self, event: Event) -> None:
         if handler := getattr(self, f"_on_{event['type']}", None):
@@ -139,6 +141,15 @@ class History:
 
     def _on_restored(self, event: Event) -> None:
         self.restores.append(event)
+        self.catching_up = True
+
+    def _on_caught_up(self, event: Event) -> None:
+        self.catching_up = False
+
+    def _on_recovered(self, event: Event) -> None:
+        told = event["ending"]["change"]
+        self.changes.setdefault(told["id"], Change(told["id"], told))
+        self._end(told["id"], told["state"], event, told.get("build"), told.get("merged_as"))
 
     def _on_approved(self, event: Event) -> None:
         id = event["approval"]["id"]

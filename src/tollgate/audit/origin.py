@@ -3,10 +3,14 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+import msgspec
+
 from tollgate.audit.attributes import AttributeTree
+from tollgate.audit.evidence import Event
 from tollgate.audit.shell import Git
 from tollgate.errors import TollgateError
 
+_GATES, _FENCE = "refs/tollgate/branches/", "/@fence"
 _TRAILER = "%(trailers:key={},valueonly,unfold,separator=%x2C)"
 _FORMAT = "--format=" + "%x00".join(
     ("%H %T %P", *map(_TRAILER.format, ("Tollgate-Change", "Tollgate-Build")))
@@ -40,6 +44,20 @@ class Origin:
         return self._log(
             "--first-parent", tip, *([f"^{since}"] if since and self.present([since]) else []), "--"
         )
+
+    def gated_branches(self) -> list[str]:
+        refs = self._git.lines("for-each-ref", "--format=%(refname)", _GATES)
+        return [ref.removeprefix(_GATES).removesuffix(_FENCE) for ref in refs if ref.endswith(_FENCE)]
+
+    def endings(self, branch: str) -> list[Event]:
+        """The ended changes that the gate of `branch` has written to the origin."""
+        fence = self._git.attempt("log", "-1", "--format=%b", _GATES + branch + _FENCE, "--").stdout
+        try:
+            newest = msgspec.json.decode(fence or b"{}").get("endings")
+            bodies = self._git.run("log", "--format=%b", newest, "--") if newest else b""
+            return [each["change"] for batch in msgspec.json.Decoder().decode_lines(bodies) for each in batch]
+        except msgspec.DecodeError as error:
+            raise TollgateError(f"the origin's fence for {branch} can't be read: {error}") from None
 
     def holds(self, tip: str, commit: str) -> bool:
         return self._git.attempt("merge-base", "--is-ancestor", commit, tip).returncode == 0

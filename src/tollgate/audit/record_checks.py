@@ -54,8 +54,17 @@ class _Checker:
                 self._require("epoch", epoch > before, f"epoch {epoch} began after epoch {before}")
             case "approved":
                 self._approval(event["approval"])
-            case "withdrawn" | "arrived":
+            case "withdrawn":
+                self._still_queued(id := event["change"])
+                dropped = f"change {id} was dropped at nobody's request, and with no build that failed it"
+                self._require("acknowledged", not self._history.catching_up, dropped)
+            case "arrived":
                 self._still_queued(event["change"])
+            case "recovered":
+                what = f"change {event['change']} got an ending from the origin, though nothing was restored"
+                self._require("record", self._history.catching_up or self._history.trimmed, what)
+                if event["change"] in self._history.changes:
+                    self._still_queued(event["change"])
             case "planned" if self._history.main:
                 on_main = event["base"] == self._history.main
                 self._require("same-base", on_main, f"build {event['build']} names a base that was not main")

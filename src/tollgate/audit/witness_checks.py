@@ -19,8 +19,8 @@ def check_clients(exchanges: Sequence[Exchange], history: History, findings: Fin
         if exchange.action == "approve":
             id = exchange.reply["id"]
             findings.require("once", ids.setdefault(name, id) == id, f"{name} was acknowledged under two ids")
-            if id not in history.changes and (history.trimmed or history.restores):
-                findings.skip("the approval is in a part of the record that was trimmed or lost in a restore")
+            if id not in history.changes and history.trimmed:
+                findings.skip("the approval is in a part of the record that was trimmed")
             elif id not in history.changes or history.changes[id].approval:
                 kept = history.commit_of(id) == exchange.request["commit"]
                 findings.require("acknowledged", kept, f"{name} was acknowledged as change {id}, and is lost")

@@ -27,6 +27,17 @@ async def resume(gate: Gate) -> None:
         _print_merging(gate, await client.call("POST", "/v1/resume"))
 
 
+@click.command("take-over")
+@gate_command
+async def take_over(gate: Gate) -> None:
+    """Take the branch from a gate that is gone, and adopt its queue and its verdicts.
+
+    Stop the other gate first. If it comes back, it is refused, as this one was.
+    """
+    async with gate.client() as client:
+        _print_merging(gate, await client.call("POST", "/v1/take-over"))
+
+
 @click.command()
 @gate_command
 async def machines(gate: Gate) -> None:

@@ -27,7 +27,7 @@ from tollgate.config import (
 )
 from tollgate.errors import TollgateError
 from tollgate.git.command import redact
-from tollgate.local.cluster import LocalCluster, Report
+from tollgate.local.cluster import BranchTaken, LocalCluster, Report
 from tollgate.local.manifest import Shape
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.process import log_to_stderr
@@ -78,6 +78,7 @@ COUNT = click.IntRange(1, 50_000)
     type=COUNT,
     help="Workers that share a process.  [default: 1, or 12 beyond 500 workers]",
 )
+@click.option("--take-over", is_flag=True, help="Take the branch and the queue of a gate that is gone.")
 @json_option
 def up(
     folder: Path,
@@ -89,6 +90,7 @@ def up(
     policy: str | None,
     config_file: Path | None,
     isolation: bool | None,
+    take_over: bool,
     as_json: bool,
     **sizes: Any,
 ) -> None:
@@ -134,11 +136,12 @@ def up(
             else:
                 served = make_starter_repository(config.repo) if starter else None
                 cluster = LocalCluster.create(folder, config, shape, served)
+            cluster.takes_over = take_over
             try:
                 await cluster.up(report)
-            except BaseException:
+            except BaseException as error:
                 # A gate that was serving before stays up. A new one leaves no process behind.
-                if not exists:
+                if not exists or isinstance(error, BranchTaken):
                     await cluster.down()
                 raise
         return cluster
@@ -146,6 +149,8 @@ def up(
     with progress() as report:
         cluster = asyncio.run(bring_up(report))
     _describe(cluster, as_json)
+    if take_over and not as_json:
+        say(f"If it adopted a queue, merging is paused: see `tollgate status --dir {cluster.folder}`.")
 
 
 @click.command()

@@ -31,6 +31,7 @@ SECTIONS = {
         "promote": ("changes", "Move a change to the front."),
         "pause": ("admin", "Stop merging."),
         "resume": ("admin", "Merge again."),
+        "take-over": ("admin", "Take the branch from a gate that is gone."),
         "machines": ("admin", "List the worker machines."),
         "drain": ("admin", "Give a machine no new builds."),
         "undrain": ("admin", "Put a machine back in service."),
@@ -70,7 +71,7 @@ class LazyGroup(click.Group):
         module = importlib.import_module(f"tollgate.cli.{MODULES[cmd_name]}")
         gc.freeze()
         gc.enable()
-        command: click.Command = getattr(module, cmd_name)
+        command: click.Command = getattr(module, cmd_name.replace("-", "_"))
         return command
 
     def resolve_command(self, ctx: click.Context, args: list[str]) -> Any:

@@ -10,15 +10,13 @@ from tollgate.coordinator.archive import Archive
 from tollgate.coordinator.assembler import Assembler
 from tollgate.coordinator.engine import Engine
 from tollgate.coordinator.lander import Lander
-from tollgate.coordinator.takeover import STRAY
+from tollgate.coordinator.queue_pins import QueuePins
 from tollgate.core.model import Approval, Change
 from tollgate.core.requests import same_approval
 from tollgate.errors import TollgateError, Unavailable
 from tollgate.git.inspection import Inspected
 from tollgate.git.intake import SECONDS_A_COMMIT
 from tollgate.git.mirror import Mirror
-from tollgate.git.origin import Origin
-from tollgate.git.pins import pin_name
 from tollgate.git.survey import survey_whole
 from tollgate.tasks import Background, race
 from tollgate.views import ApprovalRequest
@@ -67,7 +65,10 @@ class _Line:
         while not self._waiting:
             self._joined.clear()
             await self._joined.wait()
-        batch, self._waiting = self._waiting[:BATCH], self._waiting[BATCH:]
+        return self.take_ready(BATCH)
+
+    def take_ready(self, most: int) -> list[_Applicant]:
+        batch, self._waiting = self._waiting[:most], self._waiting[most:]
         return batch
 
 
@@ -77,13 +78,12 @@ class Admission:
         engine: Engine,
         archive: Archive,
         mirror: Mirror,
-        origin: Origin,
         assembler: Assembler,
-        pins: dict[int, list[str]],
+        pins: QueuePins,
         lander: Lander,
     ) -> None:
         self._engine, self._state, self._requests = engine, engine.state, engine.gate.requests
-        self._archive, self._mirror, self._origin, self._assembler = archive, mirror, origin, assembler
+        self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander = pins, lander
         self._to_fetch, self._to_admit = _Line(), _Line()
         self._aside = Background()
@@ -166,7 +166,9 @@ class Admission:
             batch = await self._to_admit.take()
             while batch := [each for each in batch if not each.answer.done()]:
                 try:
-                    async with self._lander.main_turn:
+                    async with self._mirror.pace.turn(), self._lander.main_turn:
+                        # Those that came while it waited for its turn share the push.
+                        batch += self._to_admit.take_ready(BATCH - len(batch))
                         await self._admit(batch)
                 except TollgateError as error:
                     for applicant in batch:
@@ -254,17 +256,11 @@ class Admission:
         ]
 
     async def _pin_and_record(self, accepted: list[tuple[_Applicant, Approval]]) -> None:
-        mark, approvals = self._engine.mark, self._with_needs([approval for _, approval in accepted])
-        try:
-            names = await self._origin.pin(mark.epoch, mark.index, approvals)
-        except TollgateError:
-            self._pins.setdefault(STRAY, []).extend(pin_name(each.id, mark.epoch) for each in approvals)
-            raise
-        for (applicant, approval), name in zip(accepted, names, strict=True):
+        await self._pins.add(self._with_needs([approval for _, approval in accepted]))
+        for applicant, approval in accepted:
             # The parent may have landed while the pins were pushed.
             current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))
             applicant.accept(self._requests.approve(self._engine.now(), current), created=True)
-            self._pins[approval.id] = [name]
 
 
 def _unmet(parent: Change | None) -> tuple[int, ...]:

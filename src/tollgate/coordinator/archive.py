@@ -92,6 +92,10 @@ def build_rows(state: State, build: Build) -> dict[str, bytes]:
     return {_row("decider" if decided else "build", build.id): pack(BuildRow.of(state, build))}
 
 
+def decider_rows(rows: Iterable[BuildRow]) -> dict[str, bytes]:
+    return {_row("decider", row.build.id): pack(row) for row in rows}
+
+
 class Archive:
     """Looks in the state first, and then in the store. Rows are written before the state lets go."""
 

@@ -13,12 +13,15 @@ from tollgate.coordinator.describe import describe_build, describe_change, main_
 from tollgate.coordinator.engine import Engine
 from tollgate.coordinator.history.search import Search
 from tollgate.coordinator.history.service import History
+from tollgate.coordinator.lander import Lander
+from tollgate.coordinator.queue_pins import QueuePins
 from tollgate.coordinator.retry import Retry
 from tollgate.coordinator.reverts import Reverts
+from tollgate.coordinator.takeover import Takeover
 from tollgate.core.main_health import likely_fix
 from tollgate.core.model import Change
 from tollgate.core.requests import LandingUnderWay
-from tollgate.errors import NotFound, TollgateError, Unavailable
+from tollgate.errors import Gone, NotFound, TollgateError, Unavailable
 from tollgate.pool.pool import LogChunk, Pool
 from tollgate.pool.roster import MachineSummary
 from tollgate.store.interface import Term
@@ -59,8 +62,9 @@ class Desk:
         history: History,
         reverts: Reverts,
         *,
-        may_answer: asyncio.Event,
-        outcome_known: asyncio.Event,
+        takeover: Takeover,
+        lander: Lander,
+        pins: QueuePins,
         notices: Callable[[], list[str]],
     ) -> None:
         self._config, self._term, self._archive, self._admission, self._pool = (
@@ -72,7 +76,8 @@ class Desk:
         )
         self._history, self._reverts = history, reverts
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
-        self._may_answer, self._outcome_known, self._notices = may_answer, outcome_known, notices
+        self._takeover, self._lander, self._pins, self._notices = takeover, lander, pins, notices
+        self._may_answer, self._outcome_known = takeover.may_answer, lander.outcome_known
         # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
         self.vet: Callable[[ApprovalRequest], Awaitable[int]] | None = None
 
@@ -82,6 +87,8 @@ class Desk:
         if self._engine.trouble:
             raise Unavailable(self._engine.trouble)
         if caught_up and not self._may_answer.is_set():
+            if self._takeover.refusal:
+                raise Unavailable(self._takeover.refusal)
             async with self._promptly("the new leader is catching up with the origin"):
                 await self._may_answer.wait()
         refusal = None
@@ -110,13 +117,20 @@ class Desk:
 
     async def _change(self, id: int) -> Change:
         for change in await self._archive.changes([id]):
+            await self._until_saved(change)
             return change
+        if any(first <= id < end for first, end in self._state.lost_ids):
+            raise Gone(f"if there was a change {id}, it did not land, and the rest was lost in a restore")
         raise NotFound(f"there is no change {id}")
+
+    async def _until_saved(self, *changes: Change) -> None:
+        """An ending is told only once the origin has it, so that a restore can't take it back."""
+        await self._pins.until_saved(change.id for change in changes if change.state != "queued")
 
     async def _build(self, id: int) -> BuildRow:
         for row in await self._archive.builds([id]):
             return row
-        raise NotFound(f"there is no build {id}, or it decided nothing and is past its retention")
+        raise NotFound(f"there is no build {id}, or it decided nothing and is no longer kept")
 
     def _view(self, change: Change) -> ChangeView:
         return describe_change(self._config, self._gate, change, self._engine.now())
@@ -127,7 +141,8 @@ class Desk:
                 while True:
                     with contextlib.suppress(LandingUnderWay):
                         return request()
-                    await self._outcome_known.wait()
+                    if not self._lander.call_off_landing():
+                        await self._outcome_known.wait()
         return request()
 
     async def approve(
@@ -137,6 +152,7 @@ class Desk:
             pull = await self.vet(request)
         async with self._confirmed():
             change, created = await self._admission.submit(request, by.name, pull)
+            await self._until_saved(change)
             return self._view(change), created
 
     async def retry(self, request: RetryRequest, by: Caller) -> Retried:
@@ -158,6 +174,7 @@ class Desk:
             # An archived change is final, so it may be read while the term is being confirmed.
             archived, _ = await asyncio.gather(self._archive.changes([id]), self._confirm())
             if archived and id not in self._state.changes:
+                await self._until_saved(*archived)
                 return self._view(archived[0])
         async with self._confirmed():
             return self._view(await self._change(id))
@@ -165,6 +182,7 @@ class Desk:
     async def by_key(self, key: str) -> ChangeView | None:
         async with self._confirmed():
             change = (await self._archive.by_keys([key])).get(key)
+            await self._until_saved(*filter(None, [change]))
             return self._view(change) if change else None
 
     async def withdraw(
@@ -175,6 +193,7 @@ class Desk:
             await self._between_landings(
                 lambda: self._gate.requests.withdraw(self._engine.now(), change, note, by.name)
             )
+            await self._until_saved(change)
             return self._view(change)
 
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
@@ -191,13 +210,19 @@ class Desk:
             # Once this is answered, main stays put: let a push that is under way finish first.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LANDING_SECONDS):
-                    if self._state.landing:
+                    if self._state.landing and not self._lander.call_off_landing():
                         await self._outcome_known.wait()
             return self._status()
 
     async def resume(self, by: Caller = THE_GATE) -> Status:
         async with self._confirmed():
             self._gate.requests.resume(self._engine.now(), by.name)
+            return self._status()
+
+    async def take_over(self) -> Status:
+        self._takeover.take_over()
+        self._lander.read_main()
+        async with self._confirmed():
             return self._status()
 
     async def status(self) -> Status:
@@ -225,6 +250,7 @@ class Desk:
             builds_waiting=len(state.live_builds) - running,
             run_seconds=state.trend.run_seconds,
             notices=self._notices(),
+            other_gate=self._takeover.refusal,
             api=self._config.cluster.coordinators,
         )
 
@@ -250,9 +276,9 @@ class Desk:
                 ids, total, page.unindexed = await self._history.search(search, skipped, room)
                 # One may have ended since it was listed as queued.
                 listed = {view.id for view in page.changes}
-                page.changes += map(
-                    self._view, await self._archive.changes([id for id in ids if id not in listed])
-                )
+                found = await self._archive.changes([id for id in ids if id not in listed])
+                await self._until_saved(*found)
+                page.changes += map(self._view, found)
                 page.total += total
             return page
 
@@ -302,6 +328,8 @@ class Desk:
     async def events(self, after: int, limit: int) -> EventPage:
         async with self._confirmed():
             events = await self._archive.events(after, limit)
+            ended = (event["change"] for event in events if event["type"] in ("rejected", "withdrawn"))
+            await self._pins.until_saved(ended)
             return EventPage(events=events, next=events[-1]["index"] if events else after)
 
     async def trends(self) -> Trends:

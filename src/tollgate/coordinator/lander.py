@@ -1,4 +1,4 @@
-"""The leader's one conversation with the origin: watch main, push landings, delete pins."""
+"""The leader's one conversation with the origin: watch main, push landings, clean up after endings."""
 
 import asyncio
 import contextlib
@@ -9,21 +9,19 @@ import structlog
 from tollgate.config import Repo
 from tollgate.coordinator.assembler import Assembler
 from tollgate.coordinator.engine import Engine
+from tollgate.coordinator.queue_pins import PACED_TURNS, QueuePins
 from tollgate.coordinator.takeover import Takeover
 from tollgate.core.model import Landing
 from tollgate.errors import Conflict, TollgateError, Unavailable
 from tollgate.git.inspection import Span
 from tollgate.git.mirror import Main, Mirror
-from tollgate.git.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
+from tollgate.git.origin import Fenced, FenceLost, LandingStep, MainMoved, Origin, PushRefused
 
 log = structlog.get_logger()
 
 RETRY_SECONDS = 0.5
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
-UNPIN_RETRY_SECONDS = 60.0
-# Late pins are looked for this long into a term, and then ever more rarely.
-FIRST_SWEEP_SECONDS = 15.0
 
 
 class Lander:
@@ -35,27 +33,32 @@ class Lander:
         origin: Origin,
         assembler: Assembler,
         takeover: Takeover,
+        pins: QueuePins,
     ) -> None:
         self._repo, self._engine, self._gate, self._state = repo, engine, engine.gate, engine.state
         self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
-        self._pins = takeover.pins
+        self._pins = pins
         # Held while approvals are compared with main, so that none slips past a move of it.
         self.main_turn = asyncio.Lock()
         # Pulses when the outcome of a push becomes known.
         self.outcome_known = asyncio.Event()
         self._due = asyncio.Event()
+        pins.on_wait = self._due.set
+        # False until the takeover is done, and again whenever the fence must be moved anew.
+        self._holds_branch = False
+        # The latest landing whose intent is stored, and whether its push has begun.
         self._to_push: Landing | None = None
-        self._unpin_at = 0.0
+        self._is_landing = False
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
         self._main_heard = asyncio.Event()
         self._turn_began = time.monotonic()
-        self._began, self._sweep_after = time.monotonic(), FIRST_SWEEP_SECONDS
 
     @property
     def is_stuck(self) -> bool:
         """A cut that drops packets gives no error until git's long timeout."""
-        return time.monotonic() - self._turn_began > self._repo.poll_seconds + STUCK_SECONDS
+        usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.gap_seconds
+        return time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     def push(self, landing: Landing) -> None:
         self._to_push = landing
@@ -63,6 +66,14 @@ class Lander:
 
     def read_main(self) -> None:
         self._due.set()
+
+    def call_off_landing(self) -> bool:
+        """A landing that only waits for its turn must not hold up a request. It is proposed again."""
+        if not (self._state.landing and self._holds_branch) or self._is_landing:
+            return False
+        self._gate.not_landed(self._engine.now(), "a request came before its push")
+        self._settled(reread=False)
+        return True
 
     async def run(self) -> None:
         while True:
@@ -74,7 +85,9 @@ class Lander:
             except Fenced:
                 raise
             except Unavailable as error:
-                log.warning("trouble with the origin", error=str(error))
+                if str(error) != self._gate.brakes.origin_down:
+                    log.warning("trouble with the origin", error=str(error))
+                self._holds_branch &= not isinstance(error, FenceLost)
                 self._gate.origin_failed(str(error))
                 self._engine.stir()
                 self._takeover.go_on_without_origin()
@@ -84,17 +97,37 @@ class Lander:
                     await self._due.wait()
 
     async def _turn(self) -> None:
-        if not self._takeover.done:
-            await self._takeover.run(self._read)
-            self._settled(reread=False)
-        elif self._to_push:
-            await self._land(self._to_push)
-        else:
+        if not self._holds_branch:
+            await self._takeover.run()
             await self._read()
-            # A landing that this read has let go drops the ended pins too, and must not wait for that.
-            if not (self._due.is_set() or self._state.landing):
-                await self._sweep()
-                await self._unpin_ended()
+            self._holds_branch = True
+            self._takeover.may_answer.set()
+            self._settled(reread=False)
+            return
+        is_urgent = self._to_push or (self._pins.is_awaited and self._pins.needs_push)
+        if is_urgent and await self._push():
+            return
+        await self._read()
+        # A landing that this read has let go cleans up too, and must not wait for that.
+        if not (self._due.is_set() or self._state.landing):
+            await self._pins.sweep()
+            if self._pins.needs_push:
+                await self._push()
+
+    async def _push(self) -> bool:
+        """Returns whether it was a landing. That is decided only when the pace allows a push."""
+        async with self._mirror.pace.turn():
+            landing, self._to_push = self._to_push, None
+            if landing and landing == self._state.landing:
+                self._is_landing = True
+                try:
+                    await self._land(landing)
+                finally:
+                    self._is_landing = False
+                return True
+            if not self._state.landing:
+                await self._pins.clean_up()
+            return False
 
     async def confirm_main(self) -> None:
         """Returns once the gate knows of every push to main that was made before the call."""
@@ -112,7 +145,7 @@ class Lander:
 
     async def _read(self) -> None:
         self._reads += 1
-        main = await self._origin.read_main()
+        main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
         if main.commit == self._state.main:
             self._report(main, [], {})
             return
@@ -149,11 +182,12 @@ class Lander:
             self._settled(reread=True)
             await self._check_trees(landing)
             return
-        pins = [name for step in landing.steps for id in step.changes for name in self._pins.get(id, ())]
-        pins += await self._ended_pins()
-        self._reads += 1
         try:
-            commits, main = await self._origin.land(self._engine.mark, landing.id, landing.base, steps, pins)
+            cleanup = await self._pins.cleanup(landing)
+            self._reads += 1
+            commits, main = await self._origin.land(
+                self._engine.mark, landing.id, landing.base, steps, *cleanup
+            )
         except Fenced:
             raise
         except PushRefused as refusal:
@@ -161,10 +195,11 @@ class Lander:
             self._settled(reread=isinstance(refusal, MainMoved))
         except Unavailable:
             # It may yet happen. Moving the fence settles that, just as for a new leader.
-            self._to_push, self._takeover.done = None, False
+            self._holds_branch = False
             raise
         else:
             gate.landed(now(), commits)
+            self._pins.cleaned(cleanup)
             self._heed(main)
             self._settled(reread=main.commit != state.main)
 
@@ -182,40 +217,12 @@ class Lander:
             await self._assembler.tree_of(self._state.builds[step.build].candidate)
 
     def _settled(self, *, reread: bool) -> None:
-        self._to_push = None
         if reread:
             self._gate.doubt_main()
             self._due.set()
         _pulse(self.outcome_known)
         _pulse(self._main_heard)
         self._engine.stir()
-
-    async def _sweep(self) -> None:
-        if (age := time.monotonic() - self._began) >= self._sweep_after:
-            await self._takeover.find_late_pins()
-            self._sweep_after = 2 * age
-
-    async def _ended_pins(self) -> list[str]:
-        """Those that the origin may still have. The others are forgotten."""
-        changes, names = self._state.changes, []
-        for id in [id for id in self._pins if id not in changes or changes[id].state != "queued"]:
-            if left := [name for name in self._pins.pop(id) if name in self._origin.pins]:
-                self._pins[id] = left
-                names += left
-        if names:
-            # After a restore, a missing pin means that its change has ended.
-            await self._engine.stored()
-        return names
-
-    async def _unpin_ended(self) -> None:
-        if time.monotonic() < self._unpin_at:
-            return
-        names = await self._ended_pins()
-        try:
-            await self._origin.unpin(self._engine.mark, names)
-        except PushRefused as refusal:
-            log.warning("the origin keeps pins that are not needed", error=str(refusal))
-            self._unpin_at = time.monotonic() + UNPIN_RETRY_SECONDS
 
 
 def _pulse(event: asyncio.Event) -> None:

@@ -23,6 +23,7 @@ from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import History
 from tollgate.coordinator.lander import Lander
 from tollgate.coordinator.metrics import Metrics
+from tollgate.coordinator.queue_pins import QueuePins
 from tollgate.coordinator.reverts import Reverts
 from tollgate.coordinator.snapshots import Snapshots
 from tollgate.coordinator.standbys import Standbys
@@ -121,12 +122,11 @@ class Leader:
         )
         self._origin = origin = Origin(mirror)
         self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
-        self._takeover = Takeover(store, term, engine, origin, last_epoch)
-        self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover)
         archive = Archive(store, state)
-        self._admission = Admission(
-            engine, archive, mirror, origin, self._assembler, self._takeover.pins, self._lander
-        )
+        self._pins = pins = QueuePins(engine, archive, mirror, origin)
+        self._takeover = Takeover(store, term, engine, mirror, origin, pins, last_epoch)
+        self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover, pins)
+        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._indexer = Indexer(config, premises.folder, store, state)
         self._standbys = Standbys(config, premises.session, term.name)
@@ -141,8 +141,9 @@ class Leader:
             self.pool,
             History(self._indexer),
             Reverts(archive, self._assembler, mirror, premises.merger),
-            may_answer=self._takeover.may_answer,
-            outcome_known=self._lander.outcome_known,
+            takeover=self._takeover,
+            lander=self._lander,
+            pins=pins,
             notices=self._notices,
         )
         self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.forge else None
@@ -227,7 +228,12 @@ class Leader:
         return self.engine.gate.stall(self.engine.now(), self.engine.trouble or self._assembler.trouble)
 
     def _notices(self) -> list[str]:
-        notices = [self._host_problem, self._assembler.trouble, *(self.bridge.notices if self.bridge else ())]
+        notices = [
+            self._host_problem,
+            self._pins.notice,
+            self._assembler.trouble,
+            *(self.bridge.notices if self.bridge else ()),
+        ]
         notices += [*self._standbys.notices, *self.pool.notices]
         if push := self.engine.state.outside_push:
             commit, at = push

@@ -179,6 +179,12 @@ async def resume(desk: Desk, _: Parameters, __: None, by: Caller) -> object:
     return await desk.resume(by)
 
 
+@route("POST /v1/take-over", ADMIN, views.Status)
+async def take_over(desk: Desk, _: Parameters, __: None) -> object:
+    """Take the branch from a gate that is gone, and adopt its queue. It does nothing if no other holds it."""
+    return await desk.take_over()
+
+
 @route("GET /v1/machines", READ, Machines)
 async def list_machines(desk: Desk, _: Parameters, __: None) -> object:
     """The machines of the pool."""

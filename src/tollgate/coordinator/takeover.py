@@ -1,27 +1,26 @@
-"""Brings the state into line with the origin, at the start of a term or after a push with no answer."""
+"""Takes hold of the branch, and brings the state into line with the origin.
+
+It runs at the start of a term, after a landing with no answer, and when the fence has been deleted.
+"""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 
-import structlog
 from msgspec.structs import replace
 
 from tollgate.coordinator.archive import Archive
 from tollgate.coordinator.engine import Engine
-from tollgate.core import records as r
-from tollgate.core.model import Approval
-from tollgate.git.origin import Fence, Fenced, Origin
+from tollgate.coordinator.identity import FORMAT_1_GATE, Identity
+from tollgate.coordinator.queue_pins import QueuePins
+from tollgate.coordinator.recovery import Recovery
+from tollgate.core.model import Landing
+from tollgate.errors import Unavailable
+from tollgate.git.fence import Fence, Owner
+from tollgate.git.migration import Migration
+from tollgate.git.mirror import Mirror
+from tollgate.git.origin import Fenced, Origin
 from tollgate.git.pins import Pin
 from tollgate.store.interface import RESTORED_KEY, Store, Term
-
-log = structlog.get_logger()
-
-# The fence is written less often than builds are planned, so ids skip far past the last that it knows of.
-BUILD_ID_GAP = 1_000_000
-MOST_LISTED = 50
-ENDING_LOST = "it failed or was withdrawn in records that the restored store lacks: approve it again"
-# Under no change's id: pins that are deleted at the first chance.
-STRAY = 0
 
 
 class EpochTooLow(Fenced):
@@ -33,142 +32,165 @@ class EpochTooLow(Fenced):
 
 
 class Takeover:
-    def __init__(self, store: Store, term: Term, engine: Engine, origin: Origin, last_epoch: int) -> None:
-        self._store, self._term, self._origin = store, term, origin
+    _identity: Identity
+
+    def __init__(
+        self,
+        store: Store,
+        term: Term,
+        engine: Engine,
+        mirror: Mirror,
+        origin: Origin,
+        pins: QueuePins,
+        last_epoch: int,
+    ) -> None:
+        self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
+        self._repo, self._migration = mirror.repo, Migration(mirror)
+        self._recovery = Recovery(store, term, engine, Archive(store, engine.state), origin)
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
-        self._restored = False
-        self._compared = False
-        self.done = False
+        self._restored = self._asked_to_take_over = False
+        # Each of these is done once a term. Compared again, the fence would show this leader's own marks.
+        self._compared = self._adopted = self._fence_was_missing = False
+        # Whose fence this leader may replace, besides its own.
+        self._replacing: Owner | None = None
+        # Why this gate does nothing, while another holds the branch.
+        self.refusal: str | None = None
         # Set once the state is known not to be older than the origin, or nothing suggests that it is.
         self.may_answer = asyncio.Event()
-        # The names of the pins on the origin, by change.
-        self.pins: dict[int, list[str]] = {}
 
     async def load(self) -> None:
         marked = (await self._store.get([RESTORED_KEY]))[0] is not None
         self._restored = marked or self._state.known_below is not None
+        self._identity = await Identity.load(self._store, self._term, has_records=self._last_index > 0)
+        self._origin.owner = self._identity.owner
 
     def go_on_without_origin(self) -> None:
-        if not self._restored:
+        if not (self._restored or self.refusal):
             self.may_answer.set()
 
-    async def run(self, read_main: Callable[[], Awaitable[None]]) -> None:
+    def take_over(self) -> None:
+        """An admin says that the gate which holds the branch is gone."""
+        self._asked_to_take_over, self.refusal = not self._compared, None
+
+    async def run(self) -> None:
         """Safe to repeat after an error."""
+        if not self._repo.dry_run:
+            await self._take_fence()
+            if not self._adopted or self._fence_was_missing:
+                await self._adopt()
+                self._adopted, self._fence_was_missing = True, False
+        elif self._state.landing and self._restored:
+            await self._settle(self._state.landing, await self._origin.read_fence())
+        elif self._state.landing:
+            # This is all that a dry run ever writes: it stops a push from when the gate was live.
+            await self._take_fence()
+
+    async def _take_fence(self) -> None:
         if not self._compared:
-            pins, fence = await self._origin.read_pins(), await self._origin.read_fence()
-            await self._compare(fence, pins)
-            if self._restored and self._state.known_below is None:
-                # Before the fence moves, which overwrites the ids that it knows of.
-                self._gate.write(self._skip_ids(fence, pins))
+            await self._compare()
+            self._compared = True
+        self._fence_was_missing |= not await self._origin.has_fence()
         # A leader that has lost the store must not move the fence under its successor.
         await self._engine.stored()
-        fence = await self._origin.move_fence(self._engine.mark)
+        fence = await self._origin.move_fence(self._engine.mark, self._replacing)
+        self._replacing = None
         if landing := self._state.landing:
-            if fence.landing == landing.id:
-                self._gate.landed(self._engine.now(), fence.commits)
-            else:
-                self._gate.not_landed(self._engine.now(), "its push did not happen, and now never can")
-        if not self._compared:
-            # Read again: an old leader could delete pins until the fence moved.
-            await self._adopt_pins(await self._origin.read_pins())
-            self._compared = True
-        await read_main()
-        self.done = True
-        self.may_answer.set()
+            await self._settle(landing, fence)
 
-    async def _compare(self, fence: Fence, pins: Sequence[Pin]) -> None:
+    async def _compare(self) -> None:
+        origin = self._origin
+        pins, fence = await origin.read_pins(), await origin.read_fence()
+        if not await origin.has_fence() and await self._migrate():
+            pins, fence = await origin.read_pins(), await origin.read_fence()
+        await self._check_owner(fence, pins)
         epoch = max([fence.mark.epoch, *(pin.epoch for pin in pins)])
         index = max([fence.mark.index, *(pin.index for pin in pins)])
         if epoch >= self._term.epoch or index > self._last_index:
-            # If this write succeeds, no later leader explains it: the store has lost records.
-            await self._store.put(self._term, {RESTORED_KEY: b"1"})
-            self._restored = True
+            await self._note_restored()
         if epoch >= self._term.epoch:
             raise EpochTooLow(epoch)
+        if self._restored and self._state.known_below is None:
+            await self._become(Identity.of(self._identity.owner.gate, upgrading=self._identity.upgrading))
+            # Before the fence moves, which overwrites the ids that it knows of.
+            self._recovery.skip_ids(fence, pins, fence_is_missing=not await origin.has_fence())
 
-    def _skip_ids(self, fence: Fence, pins: Sequence[Pin]) -> r.Restored:
-        next_change = max([fence.mark.next_change, *(pin.approval.id + 1 for pin in pins)])
-        next_build = max(fence.mark.next_build, self._state.next_build) + BUILD_ID_GAP
-        return r.Restored(self._engine.now(), next_change, next_build)
-
-    async def _adopt_pins(self, pins: Sequence[Pin]) -> None:
-        state = self._state
-        if self._restored:
-            await self._catch_up(pins)
+    async def _check_owner(self, fence: Fence, pins: Sequence[Pin]) -> None:
+        own = self._identity.owner
+        if fence.mark.epoch:
+            holder = fence.owner
         else:
-            # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
-            await self._approve(
-                [p for p in pins if p.epoch == self._last_epoch and p.approval.id >= state.next_change]
+            holder = next((Owner(pin.gate) for pin in pins if pin.gate != own.gate), own)
+        if holder != own and not (self._restored and holder.gate == own.gate):
+            await self._succeed(holder.gate, upgrading=self._identity.upgrading)
+        self._replacing, self.refusal = holder, None
+
+    async def _migrate(self) -> bool:
+        """Returns whether the origin had this gate's refs in format 1, which are now moved."""
+        if not (old := await self._migration.old_fence()):
+            return False
+        mark, upgrading = old.fence.mark, self._identity.upgrading
+        if upgrading and mark.epoch <= self._last_epoch and mark.index <= self._last_index:
+            found = True
+        elif upgrading and self._restored:
+            found = await self._migration.may_guard_this_branch(old)
+        else:
+            found = await self._migration.guards_this_branch(old)
+        if found:
+            if not upgrading:
+                await self._succeed(FORMAT_1_GATE, upgrading=True)
+            await self._engine.stored()
+            await self._migration.move(old, self._identity.owner)
+        return found
+
+    async def _succeed(self, gate: str, *, upgrading: bool) -> None:
+        """To take over from a gate is to become a restored copy of it."""
+        if not self._asked_to_take_over:
+            self.refusal = (
+                f"another gate holds {self._repo.branch} on this origin. If that gate is gone for good,"
+                " `tollgate take-over` adopts its queue. To try this one beside it, set repo.dry_run"
             )
-        self._track(pins)
+            self.may_answer.clear()
+            raise Unavailable(self.refusal)
+        await self._note_restored()
+        await self._become(Identity.of(gate, upgrading=upgrading))
 
-    async def find_late_pins(self) -> None:
-        """The fence does not stop a pin that is on its way. After a restore, one would revive its change."""
-        pins = await self._origin.read_pins()
-        known = {name for names in self.pins.values() for name in names}
-        # Pins from here on are about to be recorded.
-        newest = self._term.epoch, self._state.next_change
-        self._track([pin for pin in pins if (pin.epoch, pin.approval.id) < newest and pin.name not in known])
+    async def _note_restored(self) -> None:
+        # If this write succeeds, no later leader explains what the origin has: the store lacks records.
+        await self._store.put(self._term, {RESTORED_KEY: b"1"})
+        self._restored = True
+        self.may_answer.clear()
 
-    def _track(self, pins: Sequence[Pin]) -> None:
-        for pin in pins:
-            change = self._state.changes.get(pin.approval.id)
-            owner = change.id if change and change.commit == pin.approval.commit else STRAY
-            self.pins.setdefault(owner, []).append(pin.name)
+    async def _become(self, identity: Identity) -> None:
+        await identity.save(self._store, self._term)
+        self._identity, self._origin.owner = identity, identity.owner
 
-    async def _approve(self, pins: Sequence[Pin]) -> None:
-        state, approvals = self._state, {pin.approval.id: pin.approval for pin in pins}.values()
-        # A parent may have merged since the pin was made, and be in the archive by now.
-        parents = await Archive(self._store, state).changes([id for each in approvals for id in each.needs])
-        merged = {parent.id for parent in parents if parent.state == "merged"}
-        for approval in approvals:
-            if not (
-                approval.id in state.changes or approval.key in state.keys or approval.commit in state.holders
-            ):
-                needs = tuple(id for id in approval.needs if id not in merged)
-                self._gate.requests.approve(self._engine.now(), replace(approval, needs=needs))
+    async def _settle(self, landing: Landing, fence: Fence) -> None:
+        commits = fence.commits if fence.landing == landing.id else await self._found_on_main(landing)
+        if commits:
+            self._gate.landed(self._engine.now(), commits)
+        else:
+            self._gate.not_landed(self._engine.now(), "its push did not happen, and now never can")
 
-    async def _catch_up(self, pins: Sequence[Pin]) -> None:
-        """Landings come from main's trailers, and approvals from pins. Other endings leave no trace."""
-        state, gate, now = self._state, self._gate, self._engine.now
-        known_below = state.known_below or state.next_change
-        landings = await self._origin.landed_since(state.main or None, await self._origin.read_main())
-        for landed in landings:
-            for change in landed.changes:
-                if change.id >= known_below and change.id not in state.changes:
-                    approval = Approval(id=change.id, commit=change.commit, key=change.key)
-                    gate.requests.approve(now(), approval)
-                if change.id in state.changes and state.changes[change.id].state == "queued":
-                    note = "it landed in records that the restored store lacks"
-                    gate.write(r.Arrived(now(), change.id, landed.commit, note, landed.build))
-            await asyncio.sleep(0)
-        await self._approve([pin for pin in pins if pin.approval.id >= known_below])
-        pinned = {pin.approval.id for pin in pins}
-        for id in [id for id in state.queue if id not in pinned]:
-            gate.requests.withdraw(now(), state.changes[id], ENDING_LOST)
-        # From the state, since an earlier leader may have died half way through this.
-        gone = [change.id for change in state.changes.values() if change.note == ENDING_LOST]
-        gone += [id for id in range(known_below, state.next_change) if id not in state.changes]
-        # A new gate on a repository that an earlier one left in order has nothing to ask.
-        if state.main or state.queue:
-            gate.requests.pause(now(), _restored_reason(state.queue, gone))
-        log.warning("caught up from the origin", queued=state.queue[:], ended_unknown=gone)
-        await self._engine.stored()
-        await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
-        gate.write(r.CaughtUp(now(), landings[-1].commit if landings else None))
-        self._restored = False
+    async def _found_on_main(self, landing: Landing) -> list[str]:
+        """The fence that told of it may have been deleted."""
+        found = await self._origin.landed_since(landing.base, await self._origin.read_main())
+        commits = {(each.build, each.tree): each.commit for each in found}
+        steps = [(step.build, step.tree) for step in landing.steps]
+        return [commits[step] for step in steps] if commits.keys() >= set(steps) else []
 
-
-def _restored_reason(queued: Sequence[int], gone: Sequence[int]) -> str:
-    parts = ["the store was restored from an older copy, and has caught up from the origin."]
-    if queued:
-        parts.append(f"These are queued, but a late withdrawal or promotion may be lost: {_listed(queued)}.")
-    if gone:
-        parts.append(f"These did not land, and why is lost: {_listed(gone)}.")
-    return " ".join([*parts, "Check them, then resume." if queued or gone else "Resume when you are ready."])
-
-
-def _listed(ids: Sequence[int]) -> str:
-    more = f" and {len(ids) - MOST_LISTED} more" if len(ids) > MOST_LISTED else ""
-    return ", ".join(map(str, ids[:MOST_LISTED])) + more
+    async def _adopt(self) -> None:
+        # Read again: an old leader could drop pins until the fence moved.
+        pins, upgrading = await self._origin.read_pins(), self._identity.upgrading
+        if self._restored:
+            await self._recovery.catch_up(pins, unpinned_have_ended=upgrading and not self._fence_was_missing)
+            self._restored = False
+        elif not self._adopted:
+            # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
+            unrecorded = self._last_epoch, self._state.next_change
+            await self._recovery.approve([p for p in pins if (p.epoch, p.approval.id) >= unrecorded])
+        await self._pins.adopt(pins, endings_lost=self._fence_was_missing)
+        if upgrading:
+            await self._migration.finish()
+            await self._engine.stored()
+            await self._become(replace(self._identity, upgrading=False))

@@ -21,8 +21,9 @@ from tollgate.git.intake import Intake
 from tollgate.git.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
 from tollgate.git.upkeep import Upkeep
 
-FENCE = "refs/tollgate/fence"
-PINS = "refs/tollgate/pins/"
+# Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
+FENCE = "refs/tollgate/branches/{}/@fence"
+PINS = "refs/tollgate/branches/{}/@pins/"
 
 
 class Main(Struct, frozen=True):
@@ -36,6 +37,9 @@ class Mirror:
     def __init__(self, folder: Path, repo: Repo, credentials: Credentials | None = None) -> None:
         self.repo = repo
         self.branch = f"refs/heads/{repo.branch}"
+        self.fence_ref, self.pins_folder = FENCE.format(repo.branch), PINS.format(repo.branch)
+        # The last fence that the origin was seen to have, in case someone deletes it.
+        self.last_fence: str | None = None
         self.upkeep = upkeep = Upkeep(folder, repo)
         self.git_dir, self.scratch, self.objects = upkeep.git_dir, upkeep.scratch, upkeep.objects
         self.open, self.close, self.repair, self.tidy = upkeep.open, upkeep.close, upkeep.repair, upkeep.tidy
@@ -54,10 +58,10 @@ class Mirror:
         """Rises whenever the speculative commits are dropped."""
         return self.upkeep.generation
 
-    async def refresh(self, *, pins: bool = True) -> Main:
+    async def refresh(self, *, pins: bool = True, also: Sequence[str] = ()) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
         # A pattern may match nothing, where a plain name must exist.
-        patterns = [self.branch, f"{FENCE}*", *([f"{PINS}*"] if pins else [])]
+        patterns = [self.branch, f"{self.fence_ref}*", *([f"{self.pins_folder}*"] if pins else []), *also]
         refspecs = [f"+{pattern}:{pattern}" for pattern in patterns]
         async with self._refs_turn:
             if self.objects.suspect or self._from_origin.suspect:
@@ -70,6 +74,7 @@ class Mirror:
                 await self._copy_landings()
                 if pins:
                     await self._copy_pins()
+                self.last_fence = self.ref(self.fence_ref) or self.last_fence
             try:
                 await self._fetch_refs(refspecs)
             except OriginDown:
@@ -81,6 +86,10 @@ class Mirror:
     async def peek_main(self) -> str | None:
         """The origin's main right now. It fetches nothing and waits for nothing."""
         return await self._remote.tip(self.branch)
+
+    async def default_branch(self) -> tuple[str, str]:
+        """The ref that the origin's HEAD names, and its commit. Both are empty if there is none."""
+        return await self._remote.head()
 
     def note_push(self, refspecs: Iterable[str]) -> None:
         """The origin has taken these from us, so the next `refresh` can copy them instead of fetching."""
@@ -95,10 +104,10 @@ class Mirror:
         """The origin's value of it, at the last `refresh`."""
         return self._from_origin.ref(name)
 
-    async def pins(self) -> bytes:
+    async def pins(self, folder: str) -> bytes:
         """`REF<NUL>COMMIT<NUL>MESSAGE<NUL>` for each ref of pins, at the last `refresh`."""
         fields = "--format=%(refname)%00%(object)%00%(contents)%00"
-        return await self._run(self._fetched, "for-each-ref", fields, PINS)
+        return await self._run(self._fetched, "for-each-ref", fields, folder)
 
     def has(self, oid: str, kind: Literal["commit", "tree"] = "commit") -> bool:
         return self.objects.kind(oid) == kind
@@ -165,13 +174,13 @@ class Mirror:
             raise OriginDown("the origin is a shallow clone: run `git fetch --unshallow` in it")
 
     async def _copy_landings(self) -> None:
-        tips = self._take_pushed(self.branch, FENCE)
-        known = [f"^{commit}" for name in (self.branch, FENCE) if (commit := self.ref(name))]
+        tips = self._take_pushed(self.branch, self.fence_ref)
+        known = [f"^{commit}" for name in (self.branch, self.fence_ref) if (commit := self.ref(name))]
         await self._copy(tips, [*tips.values(), *known], "--revs")
 
     async def _copy_pins(self) -> None:
         """By name, since a walk would compare the trees of all the queued commits, which are here."""
-        tags = self._take_pushed(*(name for name in self._pushed if name.startswith(PINS)))
+        tags = self._take_pushed(*(name for name in self._pushed if name.startswith(self.pins_folder)))
         held = [self.objects.commit(tag) for tag in tags.values()]
         await self._copy(
             tags, [*tags.values(), *(str(oid) for each in held for oid in (each.id, each.tree_id))]
@@ -190,7 +199,7 @@ class Mirror:
             await git(self._fetched, "update-ref", "--stdin", stdin=updates, env=environment(DURABLE_REFS))
 
     async def _current_main(self) -> Main:
-        commit, fence = self.ref(self.branch), self.ref(FENCE)
+        commit, fence = self.ref(self.branch), self.ref(self.fence_ref)
         if not commit:
             raise GitFailed("the mirror is being rebuilt")
         key = (commit, fence, self.generation)

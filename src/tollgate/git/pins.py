@@ -3,8 +3,8 @@
 Git lists every ref on every push, so a long queue can't have a ref for each change. A ref is a tag whose
 message lists its pins:
 
-    refs/tollgate/pins/12-3       tag [12] ──────────────────────> commit of 12
-    refs/tollgate/pins/group-…    tag [1, 2, … 11] ──> holder ──> commits of 1, 2, … 11
+    …/@pins/12-3       tag [12] ──────────────────────> commit of 12
+    …/@pins/group-…    tag [1, 2, … 11] ──> holder ──> commits of 1, 2, … 11
 
 A new holder costs the host a walk of the whole tree, and a new tag does not. So a pin starts in a ref of its
 own, small refs are gathered later, and dropping a pin replaces only its group's tag.
@@ -20,7 +20,7 @@ import structlog
 from msgspec import Struct
 
 from tollgate.core.model import Approval
-from tollgate.git.mirror import PINS, Mirror
+from tollgate.git.mirror import Mirror
 
 log = structlog.get_logger()
 
@@ -40,6 +40,8 @@ class Pin(Struct, frozen=True):
     # How far the record had got.
     index: int
     approval: Approval
+    # Says whose queue it is, if the fence has been deleted.
+    gate: str = ""
 
     @property
     def name(self) -> str:
@@ -70,15 +72,20 @@ class Pins:
     """The pins that the origin has, or may have, and the edits that would change them. It pushes nothing."""
 
     def __init__(self, mirror: Mirror) -> None:
-        self._mirror = mirror
+        self._mirror, self._folder = mirror, mirror.pins_folder
         self.groups: dict[str, Group] = {}
 
-    def __contains__(self, name: str) -> bool:
-        return any(name in group.pins for group in self.groups.values())
+    def __iter__(self) -> Iterator[Pin]:
+        return (pin for group in self.groups.values() for pin in group.pins.values())
 
-    async def read(self) -> dict[str, Group]:
+    @property
+    def are_scattered(self) -> bool:
+        """Whether gathering is worth a push of its own."""
+        return sum(len(group.pins) < SMALL_GROUP for group in self.groups.values()) > PATIENCE * FEW
+
+    async def read(self, folder: str | None = None) -> dict[str, Group]:
         """As of the mirror's last `refresh`."""
-        groups, fields = {}, iter((await self._mirror.pins()).split(b"\0"))
+        groups, fields = {}, iter((await self._mirror.pins(folder or self._folder)).split(b"\0"))
         for name, commit, message in zip(fields, fields, fields, strict=False):
             ref = name.decode(errors="replace").strip()
             try:
@@ -92,7 +99,7 @@ class Pins:
     def adding(self, pins: Sequence[Pin]) -> Edits:
         if len(pins) > FEW:
             return dict(self._grouped(pins))
-        return {PINS + pin.name: Group(pin.approval.commit, {pin.name: pin}) for pin in pins}
+        return {self._folder + pin.name: Group(pin.approval.commit, {pin.name: pin}) for pin in pins}
 
     def dropping(self, names: Collection[str], *, with_landing: bool) -> Edits:
         """Also gathers the small refs, if there are many."""
@@ -124,7 +131,7 @@ class Pins:
             members = pins[first : first + LARGEST_GROUP]
             commits = [pin.approval.commit for pin in members]
             holder = self._mirror.objects.write_commit(None, commits, _HOLDER, at=_LONG_AGO)
-            yield f"{PINS}group-{secrets.token_hex(8)}", Group(holder, _by_name(members))
+            yield f"{self._folder}group-{secrets.token_hex(8)}", Group(holder, _by_name(members))
 
     def _write_tag(self, ref: str, group: Group) -> str:
         message = msgspec.json.encode(_Message(list(group.pins.values()))).decode()

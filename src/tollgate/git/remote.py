@@ -66,6 +66,14 @@ class Remote:
         refs = {name: commit for commit, name in map(bytes.split, listing.splitlines())}
         return refs.get(branch.encode(), b"").decode() or None
 
+    async def head(self) -> tuple[str, str]:
+        try:
+            listing = await self._talk(self._upkeep.fetched, ("ls-remote", "--symref", _NAME, "HEAD"), {})
+        except GitFailed as error:
+            raise OriginDown(f"can't read the origin: {error}") from None
+        found = re.match(r"ref: (\S+)\tHEAD\n(\w+)\tHEAD", listing.decode(errors="replace"))
+        return (found[1], found[2]) if found else ("", "")
+
     async def fetch(self, git_dir: Path, *arguments: str) -> None:
         options = ("--progress", "--no-tags", "--no-write-fetch-head", "--no-show-forced-updates")
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import shlex
 import signal
 import time
 from collections.abc import Callable, Iterable
@@ -31,12 +32,18 @@ VERSION = version("tollgate")
 Report = Callable[[str], None]
 
 
+class BranchTaken(TollgateError):
+    """Another gate holds the branch."""
+
+
 class LocalCluster:
     def __init__(self, folder: Path, manifest: Manifest, wiring: Wiring = LOOPBACK) -> None:
         self.folder = folder
         self.manifest = manifest
         self._wiring = wiring
         self._starting = asyncio.Lock()
+        # Whether to take the branch from another gate, if one holds it.
+        self.takes_over = False
 
     @classmethod
     def create(
@@ -215,6 +222,9 @@ class LocalCluster:
                         await client.request("GET", "/healthz")
                     elif not (status := await client.get("/v1/status"))["leader"]:
                         return f"a leader: {status['paused']}"
+                    elif status.get("other_gate"):
+                        await self._take_over(client)
+                        return "the other gate's queue"
                     else:
                         # Unlike the status, this counts the workers of drained machines.
                         machines = (await client.get("/v1/machines"))["machines"]
@@ -222,6 +232,15 @@ class LocalCluster:
                 except Unavailable as error:
                     return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
         return f"workers: {joined} of {workers} have joined" if joined < workers else None
+
+    async def _take_over(self, client: Client) -> None:
+        if not self.takes_over:
+            command = shlex.join(["tollgate", "up", "--dir", str(self.folder), "--take-over"])
+            raise BranchTaken(
+                f"another gate holds {self.manifest.branch} on this origin. If that gate is gone for good,"
+                f" `{command}` adopts its queue. To try this one beside it, set repo.dry_run"
+            )
+        await client.call("POST", "/v1/take-over")
 
     def _hosts(self, nodes: Iterable[Node]) -> dict[str, list[Node]]:
         """For each process that runs one of `nodes`, all the nodes that it runs."""

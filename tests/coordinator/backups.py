@@ -1,0 +1,42 @@
+"""Backups of a site's store, and the elections that follow a restore."""
+
+import asyncio
+import secrets
+
+from tollgate.coordinator.takeover import EpochTooLow
+from tollgate.store.backend import Write, just_after
+from tollgate.store.backup import back_up, restore
+from tollgate.store.connect import open_backend
+from tollgate.store.interface import RESTORED_KEY
+from tollgate.store.layout import archive_key
+
+
+async def take_backup(site):
+    backend = await open_backend(site.config)
+    await back_up(backend, site.folder / "backup", lambda _: None)
+    await backend.close()
+
+
+async def restore_into(site, backup, *, marked=True):
+    """Unmarked, it is as if someone had copied an old file into place."""
+    await site.use_store(site.folder / f"restored-{secrets.token_hex(4)}.sqlite")
+    backend = await open_backend(site.config)
+    await restore(backend, backup, False, lambda _: None)
+    if not marked:
+        await backend.commit(Write(delete=[(mark := archive_key(RESTORED_KEY), just_after(mark))]))
+    await backend.close()
+    site.farm.running.clear()
+
+
+async def elect_again(site, *traps):
+    """As the election does, when the term learns that the origin has seen a later epoch."""
+    await asyncio.wait([site.current.task])
+    too_low = site.current.task.exception()
+    assert isinstance(too_low, EpochTooLow), too_low
+    return await site.elect(*traps, above_epoch=too_low.epoch)
+
+
+async def go_back_to_backup(site, *traps, marked=True):
+    await restore_into(site, site.folder / "backup", marked=marked)
+    await site.elect()
+    return await elect_again(site, *traps)

@@ -1,0 +1,206 @@
+"""Two gates on one origin."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from tests.coordinator.backups import elect_again, restore_into, take_backup
+from tests.coordinator.rig import PATIENCE_SECONDS, open_site, until
+from tests.git.rig import FENCE
+from tollgate.audit.checks import audit
+from tollgate.audit.evidence import Evidence
+from tollgate.audit.shell import Git
+from tollgate.errors import Unavailable
+from tollgate.git.origin import Fenced
+from tollgate.views import ApprovalRequest
+
+
+@pytest.fixture
+async def other(site, tmp_path):
+    """A second gate, with a store of its own."""
+    (tmp_path / "other").mkdir()
+    async with open_site(tmp_path / "other") as other:
+        other.host = site.host
+        other.configure("repo", url=site.config.repo.url)
+        yield other
+
+
+async def until_refused(site):
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        while not (status := await site.ask(lambda desk: desk.status())).other_gate:
+            await asyncio.sleep(0.02)
+    assert "tollgate take-over" in status.other_gate
+    with pytest.raises(Unavailable, match="another gate holds main"):
+        await site.current.desk.approve(ApprovalRequest(commit=site.host.change("refused"), key="refused"))
+
+
+async def take_over(site):
+    site.unanswered.append(asyncio.create_task(site.current.desk.take_over()))
+    await elect_again(site)
+
+
+async def breaches(site):
+    tip = site.host.git("rev-parse", f"refs/heads/{(branch := site.config.repo.branch)}")
+    return audit(Evidence(await site.events(), Git(site.host.path), tip, tip, branch=branch))[1].breaches
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+@pytest.mark.parametrize("branch", ["release/1.0", "main-2", "fence", "pins/1-1", "wydanie/żółte"])
+async def test_gates_of_different_branches_work_side_by_side(site, other, branch, method):
+    host = site.host
+    site.configure("repo", merge_method=method)
+    other.configure("repo", branch=branch, merge_method=method)
+    first = await site.elect()
+    await site.verdict((await site.approve(host.change("A"))).id)
+    host.git("branch", branch, "main")
+    site.farm.held = True
+    waiting = await site.approve(host.change("B"))
+
+    for _ in range(2):
+        await other.elect()
+        assert (await other.ask(lambda desk: desk.changes())).total == 0
+    assert (await other.verdict((await other.approve(host.change("R"))).id)).state == "merged"
+    site.farm.held = False
+    assert (await site.verdict(waiting.id)).state == "merged"
+    assert not first.task.done()
+    assert host.git("ls-tree", "--name-only", f"refs/heads/{branch}:src").split()[:2] == ["A.txt", "R.txt"]
+    assert site.titles() == ["A", "B"]
+    await site.check()
+    assert not await breaches(other)
+
+
+async def test_a_branch_may_have_a_name_inside_that_of_one_that_was_gated_before(site, other):
+    for gate, branch in ((site, "release"), (other, "release/1.0")):
+        gate.configure("repo", branch=branch)
+        site.host.git("branch", branch, "main")
+        await gate.elect()
+        assert (await gate.verdict((await gate.approve(site.host.change("A"))).id)).state == "merged"
+        gate.farm.held = True
+        await gate.approve(site.host.change("B"))
+        await gate.current.kill()
+        site.host.git("branch", "-D", branch)
+
+
+async def test_the_audit_knows_the_commits_of_another_branchs_gate(site, other):
+    site.host.git("branch", "release", "main")
+    other.configure("repo", branch="release")
+    await site.elect()
+    await other.elect()
+    await other.verdict((await other.approve(site.host.change("broken"))).id)
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    site.host.git("branch", "--force", "release", "main")
+    await other.verdict((await other.approve(site.host.change("R"))).id)
+    assert not await breaches(other)
+
+
+@pytest.mark.parametrize("from_backup", [False, True])
+async def test_a_dry_run_beside_a_live_gate_writes_nothing(site, other, from_backup):
+    live = await site.elect()
+    site.farm.held = True
+    waiting = await site.approve(site.host.change("A"))
+    commit = site.host.change("B")
+    await take_backup(site)
+    refs = site.host.git("for-each-ref")
+    other.configure("repo", dry_run=True)
+    await other.elect()
+    if from_backup:
+        await restore_into(other, site.folder / "backup")
+        await other.elect()
+    tried = await other.approve(commit)
+    await until(lambda: other.current.leader.engine.state.changes[tried.id].builds)
+    await other.ask(lambda desk: desk.withdraw(tried.id))
+    assert site.host.git("for-each-ref") == refs
+    site.farm.held = False
+    assert (await site.verdict(waiting.id)).state == "merged" and not live.task.done()
+
+
+async def test_a_dry_run_that_goes_live_pins_and_lands_its_queue(site):
+    site.configure("repo", dry_run=True)
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    site.configure("repo", dry_run=False)
+    await site.elect()
+    await until(lambda: site.host.pins() == [change.id])
+    site.farm.held = False
+    assert (await site.verdict(change.id)).state == "merged"
+    await site.check()
+
+
+@pytest.mark.parametrize("fence", ["kept", "deleted"])
+async def test_a_second_gate_for_a_branch_is_refused_until_it_takes_over(site, other, fence):
+    await site.elect()
+    ended = [await site.verdict((await site.approve(site.host.change(name))).id) for name in ("A", "broken")]
+    site.farm.held = True
+    waiting = await site.approve(site.host.change("B"))
+    await site.current.kill()
+    if fence == "deleted":
+        site.host.git("update-ref", "-d", FENCE)
+    refs = site.host.git("for-each-ref", "refs/tollgate")
+    await other.elect()
+    await until_refused(other)
+    assert site.host.git("for-each-ref", "refs/tollgate") == refs
+
+    await take_over(other)
+    for change in ended if fence == "kept" else ended[:1]:
+        found = await other.change(change.id)
+        assert (found.state, found.build, found.commit) == (change.state, change.build, change.commit)
+    assert f"queued: {waiting.id}." in await other.paused()
+    await other.ask(lambda desk: desk.resume())
+    assert (await other.verdict(waiting.id)).state == "merged"
+    await other.check()
+    await site.elect()
+    await until_refused(site)
+
+
+async def test_a_gate_that_is_taken_over_while_it_runs_stops_and_does_not_take_the_branch_back(site, other):
+    old = await site.elect()
+    await site.paused()
+    await site.approve(site.host.change("A"))
+    await other.elect()
+    await until_refused(other)
+    await take_over(other)
+    await until(old.task.done)
+    assert isinstance(old.task.exception(), Fenced)
+    await site.elect(above_epoch=100)
+    await until_refused(site)
+
+
+@pytest.mark.parametrize("marked", [True, False])
+async def test_a_restored_copy_and_its_original_do_not_take_turns(site, other, marked):
+    await site.elect()
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    await take_backup(site)
+    await site.verdict((await site.approve(site.host.change("B"))).id)
+    await site.elect()
+    await site.change(1)
+    await other.elect()
+    await restore_into(other, site.folder / "backup", marked=marked)
+    await other.elect()
+    await elect_again(other)
+    assert (await other.change(2)).state == "merged"
+    await site.elect()
+    await until_refused(site)
+
+
+async def test_a_dry_run_that_takes_over_keeps_both_queues_though_their_ids_clash(site, other):
+    host = site.host
+    await site.elect()
+    site.farm.held = True
+    parent = await site.approve(host.change("A"))
+    child = await site.approve(host.change("B"), after=parent.id)
+    await site.current.kill()
+    other.configure("repo", dry_run=True)
+    await other.elect()
+    await other.approve(host.change("C"))
+    other.configure("repo", dry_run=False)
+    await other.elect()
+    await until_refused(other)
+    with contextlib.suppress(Unavailable):
+        await other.current.desk.take_over()
+    await other.ask(lambda desk: desk.resume())
+    for change in (parent, child):
+        adopted = await other.ask(lambda desk, key=change.key: desk.by_key(key))
+        assert (await other.verdict(adopted.id)).state == "merged"
+    assert other.titles() == ["C", "A", "B"]
