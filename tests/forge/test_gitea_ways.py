@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from tests.cluster.harness import until
+from tests.cluster.harness import tollgate, until
 from tests.forge.gitea_team import GiteaTeam
 from tollgate.config import Gitea, Security
 from tollgate.forge.gitea import wire
@@ -235,3 +235,17 @@ async def test_a_renamed_repository_is_named(gitea_team, api):
     gitea_team.call(gitea_team.owner, "PATCH", "", {"name": "renamed"})
     with pytest.raises(ForgeError, match=r"it is at \S*owner/renamed now"):
         await api.send("GET", api.repo)
+
+
+def test_gates_for_two_branches_keep_their_own_webhooks(gitea_team):
+    team = gitea_team
+    team.start()
+    team.connect()
+    config = team.gate.folder / "release.toml"
+    config.write_text(
+        (team.gate.folder / "tollgate.toml").read_text().replace("[repo]", '[repo]\nbranch = "release"')
+    )
+    for _ in range(2):
+        tollgate("gitea", "connect", "--config", config)
+    urls = sorted(hook["config"]["url"] for hook in team.call(team.owner, "GET", "/hooks"))
+    assert [url.partition("?")[2] for url in urls] == ["branch=main", "branch=release"]

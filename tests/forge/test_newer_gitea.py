@@ -1,0 +1,80 @@
+"""Rules of releases that can't be installed here: a real Gitea 1.25, behind a proxy that speaks of them."""
+
+import http.client
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tests.cluster.harness import until
+
+
+class Proxy(BaseHTTPRequestHandler):
+    def forward(self):
+        upstream = http.client.HTTPConnection(self.server.upstream, timeout=60)
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        upstream.request(self.command, self.path, body, dict(self.headers))
+        reply = upstream.getresponse()
+        data = reply.read()
+        if self.path.endswith("/version"):
+            data = json.dumps({"version": self.server.version}).encode()
+        elif self.path.endswith("/branch_protections"):
+            data = json.dumps([rule | self.server.fields for rule in json.loads(data)]).encode()
+        self.send_response(reply.status)
+        self.end_headers()
+        self.wfile.write(data)
+
+    do_GET = do_POST = do_PATCH = do_DELETE = forward  # noqa: N815
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def newer(gitea_team):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        proxy.upstream, proxy.version, proxy.fields = gitea_team.url.removeprefix("http://"), "28.3.0", {}
+        gitea_team.url = f"http://127.0.0.1:{proxy.server_port}"
+        threading.Thread(target=proxy.serve_forever).start()
+        yield proxy
+        proxy.shutdown()
+
+
+def test_a_rule_or_release_that_the_gate_cannot_judge_is_not_landed_past(gitea_team, newer):
+    team = gitea_team
+    team.start()
+    assert "list their status patterns as `required_workflows`" in team.connect(status=1)
+    pull = team.open("newer")
+    pull.review()
+    pull.shows("Not queued: Gitea 28.3.0 does not say which workflows")
+    newer.version = "29.0.0"
+    pull.shows("does not know the rules of Gitea 29.0.0")
+    newer.version, newer.fields = "1.25.5", {"block_on_full_moon": True, "block_on_fridays": False}
+    pull.shows("can't judge the branch's rule `block_on_full_moon`")
+    until(lambda: "block_on_full_moon" in team.notices())
+    assert pull.changes() == []
+    newer.fields = {"block_on_full_moon": False}
+    pull.merged()
+
+
+def test_required_workflows_and_code_owners_hold(gitea_team, newer):
+    team = gitea_team
+    owners = "\ufeff# Who reviews what\r\nkeys/.*\\\\.pem @Owner  # and nobody else\r\n!keys/.* @ann\r\n"
+    commit = team.project.branch("owners", {"docs/CODEOWNERS": owners})
+    team.project.git("push", team.bot.git_url(team.repo), f"{commit}:main")
+    newer.fields = {"block_on_codeowner_reviews": True}
+    team.start(settings='required_workflows = ["acme/ci: *"]')
+    team.connect()
+    owned, free = (
+        team.open("owned", {"keys/root.pem": "1"}),
+        team.open("free", {"keys/root-pem": "1", "a": "1"}),
+    )
+    for pull in (owned, free):
+        pull.review()
+        pull.shows("Not queued: the required check acme/ci: * has not passed")
+        team.report(pull.commit, "acme/ci: Scan / secrets (pull_request)", "success")
+    free.merged()
+    owned.shows("Not queued: it changes keys/root.pem, and no code owner has approved: owner")
+    owned.review(team.owner)
+    owned.merged()
