@@ -52,7 +52,9 @@ class Credentials:
                 self._git_files.update(named := set(_files_named_in([value])))
                 if key.endswith(".helper") and value.split()[:1] == ["store"]:
                     self.stores |= named or {self._home / ".git-credentials"}
-            elif not key.startswith("include"):
+            elif key.startswith("include"):
+                self._git_files.update(_files_named_in([value]))
+            else:
                 self._harmless.append((key, value if has_value else "true"))
             if file and (secret or scope == "global"):
                 self._git_files.add(Path(file))

@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import json
+import os
 import socket
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,12 +48,12 @@ class JobProcess:
     ) -> None:
         self._reaper = _take()
         order = {"launcher": launcher, "command": command, "cwd": str(cwd.absolute()), "env": env}
-        # An environment may be larger than one message.
-        with tempfile.TemporaryFile() as file:
-            file.write(json.dumps(order | {"lease_seconds": lease_seconds}).encode())
-            file.seek(0)
-            socket.send_fds(self._reaper.line, [reaper.RUN], [file.fileno(), output])
-        self._answer = asyncio.create_task(self._listen())
+        # An environment may be larger than one message, and a file would need room on a disk.
+        read_end, write_end = os.pipe()
+        with os.fdopen(read_end, "rb"):
+            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output])
+        text = json.dumps(order | {"lease_seconds": lease_seconds}).encode()
+        self._answer = asyncio.create_task(self._converse(write_end, text))
 
     async def reassure(self, every_seconds: float) -> None:
         """Returns once the job or its reaper has ended."""
@@ -77,7 +77,11 @@ class JobProcess:
         with contextlib.suppress(OSError):
             self._reaper.line.send(message)
 
-    async def _listen(self) -> bytes:
+    async def _converse(self, pipe: int, order: bytes) -> bytes:
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.connect_write_pipe(asyncio.Protocol, os.fdopen(pipe, "wb", 0))
+        transport.write(order)
+        transport.close()
         with contextlib.suppress(OSError):
-            return await asyncio.get_running_loop().sock_recv(self._reaper.line, 1)
+            return await loop.sock_recv(self._reaper.line, 1)
         return b""

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator
 from enum import Enum, auto
 from pathlib import Path
 
+UNMOVABLE = set(map(Path, ["/", "/dev", "/sys", "/sys/fs"]))
+
 
 class Access(Enum):
     # An empty folder that can't be written, or an empty file.
@@ -50,7 +52,7 @@ class Mounts:
             parent for path, access in mounted.items() if access != Access.WRITE for parent in path.parents
         }
         yield from ("--dev-bind", "/", "/")
-        for parent in sorted(parents - {Path("/"), Path("/dev")}, reverse=True):
+        for parent in sorted(parents - UNMOVABLE, reverse=True):
             if not self._emptied(parent):
                 yield from ("--dev-bind", str(parent), str(parent))
         sealed = []
@@ -60,9 +62,11 @@ class Mounts:
                 yield from ("--ro-bind" if access == Access.READ else "--dev-bind", name, name)
             elif not path.is_dir():
                 yield from ("--dev-bind", os.devnull, name)
+            elif access == Access.SCRATCH:
+                yield from ("--perms", "0700", "--tmpfs", name)
             else:
                 yield from ("--tmpfs", name)
-                sealed += [name] if access == Access.HIDDEN else []
+                sealed.append(name)
         for link, target in self._links.items():
             yield from ("--symlink", str(target), str(link))
         for name in sealed:

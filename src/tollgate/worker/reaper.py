@@ -17,7 +17,7 @@ import subprocess
 import time
 from pathlib import Path
 
-# From the worker. RUN comes with two descriptors: a file with the job as JSON, and the job's output.
+# From the worker. RUN comes with two descriptors: a pipe with the job as JSON, and the job's output.
 RUN, ALIVE, KILL = b"r", b"a", b"k"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"

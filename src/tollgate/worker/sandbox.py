@@ -9,10 +9,11 @@ import os
 import pwd
 import re
 import shutil
+import stat
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -70,8 +71,7 @@ class Sandbox:
         self._bwrap = _find_bubblewrap()
         self._credentials = Credentials()
         self._credentials.reserve_names()
-        # Whoever can open a disk can read every file on it.
-        self._disks = [path for path in Path("/dev").iterdir() if _is_open_disk(path)]
+        self._disks = list(_open_disks())
         self._git_settings, self._scratch = dir / ".sandbox/gitconfig", dir / ".sandbox/scratch"
         self._scratch.mkdir(parents=True, exist_ok=True)
         with tempfile.NamedTemporaryFile(dir=dir, delete=False) as draft:
@@ -133,10 +133,9 @@ class Sandbox:
                 if store.exists():
                     mounts.freeze_entries(store.resolve().parent)
             mounts.allow(Access.HIDDEN, [*self._credentials.paths(), *self._disks])
-            mounts.allow(Access.READ, [self._git_settings.parent])
-            # It holds the sockets of the account's session, and tools need a place for their own.
-            runtime = os.environ.get("XDG_RUNTIME_DIR") or f"/run/user/{os.getuid()}"
-            mounts.allow(Access.SCRATCH, [self._scratch, Path(runtime)])
+            # Through the control groups, a job could freeze or kill the gate's processes.
+            mounts.allow(Access.READ, [self._git_settings.parent, Path("/sys/fs/cgroup")])
+            mounts.allow(Access.SCRATCH, [self._scratch, *_session_folder()])
         mounts.allow(Access.READ, _programs(self._bwrap))
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
         mounts.allow(Access.WRITE, self._isolation.show)
@@ -171,9 +170,23 @@ def _find_bubblewrap() -> str:
 
 def _programs(bwrap: str) -> list[Path]:
     """The gate's own code, which runs outside the sandbox."""
-    virtual_environment = [sys.prefix] if sys.prefix != sys.base_prefix else []
-    return [Path(tollgate.__file__).parents[1], *map(Path, [bwrap, *virtual_environment])]
+    paths = [str(Path(tollgate.__file__).parents[1])]
+    paths += [sys.prefix] if sys.prefix != sys.base_prefix else []
+    # Each mount slows a job's start, and only root can write the system's own programs.
+    paths += [] if bwrap.startswith("/usr/") else [bwrap]
+    return list(map(Path, paths))
 
 
-def _is_open_disk(path: Path) -> bool:
-    return not path.is_symlink() and path.is_block_device() and os.access(path, os.R_OK)
+def _open_disks() -> Iterator[Path]:
+    """Whoever can open a disk can read every file on it."""
+    for size in Path("/sys/class/block").glob("*/size"):
+        if int(size.read_text()) and os.access(device := Path("/dev", size.parent.name), os.R_OK):
+            yield device
+
+
+def _session_folder() -> Iterator[Path]:
+    """It holds the sockets of the account's session. In containers, the variable may name all of /tmp."""
+    folder = Path(os.environ.get("XDG_RUNTIME_DIR") or f"/run/user/{os.getuid()}")
+    with contextlib.suppress(OSError):
+        if not folder.stat().st_mode & stat.S_IRWXO:
+            yield folder
