@@ -31,11 +31,16 @@ install_package() {
     echo "$wanted" >"$stamp"
 }
 
-# from_conda_forge PROGRAM PACKAGE
-from_conda_forge() {
+# conda_create FOLDER PACKAGE...
+conda_create() {
     local conda
     conda=$(command -v micromamba || command -v mamba || command -v conda) || return 1
-    "$conda" create --quiet --yes --prefix "$PWD/.tools/$1" --override-channels --channel conda-forge "$2" &&
+    "$conda" create --quiet --yes --prefix "$1" --override-channels --channel conda-forge "${@:2}"
+}
+
+# from_conda_forge PROGRAM PACKAGE
+from_conda_forge() {
+    conda_create "$PWD/.tools/$1" "$2" &&
         ln -sf "../$1/bin/$1" ".tools/bin/$1"
 }
 
