@@ -1,0 +1,131 @@
+"""Has release 0.1.0 write a store and an origin with a live queue, and keeps them in tests/upgrade/format-1.
+
+    python -m tests.upgrade.make_fixture PATH/TO/ITS/VENV/bin/tollgate
+
+Install commit 693b42d in that environment first. The gate is killed between a landing's push and its reply.
+"""
+
+import json
+import sqlite3
+import sys
+import tarfile
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+
+from tests.cluster.harness import Api, Project, run, until
+
+FIXTURES = Path(__file__).with_name("format-1")
+METHODS = {"sqlite": "merge", "etcd": "squash"}
+SETTINGS = """[repo]
+merge_method = "{method}"
+
+[[jobs]]
+command = 'while [ -e "$HOME/hold-format-1" ]; do sleep 0.1; done; echo testing; ! [ -e broken ]'
+timeout_seconds = 600
+failure_pattern = 'FAILED (?P<test>\\S+)'
+"""
+
+
+class OldGate:
+    def __init__(self, program: str, folder: Path, store: str) -> None:
+        self.program, self.folder, self.kept = program, folder, folder / "kept"
+        self.kept.mkdir()
+        self.project = Project(folder)
+        (settings := self.kept / "settings.toml").write_text(SETTINGS.format(method=METHODS[store]))
+        options = ("--repo", self.project.origin, "--config", settings, "--store", store, "--workers", 6)
+        self.cli("up", "--dir", folder / "gate", *options)
+        self.manifest = json.loads((folder / "gate/cluster.json").read_text())
+        self.api = Api(self.manifest["api"], self.manifest["token"])
+
+    def cli(self, *arguments: object) -> None:
+        run([self.program, *arguments], self.folder, HOME=str(self.folder))
+
+    def back_up(self, name: str) -> None:
+        self.cli("store", "backup", self.kept / name, "--config", self.folder / "gate/tollgate.toml")
+
+    def approve(self, name: str, files: dict[str, str] | None = None, on: str | None = None) -> int:
+        return self.api.approve(self.project.branch(name, files, on), key=name)
+
+    def end_some(self) -> None:
+        api = self.api
+        api.endings(self.approve("merged", {"shared": "one\n"}), self.approve("broken"))
+        api.ask("POST", "/v1/pause", {})
+        api.ask("DELETE", f"/v1/changes/{self.approve('withdrawn')}")
+        # So many records bring on the archive and a snapshot.
+        while not any(each["type"] == "archived" for each in api.get("/v1/events?limit=10000")["events"]):
+            for path in ("/v1/resume", "/v1/pause") * 100:
+                api.ask("POST", path, {})
+        withdrawn_later = self.approve("withdrawn-later")
+        self.back_up("early.backup")
+        api.ask("DELETE", f"/v1/changes/{withdrawn_later}")
+        api.ask("POST", "/v1/resume")
+        api.endings(self.approve("merged-later"), self.approve("broken-later", {"broken": "too\n"}))
+
+    def fill_queue(self) -> int:
+        """Returns the first of two changes that have passed."""
+        api, project = self.api, self.project
+        api.ask("POST", "/v1/pause", {"reason": "for the upgrade"})
+        passed = [self.approve("in-doubt"), self.approve("passed")]
+        until(lambda: all(api.change(id)["phase"] == "passed" for id in passed))
+        (self.folder / "hold-format-1").touch()
+        self.approve("child-of-merged", {"shared": "two\n"}, on=project.git("rev-parse", "merged"))
+        self.approve("parent")
+        self.approve("child", on=project.git("rev-parse", "parent"))
+        commits = {f"batch-{number}": project.branch(f"batch-{number}") for number in range(14)}
+        with ThreadPoolExecutor(len(commits)) as threads:
+            list(threads.map(lambda key: api.approve(commits[key], key=key), commits))
+        until(lambda: api.status()["builds_running"])
+        return passed[0]
+
+    def keep_answers(self) -> None:
+        changes = [
+            self.api.change(id) for id in range(1, self.api.get("/v1/changes")["changes"][-1]["id"] + 1)
+        ]
+        builds = [self.api.get(f"/v1/builds/{each['build']}") for each in changes if each["build"]]
+        (self.kept / "answers.json").write_text(json.dumps({"changes": changes, "builds": builds}))
+
+    def die_in_a_landing(self, change: int) -> None:
+        hook, pushed = self.project.origin / "hooks/post-receive", self.folder / "pushed"
+        hook.write_text(f"#!/bin/sh\nif grep -q refs/heads/main; then touch {pushed}; sleep 5; fi\n")
+        hook.chmod(0o755)
+        self.api.ask("POST", f"/v1/changes/{change}/promote", {"urgent": True})
+        until(pushed.exists)
+        for node in self.manifest["nodes"]:
+            if node["role"] == "coordinator":
+                psutil.Process(node["pid"]).kill()
+
+    def keep_data(self, store: str) -> None:
+        if store == "etcd":
+            # Its own files name the members' ports. A backup holds every row as it is.
+            self.back_up("store.rows")
+        else:
+            with sqlite3.connect(self.folder / "gate/store.sqlite") as database:
+                database.backup(sqlite3.connect(self.kept / "store.sqlite"))
+        # Without the authors' branches, only the pins hold the queued commits.
+        self.project.origin_git(
+            "bundle", "create", self.kept / "origin.bundle", "main", "--glob=refs/tollgate"
+        )
+
+
+def make(program: str, store: str) -> None:
+    with tempfile.TemporaryDirectory(prefix="format-1-") as scratch:
+        gate = OldGate(program, Path(scratch), store)
+        try:
+            gate.end_some()
+            first = gate.fill_queue()
+            gate.keep_answers()
+            gate.die_in_a_landing(first)
+            gate.keep_data(store)
+        finally:
+            gate.cli("down", "--dir", gate.folder / "gate")
+        FIXTURES.mkdir(exist_ok=True)
+        with tarfile.open(FIXTURES / f"{store}.tar.xz", "w:xz") as archive:
+            archive.add(gate.kept, ".")
+
+
+if __name__ == "__main__":
+    for kind in METHODS:
+        make(sys.argv[1], kind)
