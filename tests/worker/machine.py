@@ -1,11 +1,24 @@
 """A worker's checkout, on a machine that is fed by a real leader and cell."""
 
 import asyncio
+import sys
 import time
+
+import msgspec
 
 from tests.git.rig import run_git
 from tests.packs.rig import files_of
 from tollgate.worker.checkout import check_out
+
+_WORKER = """
+import asyncio, msgspec, pathlib, sys
+from tollgate.packs.cache import ObjectCache
+from tollgate.packs.ticket import Supply, Ticket
+from tollgate.worker.checkout import check_out
+cache, workdir = map(pathlib.Path, sys.argv[1:3])
+supply = Supply(msgspec.json.decode(sys.argv[3], type=Ticket), None)
+asyncio.run(check_out(ObjectCache(cache, None, None), workdir, supply))
+"""
 
 
 class Machine:
@@ -23,6 +36,11 @@ class Machine:
     async def check_out(self, supply, user=None):
         assert await check_out(self.cache, self.workdir, supply, user) == supply.ticket.tree
         return supply.ticket.tree
+
+    async def command(self, *commits):
+        """That of a new worker process which checks them out."""
+        ticket = msgspec.json.encode((await self.supply(*commits)).ticket)
+        return [sys.executable, "-c", _WORKER, self.cache.git_dir, self.workdir, ticket]
 
     def git(self, *arguments):
         return run_git(self.workdir, *arguments)

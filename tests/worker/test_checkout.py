@@ -4,11 +4,9 @@ import os
 import pwd
 import shutil
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
-import msgspec
 import psutil
 import pytest
 
@@ -157,18 +155,9 @@ async def test_a_checkout_killed_half_way_is_repaired(machine):
 
 async def test_the_git_of_a_killed_worker_ends_before_the_next_checkout_starts(machine):
     many = machine.host.commit(machine.host.first, {f"many/{number}": "x" for number in range(5000)})
-    ticket = msgspec.json.encode((await machine.supply(many)).ticket)
-    script = (
-        "import asyncio, msgspec, pathlib, sys; from tollgate.packs.cache import ObjectCache;"
-        "from tollgate.packs.ticket import Supply, Ticket;"
-        "supply = Supply(msgspec.json.decode(sys.argv[3], type=Ticket), None);"
-        "from tollgate.worker.checkout import check_out; cache, workdir = map(pathlib.Path, sys.argv[1:3]);"
-        "asyncio.run(check_out(ObjectCache(cache, None, None), workdir, supply))"
-    )
+    command = await machine.command(many)
     small = await machine.supply(machine.host.change("b"))
-    with psutil.Popen(
-        [sys.executable, "-c", script, machine.cache.git_dir, machine.workdir, ticket]
-    ) as worker:
+    with psutil.Popen(command) as worker:
         while not (machine.workdir / "many").exists():
             await asyncio.sleep(0.001)
         worker.kill()

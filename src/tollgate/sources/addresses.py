@@ -66,7 +66,8 @@ class Addresses:
         return self.at(text)
 
     def at(self, text: str) -> Address:
-        if re.search(r"[\x00-\x1f\x7f\\]|%0[0ad]", text, re.IGNORECASE):
+        # The last form has git run a program.
+        if re.search(r"[\x00-\x1f\x7f\\]|%0[0ad]|^[\w+.-]*::", text, re.IGNORECASE):
             raise Unbuildable(f"{redact(text)!r} is not a valid URL")
         if not (url := _parse(text)):
             return Address(str(self._allowed(text)), None, trusted=False)

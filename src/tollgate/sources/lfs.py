@@ -1,6 +1,7 @@
 """Downloads LFS objects, by the batch API. The `git lfs` command would not say whose fault a failure is."""
 
 import asyncio
+import base64
 import contextlib
 import os
 import shlex
@@ -95,8 +96,8 @@ class LfsServer:
         with contextlib.suppress(GitFailed):
             known = await self._git("credential", "fill", stdin=f"url={url.with_user(None)}\n".encode())
             fields = dict(line.split("=", 1) for line in known.decode().splitlines())
-            basic = aiohttp.BasicAuth(fields["username"], fields["password"], "utf-8")
-            return _Link(href, {"Authorization": basic.encode()})
+            basic = base64.b64encode(f"{fields['username']}:{fields['password']}".encode()).decode()
+            return _Link(href, {"Authorization": f"Basic {basic}"})
         return _Link(href)
 
     async def _ask_over_ssh(self, url: URL) -> _Link:

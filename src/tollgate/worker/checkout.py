@@ -24,7 +24,7 @@ from tollgate.packs.loan import Loan
 from tollgate.packs.ticket import DiskFull, FetchFailed, Supply, Unbuildable
 from tollgate.sources.disk import folder_for
 from tollgate.worker.contents import Contents, Places
-from tollgate.worker.leftovers import clear, is_full, remove
+from tollgate.worker.leftovers import clear, holds_mount, is_full, remove
 from tollgate.worker.threads import to_the_end
 from tollgate.worker.trees import WrongContent
 from tollgate.worker.worktree import Memory
@@ -95,7 +95,7 @@ async def _try(cache: ObjectCache, places: Places, supply: Supply, *, last: bool
     """Returns False once it has mended something, so that another try may succeed."""
     workdir, ticket = places.workdir, supply.ticket
     kept = _kept.get(workdir)
-    reused = bool(kept and kept.memory.root and kept.settings == ticket.checkout)
+    reused = bool(kept and kept.memory.root and kept.settings == ticket.checkout and not holds_mount(workdir))
     if not kept or not reused:
         await to_the_end(partial(_erase, cache.git_dir, workdir))
         kept = _kept[workdir] = _Kept(ticket.checkout)

@@ -101,7 +101,8 @@ class Contents:
     ) -> tuple[Trees, bytes, int]:
         """Makes the repository. Returns its trees, the one to check out, and the open work tree."""
         loan.take()
-        root, trees = stack.enter_context(work.open()), Trees(loan.folder)
+        root = stack.enter_context(work.open())
+        trees = stack.enter_context(contextlib.closing(Trees(loan.folder)))
         content = trees.read(b"commit", bytes.fromhex(commit))
         tree = bytes.fromhex(content[len("tree ") :][:40].decode())
         repository.lay_out(work.git_dir, loan.folder)

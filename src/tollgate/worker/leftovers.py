@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import secrets
 import shutil
 import stat
@@ -18,11 +19,8 @@ _SET_ASIDE = "set-aside-"
 LEAST_FREE_BYTES = 16 * 2**20
 LEAST_FREE_FILES = 1000
 _SHARE = 50
-# Unlike `shutil`, these go on past an error, take any depth, and stay out of what is mounted inside.
-_DELETE = (
-    'for each; do find "$each" -xdev -type d ! -perm -700 -exec chmod u+rwx {} \\; ; done;'
-    'rm -rf --one-file-system "$@"'
-)
+# Unlike `shutil`, these go on past an error and take any depth.
+_DELETE = 'for each; do find "$each" -type d ! -perm -700 -exec chmod u+rwx {} \\; ; done;rm -rf "$@"'
 
 
 def remove(path: Path, parent: int | None = None) -> None:
@@ -49,11 +47,17 @@ def clear(folder: Path, paths: Iterable[Path]) -> None:
     for path in filter(os.path.lexists, paths):
         # A move to another directory would need the right to write `path` itself.
         path.rename(folder / f"{_SET_ASIDE}{secrets.token_hex(4)}")
-    if aside := list(folder.glob(f"{_SET_ASIDE}*")):
+    if aside := [path for path in folder.glob(f"{_SET_ASIDE}*") if not holds_mount(path)]:
         done = subprocess.run(["sh", "-c", _DELETE, "sh", *aside], capture_output=True, check=False)
         if done.returncode:
             why = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
             log.warning("a job's leftovers are set aside, for an operator to delete", why=why[:500])
+
+
+def holds_mount(folder: Path) -> bool:
+    """What is mounted in a checkout belongs to someone else, and must not be deleted with it."""
+    name = re.sub(rb"[ \t\n\\]", lambda found: b"\\%03o" % ord(found[0]), bytes(folder.resolve()))
+    return b" %s/" % name in Path("/proc/self/mounts").read_bytes()
 
 
 def is_full(folder: Path) -> bool:

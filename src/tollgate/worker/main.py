@@ -11,6 +11,7 @@ from tollgate.errors import TollgateError
 from tollgate.net import client_session
 from tollgate.packs.cache import ObjectCache
 from tollgate.tokens import Tokens
+from tollgate.worker.checkout import CHECKOUT, make_room
 from tollgate.worker.node import Node
 from tollgate.worker.sandbox import Isolation, Sandbox
 from tollgate.worker.shard import Host
@@ -34,6 +35,9 @@ async def run_workers(
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if isolation.user:
         _check_job_user(isolation.user, Path(tokens_dir) / "worker", dir)
+    for name in names:
+        # A job may have filled the disk, and this process has files to write before it takes a shard.
+        await make_room(dir / CACHE, dir / name / CHECKOUT)
     sandbox = Sandbox(isolation, dir, Path(tokens_dir))
     sandbox.check()
     sandbox.declare()

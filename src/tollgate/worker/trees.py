@@ -47,6 +47,10 @@ class Trees:
     def _objects(self) -> pygit2.Odb:
         return pygit2.Odb(self._objects_dir)
 
+    def close(self) -> None:
+        """Libgit2 knows open packs by path, and would go on reading one that has been replaced."""
+        self.__dict__.pop("_objects", None)
+
     def read(self, kind: bytes, id: bytes) -> bytes:
         try:
             content: bytes = self._objects.read(pygit2.Oid(id))[1]

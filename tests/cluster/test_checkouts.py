@@ -1,0 +1,93 @@
+"""What a job's checkout holds, on a running gate."""
+
+import shutil
+
+from tests.cluster.harness import run, until
+from tests.git.rig import Host
+from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
+from tests.worker.test_leftovers import needs_root, small_disk
+from tests.worker.test_verification import redirect
+
+
+def test_a_job_that_tests_what_changed_sees_every_change(gate, project):
+    project.git("tag", "--annotate", "--message", "One", "v1")
+    project.git("push", "origin", "v1")
+    gate.job = (
+        'echo "base $TOLLGATE_BASE $(git rev-parse origin/main) $(git describe)" &&'
+        r" git diff --name-only origin/main...HEAD | grep '\.py$' | xargs -r python3 -m py_compile"
+    )
+    api = gate.up("--workers", 3, settings="[checkout]\nhistory = true\n")
+    sources = {"a": "ok = 1\n", "b": "def broken(\n", "c": "ok = 3\n"}
+    changes = [api.approve(project.branch(name, {f"{name}.py": text})) for name, text in sources.items()]
+    assert api.endings(*changes) == ["merged", "failed", "merged"]
+    base = api.get(f"/v1/builds/{api.change(changes[2])['build']}")["base"]
+    assert f"base {base} {base} v1-" in gate.cli("logs", changes[2]).stdout
+    gate.check_promises()
+
+
+def test_a_damaged_cache_neither_passes_a_broken_change_nor_fails_a_good_one(gate, project):
+    project.branch("values", {"value": "bad", "other": "good"})
+    project.git("push", "origin", "HEAD:main")
+    gate.job = "test ! -e copy || grep good copy"
+    api, main = gate.up("--workers", 1), project.main
+    assert api.endings(api.approve(project.branch("first", on=main))) == ["merged"]
+    bad, good = project.git("rev-parse", f"{main}:value", f"{main}:other").split()
+    for text, ids, ending in (("bad", (bad, good), "failed"), ("good", (good, bad), "merged")):
+        redirect(gate.folder / "nodes/machine-1/cache/objects", *ids)
+        assert api.endings(api.approve(project.branch(text, {"copy": text}, on=main))) == [ending]
+    gate.check_promises()
+
+
+def test_lfs_content_and_submodules_are_tested(gate, project, tmp_path):
+    def with_lib(name, commit, files):
+        project.branch(name, {".gitmodules": gitmodules(lib="../lib.git"), **files}, push=False)
+        project.git("update-index", "--add", "--cacheinfo", f"160000,{commit},lib")
+        project.git("commit", "--amend", "--no-edit")
+        project.git("push", "origin", name)
+        return project.git("rev-parse", "HEAD")
+
+    lib = Host(tmp_path / "lib.git")
+    gate.job = "! grep --recursive --exclude-dir=.git poison ."
+    with content_server(tmp_path) as server:
+        server.logins = {"reader:read"}
+        api = gate.up("--workers", 4, settings="[queue]\npolicy = 'classic'\n")
+        (gate.folder / "tokens/git-credentials").write_text(server.url.replace("://", "://reader:read@"))
+        lfs = {
+            ".gitattributes": LFS_ATTRIBUTES,
+            ".lfsconfig": f"[lfs]\nurl = {server.url}/origin.git/info/lfs\n",
+        }
+        commits = [
+            project.branch("poisoned", lfs | {"a.bin": server.upload("origin.git", b"poison")}),
+            project.branch("unpushed", lfs | {"b.bin": pointer(b"never pushed")}),
+            with_lib("poisoned-lib", lib.commit(lib.first, {"a": "poison"}), {}),
+            with_lib("unpushed-lib", "1" * 40, {}),
+        ]
+        reasons = [api.verdict(api.approve(commit))["reason"] for commit in commits]
+        assert reasons == ["tests", "unbuildable", "tests", "unbuildable"]
+
+        server.failing, server.requests = 503, 0
+        good = api.approve(with_lib("good", lib.first, lfs | {"c.bin": server.upload("origin.git", b"fine")}))
+        until(lambda: server.requests > 3)
+        server.failing = None
+        assert api.endings(good) == ["merged"]
+    gate.check_promises()
+
+
+@needs_root
+def test_a_worker_outlives_a_job_that_fills_its_disk(gate, project):
+    gate.job = (
+        f"if git diff --name-only origin/main | grep fill; then head -c 16M /dev/zero >big; fi; {gate.job}"
+    )
+    gate.up("--workers", 1)
+    gate.cli("down")
+    shutil.rmtree(machine := gate.folder / "nodes/machine-1")
+    with small_disk(machine):
+        gate.cli("up")
+        api = gate.api
+        for name in ("fill", "next"):
+            assert api.endings(api.approve(project.branch(name))) == ["merged"]
+        gate.cli("down")
+        run(["sh", "-c", "! head -c 16M /dev/zero >big"], machine / "worker-1/checkout")
+        gate.cli("up")
+        assert api.endings(api.approve(project.branch("after-restart"))) == ["merged"]
+        gate.down()

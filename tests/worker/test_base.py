@@ -1,0 +1,84 @@
+"""What git in a job knows of main."""
+
+import time
+
+import pytest
+
+from tests.worker.machine import Machine
+from tollgate.config import Checkout
+from tollgate.packs.ticket import Supply
+
+
+async def test_the_difference_from_the_base_holds_every_change_that_has_not_landed(machine):
+    host = machine.host
+    await machine.network.leader.land(host.change("landed"))
+    await machine.build(host.change("a"), host.commit(host.first, {"README": None}))
+    assert machine.git("diff", "--name-status", "origin/main...HEAD").split() == [
+        "D",
+        "README",
+        "A",
+        "src/a.txt",
+    ]
+    assert "-hello" in machine.git("diff", "origin/main...HEAD")
+    assert set(machine.git("rev-parse", "origin/main", "origin/HEAD", "main", "HEAD^").split()) == {host.main}
+    assert machine.git("rev-list", "--count", "HEAD") == "2"
+    assert abs(int(machine.git("log", "-1", "--format=%ct")) - time.time()) < 60
+    machine.git("fsck")
+
+
+async def test_every_shard_has_the_same_head(machine, tmp_path):
+    supply = await machine.supply(machine.host.change("a"))
+    other = Machine(machine.network, tmp_path / "other")
+    await other.cache.ensure(machine.network.cell_url, supply.ticket)
+    for each in (machine, other):
+        await each.check_out(supply)
+    assert machine.git("rev-parse", "HEAD") == other.git("rev-parse", "HEAD")
+
+
+@pytest.mark.parametrize("failover", [False, True])
+async def test_a_build_keeps_its_base_when_main_has_moved_on(machine, failover):
+    host, network = machine.host, machine.network
+    commit = host.change("a")
+    tree = (await network.leader.merged(host.first, commit)).tree
+    main = await network.leader.land(host.commit(host.first, {"README": "later\n"}))
+    ticket = await network.publisher.ticket(main, tree, host.first)
+    if failover:
+        await network.elect()
+        await network.leader.merged(host.first, commit)
+    await machine.cache.ensure(network.cell_url, ticket)
+    await machine.check_out(Supply(ticket, None))
+    assert machine.git("rev-parse", "origin/main") == host.first
+    assert machine.git("diff", "--name-only", "origin/main...HEAD") == "src/a.txt"
+
+
+async def test_the_base_is_named_after_the_gates_branch(machine):
+    machine.host.git("branch", "release/1.x", "main")
+    await machine.network.elect(branch="release/1.x")
+    await machine.build(machine.host.change("a"))
+    assert machine.git("diff", "--name-only", "origin/release/1.x...HEAD") == "src/a.txt"
+
+
+async def test_history_and_tags_follow_the_origin(machine):
+    host, network = machine.host, machine.network
+    host.git("tag", "--annotate", "--message", "One", "v1", "main")
+    host.git("tag", "aside", host.commit(host.first, {"large": "".join(map(str, range(50_000)))}))
+    host.set_main(host.commit(host.first, {"README": "second\n"}))
+    await network.elect(Checkout(history=True))
+    await machine.build(host.change("a"))
+    assert machine.git("describe").startswith("v1-2-g")
+    assert machine.git("show", "v1:README") == "hello"
+
+    network.to_machines.clear()
+    await network.leader.land(host.change("b"))
+    host.git("tag", "--annotate", "--message", "Two", "v2", "main")
+    host.git("tag", "--delete", "v1")
+    await machine.build(host.change("c"))
+    assert machine.git("describe").startswith("v2-1-g")
+    assert machine.git("tag").split() == ["aside", "v2"]
+    assert sum(size for _, size in network.to_machines) < 10_000
+
+    await network.elect(Checkout(history=True))
+    await network.leader.land(host.change("d"))
+    await machine.build(host.change("e"))
+    assert machine.git("rev-list", "origin/main") == host.git("rev-list", "main")
+    machine.git("fsck")

@@ -1,0 +1,105 @@
+"""What a job leaves behind never disables its worker."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+
+from tests.worker.machine import Machine
+from tollgate.errors import TollgateError
+from tollgate.packs.ticket import DiskFull
+from tollgate.worker.checkout import after_job
+
+needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
+# Root, bound by modes and owners like any account.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-fowner"]
+
+
+def shell(command, cwd):
+    subprocess.run(command, shell=True, cwd=cwd, check=True)
+
+
+@contextlib.contextmanager
+def small_disk(folder, options="size=8m"):
+    folder.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", folder], check=True)
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("mess", "stays"),
+    [
+        ("mkdir -p out/deep; touch out/deep/x; chown -R nobody out", ["x"]),
+        ("mkdir out; touch out/x; chown -R nobody out; chmod 0 out", ["x"]),
+        ("chown nobody .", ["README"]),
+        ("mkdir -p a/b/c; touch a/b/c/x; chmod 0 a/b/c a/b a src .git .", []),
+    ],
+)
+async def test_a_restarted_worker_sets_aside_what_it_may_not_delete(machine, mess, stays):
+    await machine.build(machine.host.change("a"))
+    shell(mess, machine.workdir)
+    commit = machine.host.change("b")
+    command = [*UNPRIVILEGED, *await machine.command(commit)]
+    subprocess.run(command, check=True)  # noqa: ASYNC221
+    machine.require_exactly(machine.host.tree(commit))
+    left = {path.name for path in machine.workdir.parent.glob("set-aside-*/**/*")}
+    assert left >= set(stays) and "a.txt" not in left
+
+    shell("chown -R root .", machine.workdir.parent)
+    subprocess.run(command, check=True)  # noqa: ASYNC221
+    assert not list(machine.workdir.parent.glob("set-aside-*"))
+
+
+@needs_root
+async def test_a_mount_in_the_checkout_is_set_aside_with_its_files(machine):
+    await machine.build(machine.host.change("a"))
+    (shared := machine.workdir.parent / "shared").mkdir()
+    with small_disk(shared):
+        (shared / "precious").touch()
+        shell(f"mkdir -p out/mounted; mount --bind {shared} out/mounted", machine.workdir)
+        try:
+            machine.require_exactly(await machine.build(machine.host.change("b")))
+            assert (shared / "precious").exists()
+        finally:
+            shell("umount */out/mounted", machine.workdir.parent)
+
+
+async def test_leftovers_of_any_depth_go(machine):
+    await machine.build(machine.host.change("a"))
+    deep = "import os\nfor _ in range(4000): os.mkdir('d'); os.chdir('d')"
+    subprocess.run(["python3", "-c", deep], cwd=machine.workdir, check=True)  # noqa: ASYNC221
+    machine.require_exactly(await machine.build(machine.host.change("b")))
+    assert not list(machine.workdir.parent.glob("set-aside-*"))
+
+
+@needs_root
+@pytest.mark.parametrize("fill", ["head -c 16M /dev/zero > big", "seq 2000 | xargs touch"])
+async def test_a_job_that_fills_the_disk_gives_it_back(machine, tmp_path, fill):
+    with small_disk(tmp_path / "disk", "size=8m,nr_inodes=1000") as disk:
+        small = Machine(machine.network, disk)
+        await small.build(machine.host.change("a"))
+        shell(f"! ({fill}) 2>/dev/null", small.workdir)
+        await after_job(small.cache.git_dir, small.workdir, failed=False)
+        small.require_exactly(await small.build(machine.host.change("b")))
+
+        shell(f"! ({fill}) 2>/dev/null", small.workdir)
+        with pytest.raises(TollgateError, match="disk full") as raised:
+            await after_job(small.cache.git_dir, small.workdir, failed=True)
+        assert not isinstance(raised.value, DiskFull)
+
+
+@needs_root
+async def test_a_failure_on_a_disk_that_another_has_filled_blames_nobody(machine, tmp_path):
+    with small_disk(tmp_path / "disk") as disk:
+        small = Machine(machine.network, disk)
+        await small.build(machine.host.change("a"))
+        shell("! head -c 16M /dev/zero > big 2>/dev/null", disk)
+        with pytest.raises(DiskFull):
+            await after_job(small.cache.git_dir, small.workdir, failed=True)
+        with pytest.raises(DiskFull):
+            await small.build(machine.host.commit(machine.host.first, {"new": os.urandom(2**19).hex()}))
