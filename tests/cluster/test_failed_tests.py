@@ -1,0 +1,29 @@
+"""A real pytest job on a running gate."""
+
+import sys
+
+from tests.cluster.harness import until
+
+SUITE = """
+import pathlib, time
+
+def test_sum(): assert 1 + 1 == 3
+
+def test_waits():
+    while pathlib.Path({hold!r}).exists(): time.sleep(0.05)
+"""
+
+
+def test_a_failed_test_is_known_while_its_job_goes_on(gate, project, tmp_path):
+    job = f"[ ! -e test_a.py ] || {sys.executable} -m pytest -q"
+    gate.cli("up", "--repo", project.origin, "--job", job, "--test-output", "pytest")
+    gate.hold()
+    api = gate.api
+    change = api.approve(project.branch("a", {"test_a.py": SUITE.format(hold=str(tmp_path / "hold"))}))
+
+    until(lambda: "test_a.py::test_sum" in str(api.get("/v1/events?after=0")))
+    assert api.change(change)["state"] == "queued"
+    gate.release()
+
+    assert api.verdict(change)["reason"] == "tests"
+    assert "test_a.py::test_sum" in gate.cli("show", change).stdout
