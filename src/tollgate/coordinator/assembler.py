@@ -48,6 +48,8 @@ class Assembler:
         self._main_known = asyncio.Event()
         self._generation = mirror.generation
         self._merged: dict[int, Merged] = {}
+        # Where each lane has got to. These may not be saved.
+        self._in_hand: WeakValueDictionary[int, Merged] = WeakValueDictionary()
         self._last_kept, self._turn_ends = FEW_MERGES, 0.0
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
@@ -69,6 +71,7 @@ class Assembler:
         """Call together with telling the gate, with no wait in between."""
         if self._generation != self._mirror.generation:
             self._generation, self._merged = self._mirror.generation, {}
+            self._in_hand.clear()
         self._main = main
         if not (root := self._merged.get(self._state.root_id)) or root.heads != (main.history,):
             self._merged[self._state.root_id] = self._merger.start_from(main.history)
@@ -106,16 +109,25 @@ class Assembler:
         if candidate is None:
             return None
         merged, steps = self._path_to(candidate)
-        for count, step in enumerate(steps, 1):
-            async with self._turns.setdefault(step.id, asyncio.Lock()):
+        while merged and steps:
+            step = steps.pop()
+            turn = self._turns.setdefault(step.id, asyncio.Lock())
+            # While this lane waits, another may get further along the same path.
+            waits = turn.locked()
+            async with turn:
                 # In a storm, a second failure makes the rest of the first one's merges pointless.
-                if not merged or self._abandoned(candidate):
+                if self._abandoned(candidate):
                     return None
-                merged = self._merged.get(step.id) or await self._merge(merged, step)
-                if merged and (step is candidate or count % SAVED_EVERY == 0 or self._is_awaited(step)):
-                    self._merger.save(merged)
-                    self._merged.setdefault(step.id, merged)
-            await self._take_turns()
+                if not waits:
+                    if not (merged := self._known(step) or await self._merge(merged, step)):
+                        return None
+                    self._in_hand[step.id] = merged
+                    if step.depth % SAVED_EVERY == 0 or self._is_awaited(step):
+                        self._save(step, merged)
+            if await self._take_turns() or waits:
+                merged, steps = self._path_to(candidate)
+        if merged and candidate.id not in self._merged:
+            self._save(candidate, merged)
         if merged and merged.tree != candidate.tree:
             self._gate.assembled(self._engine.now(), candidate_id, merged.tree)
             self._engine.stir()
@@ -127,23 +139,31 @@ class Assembler:
         raise Unavailable("main has not been read from the origin yet")
 
     def _path_to(self, candidate: Candidate) -> tuple[Merged | None, list[Candidate]]:
-        """The nearest saved merge at or above it, and the steps from there."""
+        """The nearest merge at or above it, and the steps from there, last first."""
         steps: list[Candidate] = []
-        while candidate.id not in self._merged:
+        while not (merged := self._known(candidate)):
             steps.append(candidate)
             if not (parent := self._state.candidates.get(candidate.parent or 0)):
                 return None, []
             candidate = parent
-        return self._merged[candidate.id], steps[::-1]
+        return merged, steps
+
+    def _known(self, candidate: Candidate) -> Merged | None:
+        return self._merged.get(candidate.id) or self._in_hand.get(candidate.id)
+
+    def _save(self, candidate: Candidate, merged: Merged) -> None:
+        self._merger.save(merged)
+        self._merged.setdefault(candidate.id, merged)
 
     def _is_awaited(self, candidate: Candidate) -> bool:
         return any(build.state == "waiting" for build in self._state.builds_of(candidate))
 
-    async def _take_turns(self) -> None:
+    async def _take_turns(self) -> bool:
         """A trivial merge never waits. Yielding after each would put a planning pass between any two."""
-        if time.monotonic() > self._turn_ends:
+        if is_over := time.monotonic() > self._turn_ends:
             await asyncio.sleep(0)
             self._turn_ends = time.monotonic() + TURN_SECONDS
+        return is_over
 
     async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
         main, change = self.require_main(), self._state.changes.get(candidate.change or 0)
@@ -263,5 +283,6 @@ class Assembler:
         if isinstance(error, GitFailed):
             # If an object has gone missing, merging again writes it again.
             self._merged = {id: each for id, each in self._merged.items() if id == self._state.root_id}
+            self._in_hand.clear()
             self._merger.forget()
         await asyncio.sleep(RETRY_SECONDS)

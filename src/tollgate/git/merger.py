@@ -46,6 +46,8 @@ class Merger:
         self._forks, self._trivial = Forks(self._mirror), TrivialMerges(self._objects.read_tree)
         self._attributes = AttributeFiles(self._mirror)
         self._trees: dict[str, bytes] = {}
+        # Two futures differ in few directories, so most of what a merge gives is on disk already.
+        self._written: set[bytes] = set()
 
     def start_from(self, main: str) -> Merged:
         """Takes a `Main.history`."""
@@ -86,8 +88,10 @@ class Merger:
         """Call before git or a worker needs its tree."""
         self._check(merged)
         for draft in merged.drafts.values():
-            self._objects.write_tree(draft.content)
-            self._trivial.keep(draft.id, draft.entries)
+            if draft.id not in self._written:
+                self._objects.write_tree(draft.content)
+                self._written.add(draft.id)
+                self._trivial.keep(draft.id, draft.entries)
         merged.drafts = {}
         if len(merged.heads) > MOST_HEADS:
             merged.heads = (self._objects.write_speculative(merged.tree, merged.heads),)
@@ -101,6 +105,7 @@ class Merger:
             self._sweeps = self._mirror.upkeep.sweeps
             self._trivial.forget_files()
             self._trees.clear()
+            self._written.clear()
         if merged.generation != self._generation:
             raise GitFailed("the mirror has dropped its merges")
 
@@ -139,4 +144,6 @@ class Merger:
         if isinstance(result, Conflicted):
             return result
         self._trivial.learn(files, bytes.fromhex(result))
-        return result, {}, self._attributes.after(onto.attributes, ours, bytes.fromhex(result))
+        # If only files stood in the way, nothing was renamed, and the change's own difference is known.
+        old, new = (self._tree_of(base), theirs) if base and files else (ours, bytes.fromhex(result))
+        return result, {}, self._attributes.after(onto.attributes, old, new)

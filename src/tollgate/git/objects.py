@@ -1,6 +1,7 @@
 """Reads and writes single objects in process, which is far cheaper than starting git."""
 
 import contextlib
+import functools
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -10,8 +11,11 @@ from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.config import Repo
 from tollgate.git.command import GitFailed, write_loose
+from tollgate.git.trees import split_tree
 
 MOST_TEXT = 200
+# A new change's trees are read when it is approved, and again when it is first merged.
+CACHED_TREES = 1000
 
 
 class Objects:
@@ -21,6 +25,8 @@ class Objects:
         self._opened: pygit2.Repository | None = None
         # The last error that damage may explain.
         self.suspect = ""
+        self.read_tree = functools.lru_cache(CACHED_TREES)(self.read)
+        self.entries_of = functools.lru_cache(CACHED_TREES)(lambda oid: split_tree(self.read_tree(oid)))
 
     def reopen(self) -> None:
         """Lets go of packs that have been deleted."""
@@ -66,9 +72,6 @@ class Objects:
     def size_of(self, oid: bytes) -> int:
         with self._repository() as repository:
             return int(repository.odb.read_header(pygit2.Oid(raw=oid))[1])
-
-    def read_tree(self, oid: bytes) -> bytes:
-        return self.read(oid)
 
     def read(self, oid: bytes) -> bytes:
         with self._repository() as repository:

@@ -28,12 +28,18 @@ class Difference(NamedTuple):
         return all(stat.S_ISDIR(side.mode) for side in (self.old, self.new) if side.id)
 
 
-def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterator[Difference]:
+def split_tree(content: bytes) -> frozenset[bytes]:
+    return frozenset(_ENTRY.findall(content))
+
+
+def differences(
+    entries_of: Callable[[bytes], frozenset[bytes]], old: bytes, new: bytes
+) -> Iterator[Difference]:
     """Every file and directory that differs, a directory before what it holds."""
     pending = [(b"", old, new)]
     while pending:
         prefix, *ids = pending.pop()
-        before, after = (set(_ENTRY.findall(read_tree(id))) if id else set() for id in ids)
+        before, after = (entries_of(id) if id else frozenset() for id in ids)
         removed, added = _by_name(before - after), _by_name(after - before)
         below = []
         for name in sorted(removed.keys() | added.keys()):
@@ -45,6 +51,6 @@ def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> 
         pending += reversed(below)
 
 
-def _by_name(entries: set[bytes]) -> dict[bytes, Entry]:
+def _by_name(entries: frozenset[bytes]) -> dict[bytes, Entry]:
     parts = (entry.partition(b" ") for entry in entries)
     return {rest[:-21]: Entry(int(mode, 8), rest[-20:]) for mode, _, rest in parts}
