@@ -28,7 +28,6 @@ import uvloop
 from git_path import run_origin
 from origin_load import HeldPool, Load, at_random, leading
 
-from tollgate.audit.shell import Git
 from tollgate.config import Queue
 from tollgate.core.records import Approved
 from tollgate.lab.figures import Spread
@@ -59,11 +58,6 @@ def make_origin(folder, files, changes):
     events = (Approve(at=n, id=f"c{n}", edits=edits[n::changes], after=parents[n]) for n in range(changes))
     repository = Repository(folder / "authors.git", Workload(header, tuple(events)))
     repository.make_origin(folder / "origin.git")
-    origin = Git(folder / "origin.git")
-    rules = origin.line("hash-object", "-w", "--stdin", feed=b"*.lock merge=binary\n")
-    listing = origin.run("ls-tree", "main") + f"100644 blob {rules}\t.gitattributes\n".encode()
-    tree = origin.line("mktree", feed=listing)
-    origin.run("update-ref", "refs/heads/main", origin.line("commit-tree", "-pmain", "-mAttributes", tree))
     return [repository.commits[f"c{n}"] for n in range(changes)]
 
 

@@ -4,6 +4,7 @@
 
 Three changes are approved, then `--depth` more at once, while every cache is empty. The chain is held at
 `--depth`. Three quarters into its run the third change fails, while approvals go on at six a second.
+Every tenth change is stacked on an earlier one.
 
 `--traffic` also counts what crossed to cells and machines, and who connected to the origin. That slows every
 connection to the origin, so take timings without it.
@@ -49,6 +50,7 @@ def make_workload(header: Header, scenario: str, depth: int) -> Workload:
             id=f"c{number}",
             edits=((number * 7919 % header.components, 0, number // header.components),),
             defects=defects.get(number, ()),
+            after=f"c{number - 5}" if number % 10 == 0 else None,
         )
         for number, at in enumerate(times, 1)
     )

@@ -96,6 +96,7 @@ def _edited(commit: Approve | OutsidePush, read: Callable[[str], bytes]) -> dict
 def _write_first(stream: IO[bytes], header: Header) -> None:
     slots = _slots(header)
     _write_commit(stream, FIRST, "The first commit", "founder", 0, None)
+    _write_files(stream, {".gitattributes": b"*.lock merge=binary\n"})
     for component in range(header.components):
         paths = (file_path(component, file) for file in range(header.files))
         _write_files(stream, {path: _original(path, slots) for path in paths})
