@@ -34,7 +34,7 @@ def markers(git: Git, revision: str) -> set[str]:
 
 def test_two_builds_of_a_workload_give_the_same_commits(repository, tmp_path):
     assert Repository(tmp_path / "again.git", WORKLOAD).commits == repository.commits
-    assert len(repository.git.lines("ls-tree", "-r", repository.first)) == 120
+    assert len(repository.git.lines("ls-tree", "-r", repository.first)) == 121
 
 
 def test_edits_conflict_only_in_the_same_slot(repository):

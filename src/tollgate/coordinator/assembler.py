@@ -195,10 +195,15 @@ class Assembler:
     def _shared(self, candidate: Candidate, change: Change) -> set[str]:
         """The change's commits that the changes ahead of it in this candidate have brought already."""
         state = self._state
-        others = {id for commit in change.covers for id in state.holders.get(commit, ())} - {change.id}
-        if others:
-            others.intersection_update(each.change for each in state.lineage(candidate, state.root.depth))
-        return {commit for id in others for commit in state.changes[id].covers}
+        holders = {id for commit in change.covers for id in state.holders.get(commit, ())}
+        ahead, shared = {id for id in holders if state.changes[id].place < change.place}, set[str]()
+        for above in state.lineage(candidate, state.root.depth):
+            if not ahead:
+                break
+            if above.change in ahead:
+                ahead.remove(above.change)
+                shared.update(state.changes[above.change].covers)
+        return shared
 
     async def keep_merging(self) -> None:
         await self._main_known.wait()

@@ -69,15 +69,15 @@ class TrivialMerges:
             path: Path, rules: tuple[bytes, ...], base: bytes, ours: bytes, theirs: bytes
         ) -> bytes:
             draft = drafts.get(path)
-            entries = dict(draft.entries if draft and draft.id == ours else self._entries(ours))
+            entries = (draft.entries if draft and draft.id == ours else self._entries(ours)).copy()
             rules, in_order = (*rules, entries.get(attributes.NAME, b"")), True
             for name, old, new in self._difference(base, theirs):
-                versions = old, entries.get(name, b""), new
-                if versions[1] == old:
+                versions = old, (mine := entries.get(name, b"")), new
+                if mine == old:
                     entries[name] = new
-                elif all(each.startswith(_DIRECTORY) for each in versions):
-                    ids = (each[-20:] for each in versions)
-                    entries[name] = old[:-20] + merge_directory((*path, name), rules, *ids)
+                elif old[:6] == mine[:6] == new[:6] == _DIRECTORY:
+                    merged = merge_directory((*path, name), rules, old[-20:], mine[-20:], new[-20:])
+                    entries[name] = old[:-20] + merged
                 elif not all(each.startswith(_FILE) for each in versions):
                     raise NeedsGit
                 elif (file := ((*path, name), versions, rules)) in self._files:
