@@ -22,7 +22,7 @@ from tollgate.lab.figures import Spread
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 
-GAP_SECONDS, BEFORE, AFTER = 1 / 3, 15, 120
+GAP_SECONDS, BEFORE, AFTER = 1 / 3, 15, 500
 
 
 def commit(origin: Git, ref: str, files: dict[str, bytes]) -> str:
@@ -57,6 +57,8 @@ async def play(cluster: LocalCluster, large: str, small: list[str]) -> dict:
                     first = asyncio.create_task(approve(client, large))
                 tasks.append(asyncio.create_task(approve(client, each)))
                 await asyncio.sleep(GAP_SECONDS)
+                if number > BEFORE and first.done():
+                    break
             big, results = await first, await asyncio.gather(*tasks)
     finally:
         await cluster.down()

@@ -117,7 +117,7 @@ class Admission:
             batch, began = await self._to_fetch.take(), time.monotonic()
             patience = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
             await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=patience)
-            if 1 < len(self._unanswered) < CROWD:
+            if 1 < len(self._unanswered.difference(self._fetching)) < CROWD:
                 await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
 
     async def _fetch(self, batch: list[_Applicant]) -> None:
