@@ -1,13 +1,14 @@
 import asyncio
 import contextlib
 import os
+import secrets
 import shutil
 
 import pytest
 
-from tests.git.rig import LINES, damage, full_disk, run_git
+from tests.git.rig import LINES, approval, damage, full_disk, run_git
 from tollgate.errors import Conflict, TollgateError
-from tollgate.git import upkeep
+from tollgate.git import intake, upkeep
 from tollgate.git.command import GitFailed, summarize, write_loose
 from tollgate.git.inspection import Inspected
 from tollgate.git.remote import OriginDown
@@ -277,3 +278,17 @@ async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch
     assert len(list(leader.folder.glob("fetched.git/objects/pack/*.pack"))) <= 2
     merged = await leader.merged(onto, host.change("g"))
     assert len((await leader.mirror.git("ls-tree", f"{merged.tree}:src")).splitlines()) == 8
+
+
+async def test_a_large_commit_is_not_sent_back_with_its_pin(host, leader, monkeypatch):
+    monkeypatch.setattr(intake, "LARGE_PACK_BYTES", 100_000)
+    commit = host.commit(host.first, {"large": secrets.token_hex(200_000)})
+    # A branch that has moved on does not tell a push that the origin has this commit.
+    host.git(
+        "update-ref",
+        host.git("for-each-ref", "--format=%(refname)", f"--points-at={commit}"),
+        host.change("on", commit),
+    )
+    host.hook("pre-receive", 'find "$GIT_QUARANTINE_PATH" -type f -size +100k >>received')
+    await leader.origin.pin(leader.mark.epoch, 1, [approval(commit)])
+    assert (host.path / "received").read_text() == ""

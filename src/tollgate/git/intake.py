@@ -21,6 +21,7 @@ MOST_FETCHES = 16
 LEAST_PATIENCE_SECONDS = 0.25
 SECONDS_A_COMMIT = 0.003
 PARTS = 8
+LARGE_PACK_BYTES = 4 * 2**20
 _REFUSED_COMMIT = re.compile(r"not our ref|unadvertised object|couldn't find remote ref|no such remote ref")
 _MALFORMED = re.compile(r"fsck error|bad revision")
 
@@ -147,6 +148,8 @@ class Intake:
                 for index in _indexes(quarantine):
                     pack = index.with_suffix(".pack")
                     await git(quarantine, "index-pack", "--verify", "--strict", "--threads=1", str(pack))
+                    if pack.stat().st_size > LARGE_PACK_BYTES:
+                        self._remote.negotiate_for_a_while()
                     for file in (pack, index):
                         file.replace(fetched / "objects/pack" / file.name)
         except (GitFailed, OSError) as error:

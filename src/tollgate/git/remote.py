@@ -3,6 +3,7 @@
 import re
 import shlex
 import sys
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
@@ -18,6 +19,8 @@ Credentials = Callable[[], Awaitable[tuple[str, str]]]
 
 # A host may run hooks for each ref of a push, in silence. Gitea takes about 0.2 s.
 SECONDS_A_REF = 0.5
+# Long enough for a commit that has been fetched to be pinned.
+NEGOTIATING_SECONDS = 120.0
 # Not "origin": a URL under that name in the account's own configuration would come before ours.
 _NAME = "tollgate-origin"
 
@@ -57,6 +60,14 @@ class Remote:
     def __init__(self, repo: Repo, upkeep: Upkeep, credentials: Credentials | None) -> None:
         self._repo, self._upkeep, self._credentials = repo, upkeep, credentials
         self.pace = Pace(repo.pushes_per_minute)
+        self._negotiate_until = 0.0
+
+    def negotiate_for_a_while(self) -> None:
+        """A push sends every commit that no listed ref points to, unless it first asks what the origin has.
+
+        Asking costs a request, so it pays only after a large fetch.
+        """
+        self._negotiate_until = time.monotonic() + NEGOTIATING_SECONDS
 
     async def tip(self, branch: str) -> str | None:
         try:
@@ -85,6 +96,7 @@ class Remote:
         # A URL with no colon before its first slash is a path.
         local = self._repo.url.startswith("file://") or ":" not in self._repo.url.partition("/")[0]
         settings = PACKING | ({f"remote.{_NAME}.receivepack": _DETACHED_RECEIVER} if local else {})
+        settings["push.negotiate"] = str(time.monotonic() < self._negotiate_until)
         command = ("push", "--progress", "--porcelain", "--no-verify", _NAME, *arguments)
         refs = sum(":refs/" in each for each in arguments)
         await self.pace.spend()
