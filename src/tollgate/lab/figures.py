@@ -99,7 +99,7 @@ def score(
         workload,
         driver.policy,
         _endings(workload, driver, history, evidence),
-        worker_seconds=speed * sum(map(_worker_seconds, builds)),
+        worker_seconds=speed * sum(map(worker_seconds, builds)),
         violations=len(findings.breaches),
         workers_leaked=driver.busy_workers,
         builds_lost=sum(build.state == "lost" for build in builds),
@@ -133,7 +133,7 @@ def _endings(workload: Workload, driver: Driver, history: History, evidence: Evi
     return endings
 
 
-def _worker_seconds(build: Build) -> float:
+def worker_seconds(build: Build) -> float:
     if not build.started or not build.endings:
         return 0.0
     freed = {event["result"]["shard"]: event["at"] for event in build.results}
