@@ -81,6 +81,11 @@ class Hostile:
             planner.start(candidate, chance.choice(("chain", "chain", "scout")), 0, "why not")
 
     def _land(self, planner: Planner) -> None:
+        front = [self._state.changes[id] for id in self._state.queue[:2]]
+        if self._chance.random() < 0.2:
+            # Any pass of the front will do, on whatever base and however void.
+            builds = self._state.builds_of(self._chance.choice(front))
+            planner.land([self._chance.choice([build for build in builds if build.state == "passed"])])
         planner.land(
             [self._recent_build("passed") for _ in range(self._chance.choice((0, 1, 1, 1, 2, 2, 3)))]
         )

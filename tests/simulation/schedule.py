@@ -326,7 +326,8 @@ class Simulation:
                 run.end(shard, outcome, world.time - run.started_at, test)
         build = world.state.builds.get(run.build)
         followed = build and build.state == "running" and build.seats == run.seats
-        world.report_start(run)
+        if world.report_start(run) and not build.live:
+            raise AssertionError(f"the workers of build {run.build}, which has ended, are told to go on")
         for result in run.results.values():
             world.gate.symptom_seen(world.now, run.build, Symptom(result.shard, 1, result.test))
             world.report_result(run, result)

@@ -75,10 +75,11 @@ class Attempt:
     # The numbers of the shards that it runs.
     shards: list[int]
     path: Path
+    candidate: int
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
-    # A promotion put it out of order. Only that could be undone, so nothing else needs remembering.
+    # It stays void, though its path could land: a promotion was undone, or its merge was disowned.
     displaced: bool = False
 
 
@@ -98,6 +99,7 @@ class Referee:
         self._covered_by: dict[str, set[int]] = defaultdict(set)
         self._parents: dict[int, set[int]] = {}
         self._paths: dict[int, Path] = {}
+        self._extensions: dict[int, list[int]] = defaultdict(list)
         self._main = ""
         # What the gate has landed since main last moved from outside.
         self._landed = Path()
@@ -216,6 +218,15 @@ class Referee:
 
     def _on_extended(self, record: Json) -> None:
         self._paths[record["candidate"]] = self._paths[record["parent"]].plus([record["change"]])
+        self._extensions[record["parent"]].append(record["candidate"])
+
+    def _on_voided(self, record: Json) -> None:
+        # What has landed stays, however a new leader would have merged it.
+        voided = [record["candidate"]] * (self._paths[record["candidate"]].length > self._landed.length)
+        for candidate in voided:
+            voided += self._extensions[candidate]
+        for build in self.builds.values():
+            build.displaced |= build.candidate in voided
 
     def _on_planned(self, record: Json) -> None:
         id = record["build"]
@@ -223,7 +234,7 @@ class Referee:
         promise(1, record["base"] == self._main, f"build {id} names a base that is not main")
         path = self._paths[record["candidate"]]
         shards = record.get("only") or list(range(record["shards"]))
-        build = self.builds[id] = Attempt(id, record["kind"], record["job"], shards, path)
+        build = self.builds[id] = Attempt(id, record["kind"], record["job"], shards, path, record["candidate"])
         promise(4, not self._is_void(build), f"build {id} was void from the start")
 
     def _is_void(self, build: Attempt) -> bool:
