@@ -34,7 +34,8 @@ SETTINGS = "dogpile/settings.py"
 TESTED = {
     "cache/util.py": "kwarg_function_key_generator function_multi_key_generator sha1_mangle_key",
     "cache/region.py": "configure_from_config get_or_create_multi set_multi delete_multi get_or_create"
-    " cache_multi_on_arguments get_value_metadata key_is_locked actual_backend cache_on_arguments wrap delete set",
+    " cache_multi_on_arguments get_value_metadata key_is_locked actual_backend cache_on_arguments"
+    " wrap delete set",
     "cache/backends/memory.py": "get_multi set_multi delete delete_multi",
     "cache/backends/file.py": "get_serialized_multi set_serialized_multi delete delete_multi",
     "cache/backends/null.py": "get_multi set_multi delete",

@@ -64,7 +64,8 @@ def figures(day: Day, driver: Driver) -> dict:
     results = [event["result"] for build in history.builds.values() for event in build.results]
     run = statistics.median(result["seconds"] for result in results if result["outcome"] == "passed")
     changes = {name: history.changes[id] for name, id in driver.ids.items()}
-    spans = {name: (each.approval["at"], each.ending["at"]) for name, each in changes.items() if each.ending}
+    approved_at = {event["approval"]["id"]: event["at"] for event in driver.events if "approval" in event}
+    spans = {name: (approved_at[each.id], each.ending["at"]) for name, each in changes.items() if each.ending}
     waits = sorted((end - start) / run for start, end in spans.values())
     main, wrongly_failed, wrongly_merged = set(), [], []
     for name in sorted(spans, key=lambda name: changes[name].ending["index"]):

@@ -118,3 +118,27 @@ def test_a_rerun_tells_only_of_its_own_tests_and_of_compile_errors():
         world.rerun([], "tree", 1, list("abcdefghijk"))
     world = truth(Defect(test="b", at=0.1, kind="build"), rerun_minutes=3)
     assert world.rerun(world.firing({"a"}), "tree", 1, ["sound"]) == (180, ["b"])
+
+
+def test_a_broad_defect_fails_the_same_tests_each_time_and_a_shuffle_changes_the_first():
+    broad = Defect(test="t", at=0.5, tests=30)
+    fixed = attempts(truth(broad, shards=1, keep_going=True), 50)
+    shuffled = attempts(truth(broad, shards=1, keep_going=True, order="shuffled"), 50)
+    (names,) = {frozenset(test for _, test in fate.named) for fate in fixed + shuffled}
+    assert len(names) == 30
+    assert len({fate.test for fate in fixed}) == 1
+    assert len({fate.test for fate in shuffled}) > 15
+
+
+def test_nothing_fails_during_startup_and_failed_tests_may_shorten_the_run():
+    world = truth(Defect(test="t", at=0, length=0.5), shards=1, keep_going=True, startup=0.1)
+    assert attempts(world, 1) == [Fate(False, 210 + 945, "t", ((210, "t"),))]
+
+
+def test_a_parallel_job_goes_silent_only_when_every_process_is_stuck_or_done():
+    def fate(hung_tests):
+        defects = Defect(test="h", at=0.1, kind="hang", tests=hung_tests), Defect(test="t", at=0.9)
+        return attempts(truth(*defects, shards=1, keep_going=True, processes=3), 1)[0]
+
+    assert fate(2) == Fate(False, math.inf, "t", ((1890, "t"),), silent_from=2100)
+    assert (fate(100).named, fate(100).silent_from < 420) == ((), True)

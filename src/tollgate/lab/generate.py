@@ -216,5 +216,12 @@ RECIPES: dict[str, AnyRecipe] = {
             _fault(200, "slow", "machine", 120, share=0.02),
         ),
     ),
+    "real-suite": replace(
+        _REAL,
+        about="real-going's day on a shuffled, parallel suite, where one defect fails many tests",
+        breadth=13,
+        header=_REAL.header | {"keep_going": True, "order": "shuffled", "startup": 0.05, "processes": 3},
+        drawn_as="real-going",
+    ),
     "mixed": MixedRecipe("another company's day for each seed: every rate and trait is drawn"),
 }

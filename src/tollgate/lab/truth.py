@@ -54,7 +54,8 @@ class OwnedDefect(NamedTuple):
 class _Trouble(NamedTuple):
     share: float
     test: str
-    kind: str
+    kind: str = "test"
+    length: float = 1.0
 
 
 class Truth:
@@ -107,13 +108,13 @@ class Truth:
         flakes, where, when, which, *draws = self._draws(f"{tree} {attempt}", 4 + 3 * shards)
         troubles: list[list[_Trouble]] = [[] for _ in range(shards)]
         for defect in self._striking(firing, tree, attempt):
-            trouble = _Trouble(self._moment(defect, tree, attempt), defect.test, defect.kind)
-            for shard in range(shards) if defect.kind == "build" else [self.shard_of(defect.test, tree)]:
-                troubles[shard].append(trouble)
+            for test, share in self._moments(defect, tree, attempt):
+                for shard in range(shards) if defect.kind == "build" else [self.shard_of(test, tree)]:
+                    troubles[shard].append(_Trouble(share, test, defect.kind, defect.length))
         if flakes < self._flake_rate(started_at):
             share = 1 - when if header.flake_at is None else header.flake_at
             test = f"flaky/{self._flaky_tests.pick(which) + 1}"
-            troubles[int(where * shards)].append(_Trouble(share, test, "test"))
+            troubles[int(where * shards)].append(_Trouble(share, test))
         fates = []
         for shard, found in enumerate(troubles):
             length, straggles, how_far = draws[shard::shards]
@@ -138,7 +139,7 @@ class Truth:
         defects = self._striking(firing, tree, attempt)
         failed = {defect.test for defect in defects if defect.kind == "build"}
         if not failed:
-            failed = {defect.test for defect in defects if defect.test in tests}
+            failed = {test for defect in defects for test in self._tests_of(defect) if test in tests}
             flaky = (test for test in tests if test.startswith("flaky/"))
             failed |= {
                 test for test in flaky if self._draw(f"{tree} {attempt} rerun {test}") < RERUN_FLAKE_RATE
@@ -157,8 +158,22 @@ class Truth:
             if defect.chance == 1 or self._draw(f"{tree} {attempt} {owner} {defect.test}") < defect.chance
         ]
 
-    def _moment(self, defect: Defect, tree: str, attempt: int) -> float:
-        """The share of its shard's run after which the defect shows."""
+    def _tests_of(self, defect: Defect) -> list[str]:
+        """Its own, then a stretch of the suite. So two defects may fail some of the same tests."""
+        first, size = zlib.crc32(defect.test.encode()), self.header.suite_tests
+        further = 0 if defect.kind == "build" else min(defect.tests - 1, size)
+        return [defect.test, *(f"suite/{(first + number) % size}" for number in range(further))]
+
+    def _moments(self, defect: Defect, tree: str, attempt: int) -> Iterable[tuple[str, float]]:
+        """Each test that it fails, with the share of its shard's run after which that shows."""
+        tests, onset = self._tests_of(defect), self._onset(defect, tree, attempt)
+        if len(tests) == 1:
+            return [(defect.test, onset)]
+        order = f"{tree} {attempt}" if self.header.order == "shuffled" else "fixed"
+        draws = self._draws(f"{order} order {defect.test}", len(tests))
+        return zip(tests, (onset + (1 - onset) * draw for draw in draws), strict=True)
+
+    def _onset(self, defect: Defect, tree: str, attempt: int) -> float:
         shuffled = self.header.order == "shuffled" and defect.kind != "build"
         if not shuffled and not self.header.jitter:
             return defect.at
@@ -167,16 +182,24 @@ class Truth:
 
     def _failure(self, troubles: list[_Trouble], seconds: float) -> Fate:
         """Of a shard that would last `seconds`, and meets these troubles in turn."""
-        header, end, silent_from = self.header, seconds, math.inf
+        header, hung = self.header, 0
+        startup = seconds * header.startup
+        testing = (seconds - startup) * min(trouble.length for trouble in troubles)
+        end, silent_from = startup + testing, math.inf
         failed_at: dict[str, float] = {}
-        for share, test, kind in troubles:
+        for share, test, kind, _ in troubles:
+            at = startup + testing * share
             if kind == "hang":
-                end, silent_from = math.inf, seconds * share
-                break
+                # The shard's other processes go on, until they too are stuck or have no tests left.
+                hung += 1
+                end, silent_from = math.inf, at if hung == header.processes else startup + testing
+                if hung == header.processes:
+                    break
+                continue
             if header.test_names:
-                failed_at.setdefault(test, seconds * share)
+                failed_at.setdefault(test, at)
             if kind == "build" or not header.keep_going:
-                end = seconds * share
+                end, silent_from = at, math.inf
                 break
         named = tuple((at, test) for test, at in failed_at.items()) if header.keep_going else ()
         return Fate(False, end, next(iter(failed_at), None), named, silent_from)

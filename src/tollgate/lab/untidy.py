@@ -30,6 +30,7 @@ from tollgate.lab.zipf import Zipf
 FIELD_HEADER = {"run_spread": 0.1, "flake_rate": 0.025, "flaky_tests": 100, "components": 2500, "files": 40}
 # A change may stack on, need or clash with those approved this shortly before it.
 RECENT_SECONDS = 40 * MINUTE
+MOST_TESTS = 200
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,8 @@ class FieldRecipe:
     wander: float = 0.15
     # The chance that a change's next file is in another component.
     sprawl: float = 0.25
+    # The median number of tests that a defect fails.
+    breadth: int = 1
     blind: bool = False
     header: dict[str, Any] = field(default_factory=dict)
     script: tuple[Event, ...] = ()
@@ -67,7 +70,22 @@ class FieldRecipe:
         settings: dict[str, Any] = FIELD_HEADER | self.header | (BLIND if self.blind else {})
         header = Header(workload=name, seed=seed, **settings)
         day = _Day(self, header, random.Random(f"{self.drawn_as or name}/{seed}"))
-        return Workload.in_order(header, *day.events(), *self.script)
+        events = day.events()
+        if self.breadth > 1:
+            chance = random.Random(f"breadth/{seed}")
+            events = [self._broadened(event, chance) for event in events]
+        return Workload.in_order(header, *events, *self.script)
+
+    def _broadened(self, event: Event, chance: random.Random) -> Event:
+        """A test that fails skips its work, so a broad defect also shortens the run."""
+        if not isinstance(event, Approve):
+            return event
+        defects = []
+        for defect in event.defects:
+            tests = min(MOST_TESTS, math.ceil(chance.lognormvariate(math.log(self.breadth), 1.3)))
+            length = round(1 - 0.7 * chance.random() * tests / MOST_TESTS, 2)
+            defects.append(replace(defect, tests=tests, length=length) if defect.chance == 1 else defect)
+        return replace(event, defects=tuple(defects))
 
 
 @dataclass(frozen=True)

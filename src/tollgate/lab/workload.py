@@ -51,6 +51,9 @@ class Header(Line, frozen=True, kw_only=True, omit_defaults=False):
     sharding: Literal["fixed", "moving"] = "fixed"
     keep_going: bool = False
     stragglers: Share = 0.0
+    startup: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    processes: Count = 1
+    suite_tests: Count = 400
     rerun_minutes: Annotated[float, Meta(gt=0, le=1e6)] | None = None
 
     def __post_init__(self) -> None:
@@ -74,6 +77,8 @@ class Defect(Line, frozen=True, kw_only=True):
     unless: tuple[Id, ...] = ()
     kind: Literal["test", "build", "hang"] = "test"
     chance: Share = 1.0
+    tests: Annotated[int, Meta(ge=1, le=1000)] = 1
+    length: Annotated[float, Meta(gt=0, le=1)] = 1.0
 
 
 class Approve(Line, frozen=True, kw_only=True):

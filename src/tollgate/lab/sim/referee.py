@@ -234,7 +234,9 @@ class Referee:
         promise(1, record["base"] == self._main, f"build {id} names a base that is not main")
         path = self._paths[record["candidate"]]
         shards = record.get("only") or list(range(record["shards"]))
-        build = self.builds[id] = Attempt(id, record["kind"], record["job"], shards, path, record["candidate"])
+        build = self.builds[id] = Attempt(
+            id, record["kind"], record["job"], shards, path, record["candidate"]
+        )
         promise(4, not self._is_void(build), f"build {id} was void from the start")
 
     def _is_void(self, build: Attempt) -> bool:
