@@ -34,7 +34,7 @@ WORKERS_PER_MACHINE = 100
 
 
 class People:
-    """Each opens a pull request that gets a check, a remark and an approval. One in three fixes an issue."""
+    """Each pull request gets a check, three remarks and an approval. One in three fixes an issue."""
 
     def __init__(self, server: GitHubServer, repository: Repository) -> None:
         self._server, self._repo, self._repository = server, server.repo, repository
@@ -59,7 +59,8 @@ class People:
         # Few review twice in an hour, so their rights are seldom cached.
         repo.rights[reviewer := f"reviewer-{len(self.pulls)}"] = "write"
         repo.set_status(commit, "lint", "success")
-        repo.comment(pull, reviewer, "A remark.")
+        for remark in range(3):
+            repo.comment(pull, reviewer, f"Remark {remark}.")
         repo.review(pull, reviewer, "APPROVED")
 
 

@@ -34,6 +34,8 @@ SYNCS_PER_RETRY = 6
 SYNCS_PER_SWEEP = 720
 # The last leader may have gone between one of these endings and the telling of it.
 RECENT_ENDINGS = 200
+# A forge lists a push a moment after it has taken it, and a script may approve at once.
+LAG_SECONDS = (0, 0.5, 1.5)
 MOST_DUE = 10_000
 MOST_ERRORS_SHOWN = 3
 
@@ -82,8 +84,10 @@ class Bridge:
             raise TollgateError(
                 f"keys that start with {self._forge.name}/ are the gate's own: choose another"
             )
-        if request.commit not in self._forge.heads.values():
-            await self._catch_up()
+        for seconds in LAG_SECONDS:
+            if request.commit not in self._forge.heads.values():
+                await asyncio.sleep(seconds)
+                await self._catch_up()
         return await self._reconciler.vet(request.commit)
 
     async def run(self) -> None:
@@ -190,5 +194,6 @@ class Bridge:
             log.info("the gate can't serve the forge now", during=activity, error=str(error))
         except Exception:
             log.exception("the bridge to the forge failed", during=activity)
+            self._errors[activity] = f"the bridge to the forge failed ({activity}): see the leader's log"
         else:
             self._errors.pop(activity, None)

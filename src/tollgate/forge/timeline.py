@@ -26,6 +26,14 @@ def is_command(event: Event) -> bool:
     return event.kind == "comment" and bool(_MERGE_ATTEMPT.match(event.text))
 
 
+def is_the_label(settings: ForgeSettings, name: str) -> bool:
+    return settings.label is not None and name.casefold() == settings.label.casefold()
+
+
+def addresses_the_gate(comment: str) -> bool:
+    return bool(_MERGE_ATTEMPT.match(comment) or _CANCEL.match(comment))
+
+
 class Timeline:
     def __init__(self, pull: Pull, settings: ForgeSettings) -> None:
         self._pull, self._settings = pull, settings
@@ -62,17 +70,13 @@ class Timeline:
     def _asks(self, event: Event) -> bool:
         if event.kind == "approval":
             return self._settings.queue_on == "review"
-        return is_command(event) or (event.kind == "label" and self._is_the_label(event))
-
-    def _is_the_label(self, event: Event) -> bool:
-        label = self._settings.label
-        return label is not None and event.text.casefold() == label.casefold()
+        return is_command(event) or (event.kind == "label" and is_the_label(self._settings, event.text))
 
     def _reset(self, event: Event, mergers: Set[str]) -> str:
         """Why the event voids every signal before it, if it does."""
         if _objects(event) and event.by and (event.by in mergers or event.by == self._pull.author):
             return f"{event.by} {'cancelled it' if event.kind == 'comment' else 'requested changes'}"
-        if event.kind == "unlabel" and self._is_the_label(event):
+        if event.kind == "unlabel" and is_the_label(self._settings, event.text):
             return f"{event.by} removed the label"
         if event.kind == "retarget":
             return f"the target changed to {event.text}"

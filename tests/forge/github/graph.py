@@ -37,7 +37,7 @@ class Query:
         self._lists += 1
         items = list(items)
         start = max(0, len(items) - last) if last else int(after or 0)
-        page = items[start : start + min(first or last, self._page_size)]
+        page = items[start : start + (last or min(first, self._page_size))]
         end = start + len(page)
         info = {"hasNextPage": end < len(items), "endCursor": str(end) if page else None}
         return {"nodes": list(map(show, page)), "pageInfo": info}

@@ -118,7 +118,7 @@ class Repository:
                 "commit": {"oid": commit or pull.head},
             }
             review = self._record(pull, "PullRequestReview", by, **facts)
-            self._changed(pull, by, "submitted", "pull_request_review")
+            self._changed(pull, by, "submitted", "pull_request_review", review={"state": state.lower()})
             return review
 
     def dismiss(self, pull: PullRequest, review: dict) -> None:
@@ -134,7 +134,7 @@ class Repository:
             comment = self._record(
                 pull, "IssueComment", by, body=body, fullDatabaseId=str(2**32 + next(self.ids))
             )
-            self._commented(pull, by, "created")
+            self._commented(pull, by, "created", body)
             return comment
 
     def edit_comment(self, id: str, by: str, body: str) -> None:
@@ -142,13 +142,14 @@ class Repository:
             for pull in self.pulls:
                 for entry in pull.timeline:
                     if entry.get("fullDatabaseId") == id:
+                        changes = {"body": {"from": entry["body"]}}
                         entry |= {"body": body, "lastEditedAt": self.clock.stamp()}
-                        self._commented(pull, by, "edited")
+                        self._commented(pull, by, "edited", body, changes=changes)
 
     def label(self, pull: PullRequest, by: str, name: str, *, on: bool) -> None:
         with self.lock:
             self._record(pull, "LabeledEvent" if on else "UnlabeledEvent", by, label={"name": name})
-            self._changed(pull, by, "labeled" if on else "unlabeled")
+            self._changed(pull, by, "labeled" if on else "unlabeled", label={"name": name})
 
     def edit(
         self, pull: PullRequest, by: str, state: str = "", base: str = "", draft: bool | None = None
@@ -266,21 +267,18 @@ class Repository:
         pull.timeline.append(entry := entry | {"actor": actor(by), "author": actor(by)})
         return entry
 
-    def _changed(self, pull: PullRequest, by: str, action: str, event: str = "pull_request") -> None:
+    def _changed(
+        self, pull: PullRequest, by: str, action: str, event: str = "pull_request", **more: dict
+    ) -> None:
         pull.updated_at = self.clock.stamp()
         ends = {"head": {"ref": pull.branch, "sha": pull.head}, "base": {"ref": pull.base}}
-        self._tell(event, by, {"action": action, "pull_request": {"number": pull.number, **ends}})
+        facts = {"number": pull.number, "state": "open" if pull.state == "open" else "closed", **ends}
+        self._tell(event, by, {"action": action, "pull_request": facts, **more})
 
-    def _commented(self, pull: PullRequest, by: str, action: str) -> None:
+    def _commented(self, pull: PullRequest, by: str, action: str, body: str, **more: dict) -> None:
         pull.updated_at = self.clock.stamp()
-        self._tell(
-            "issue_comment",
-            by,
-            {
-                "action": action,
-                "issue": {"number": pull.number, "pull_request": {"url": "https://example.com/"}},
-            },
-        )
+        issue = {"number": pull.number, "pull_request": {"url": "https://example.com/"}}
+        self._tell("issue_comment", by, {"action": action, "issue": issue, "comment": {"body": body}, **more})
 
     def _tell(self, event: str, by: str, payload: dict) -> None:
         if event in self.events:

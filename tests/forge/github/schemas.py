@@ -1,8 +1,10 @@
 """GitHub's published OpenAPI, webhook and GraphQL schemas, which scripts/setup.sh unpacks."""
 
+import os
 import re
 from collections.abc import Mapping
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 import graphql
@@ -11,7 +13,7 @@ import msgspec
 
 from tests.cluster.harness import ROOT
 
-FOLDER = ROOT / ".tools" / "github-schemas"
+FOLDER = Path(os.environ.get("TOLLGATE_GITHUB_SCHEMAS", ROOT / ".tools" / "github-schemas"))
 CLOUD, SERVER, WEBHOOKS = (
     "openapi/api.github.com.json",
     "openapi/ghes-3.19.json",

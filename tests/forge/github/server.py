@@ -58,12 +58,14 @@ class GitHubServer:
         self.token_seconds, self.api_is_down = 3600, False
         self.hook: dict[str, str] = {}
         self.calls: Counter[str] = Counter()
+        # The numbers of the pull requests that were asked for.
+        self.read: set[int | None] = set()
         self.violations: list[str] = []
         (bare_repo / "hooks").mkdir(exist_ok=True)
         (bare_repo / "hooks" / "pre-receive").write_text(PROTECTION)
         (bare_repo / "hooks" / "pre-receive").chmod(0o755)
         self._loop = asyncio.new_event_loop()
-        self._deliveries: asyncio.Queue[tuple[str, dict]] = asyncio.Queue()
+        self._deliveries: asyncio.Queue[tuple[dict, str, dict]] = asyncio.Queue()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         self.start()
 
@@ -184,9 +186,10 @@ class GitHubServer:
     async def _graphql(self, request: web.Request) -> web.Response:
         body = await request.json()
         self.calls["GraphQL"] += 1
+        self.read.add(body["variables"].get("number"))
         self._admit(request, "graphql", "/graphql")
         with self.repo.lock:
-            reply, points = Query(self.repo, self._page_size).answer(body["query"], body.get("variables", {}))
+            reply, points = Query(self.repo, self._page_size).answer(body["query"], body["variables"])
         self.limits.spend("graphql", points)
         return web.json_response(reply)
 
@@ -235,15 +238,15 @@ class GitHubServer:
     def _announce(self, event: str, payload: dict) -> None:
         whole = schemas.webhook(event, payload.get("action", "")).complete(payload)
         if self.hook:
-            self._loop.call_soon_threadsafe(self._deliveries.put_nowait, (event, whole))
+            self._loop.call_soon_threadsafe(self._deliveries.put_nowait, (self.hook, event, whole))
 
     async def _deliver(self) -> None:
         """Like GitHub, it never tries one again."""
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=10)) as session:
             while True:
-                event, payload = await self._deliveries.get()
+                hook, event, payload = await self._deliveries.get()
                 body = json.dumps(payload).encode()
-                signature = hmac.new(self.hook["secret"].encode(), body, "sha256").hexdigest()
+                signature = hmac.new(hook["secret"].encode(), body, "sha256").hexdigest()
                 headers = {
                     "Content-Type": "application/json",
                     "X-GitHub-Event": event,
@@ -251,7 +254,7 @@ class GitHubServer:
                     "X-Hub-Signature-256": f"sha256={signature}",
                 }
                 try:
-                    async with session.post(self.hook["url"], data=body, headers=headers) as reply:
+                    async with session.post(hook["url"], data=body, headers=headers) as reply:
                         self.violations += [f"{event} got {reply.status}"] * (reply.status not in (202, 503))
                 except (aiohttp.ClientError, TimeoutError):
                     self.calls["webhooks lost"] += 1

@@ -245,3 +245,19 @@ def test_check_tries_each_assumption_and_names_those_that_fail(team):
         *["merged"] * 2,
         *["closed"] * 2,
     ]
+
+
+def test_talk_costs_no_reading_and_hides_no_approval_whose_webhook_was_lost(team):
+    pull, marker = team.open("talkative"), team.open("marker")
+    pull.say("Looks fine.")
+    pull.review(event="COMMENT")
+    pull.label("bug")
+    marker.review()
+    marker.shows("position 1")
+    assert pull.number not in team.server.read
+    team.server.hook = {}
+    with team.repo.lock:
+        pull.review()
+        for number in range(12):
+            team.repo.comment(pull.model, "ann", f"Remark {number}")
+    assert pull.queued()["commit"] == pull.commit

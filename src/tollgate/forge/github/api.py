@@ -27,15 +27,15 @@ class GitHubApi:
         self.repo = f"/repos/{settings.repo}"
         self._owner, self._name = settings.repo.split("/")
 
-    async def find(self, path: str, kind: type[T]) -> T | None:
-        """None if there is no such thing, or the App may not see it."""
+    async def find(self, path: str, kind: type[T], *, or_forbidden: bool = False) -> T | None:
+        """None if there is no such thing."""
         if len(self.client.replies) > MOST_KEPT_REPLIES:
             self.client.replies.clear()
         try:
             async with self._calling(f"GET {path}", "core"):
                 return msgspec.convert(await self.client.getitem(path), kind)
         except Refused as error:
-            if error.code not in (403, 404):
+            if error.code != 404 and not (error.code == 403 and or_forbidden):
                 raise
         return None
 

@@ -67,7 +67,7 @@ class Client(gidgethub.abc.GitHubAPI):
             code, said = int(error.status_code), str(error)[:300]
             if 300 <= code < 400:
                 said = "it has moved, so correct `url` or `repo` under [github]"
-            limited = code == 403 and "rate limit" in said.lower()
+            limited = "rate limit" in said.lower() or "retry-after" in getattr(error, "headers", ())
             raise Refused(f"GitHub refused {call} with {code}: {said}", 429 if limited else code) from None
         except gidgethub.GitHubException as error:
             raise ForgeError(f"GitHub refused {call}: {str(error)[:300]}") from None

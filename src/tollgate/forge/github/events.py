@@ -4,13 +4,14 @@ import functools
 from collections.abc import Mapping
 from urllib.parse import quote
 
+from tollgate.config import GitHub
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import Event
-from tollgate.forge.timeline import is_command
+from tollgate.forge.timeline import is_command, is_the_label
 
 
-async def read_events(api: GitHubApi, pull: wire.PullRequest, label: str | None) -> list[Event]:
+async def read_events(api: GitHubApi, pull: wire.PullRequest, settings: GitHub) -> list[Event]:
     """GitHub's timeline leaves out a plain push, and its place decides which commit a `/merge` was for."""
     dismissals = {each.review.id: each.previous_review_state for each in pull.events.nodes if each.review}
     found = (_event(entry, dismissals) for entry in pull.events.nodes)
@@ -18,7 +19,7 @@ async def read_events(api: GitHubApi, pull: wire.PullRequest, label: str | None)
     asks = [
         each
         for each in events
-        if is_command(each) or (each.kind == "label" and each.text.casefold() == (label or "").casefold())
+        if is_command(each) or (each.kind == "label" and is_the_label(settings, each.text))
     ]
     if pull.state != "OPEN" or not asks:
         return events
@@ -45,7 +46,7 @@ async def pushed_at(api: GitHubApi, pull: wire.PullRequest) -> float | None:
         return None
     branch = quote(f"refs/heads/{pull.head_ref_name}", safe="")
     path = f"/repos/{pull.head_repository.name_with_owner}/activity?ref={branch}&per_page=1"
-    latest = await api.find(path, list[wire.Activity])
+    latest = await api.find(path, list[wire.Activity], or_forbidden=True)
     return latest[0].timestamp.timestamp() if latest and latest[0].after == pull.head_ref_oid else None
 
 

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import AsyncIterator, Mapping
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 
@@ -11,6 +11,7 @@ from tollgate.forge.github import queries, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.events import read_events
 from tollgate.forge.github.limits import Need
+from tollgate.forge.github.news import MOST_REMEMBERED, News
 from tollgate.forge.interface import (
     CONTEXT,
     CommitStatus,
@@ -26,21 +27,8 @@ from tollgate.forge.webhooks import require_signature
 from tollgate.tokens import Tokens
 from tollgate.views import ChangeView
 
-# GitHub's lists may lag behind its writes.
-OVERLAP_SECONDS = 60
-RECENT_PAGE, PAGE = 50, 100
 # How long GitHub is given to notice that a pull request's head is in main.
 NOTICE_SECONDS = 120
-MOST_REMEMBERED = 50_000
-# These change nothing that the gate reads.
-_IDLE_ACTIONS = (
-    "assigned",
-    "unassigned",
-    "review_requested",
-    "review_request_removed",
-    "milestoned",
-    "demilestoned",
-)
 _STATES: dict[str, Literal["open", "closed", "merged"]] = {
     "OPEN": "open",
     "CLOSED": "closed",
@@ -57,14 +45,10 @@ class GitHubForge:
 
     def __init__(self, config: Config, github: GitHub, tokens: Tokens, api: GitHubApi) -> None:
         self._api, self._repo, self._settings, self._tokens = api, config.repo, github, tokens
-        self.heads: dict[int, str] = {}
-        # Each pull request as it was last read, so that the sync need not repeat what a webhook has done.
-        self._read: dict[int, tuple[object, ...]] = {}
+        self._news = News(api, github, config.repo.branch)
+        self.heads = self._news.heads
         # By commit, the gate's check run, or None if it is known to have none.
         self._runs: dict[str, wire.Run | None] = {}
-        # The names of the required checks, and by pull request whether the rules forbade its merge.
-        self._required: set[str] = set()
-        self._blocked: dict[int, bool] = {}
 
     @property
     def has_spare_quota(self) -> bool:
@@ -83,44 +67,10 @@ class GitHubForge:
     def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
         signature = headers.get("X-Hub-Signature-256", "").removeprefix("sha256=")
         require_signature(self._tokens, self.name, signature, body)
-        news = msgspec.json.decode(body, type=wire.Delivery)
-        # An App hears of every repository that it is installed on, and of its own writes.
-        if not news.repository or news.repository.full_name.casefold() != self._settings.repo.casefold():
-            return []
-        if pull := news.pull_request:
-            if pull.head and pull.base and pull.base.ref == self._repo.branch and news.action != "closed":
-                self.heads[pull.number] = pull.head.sha
-            # A push to one that nobody has approved or asked for costs no call.
-            unasked = news.action in ("opened", "synchronize", "edited") and pull.number not in self._read
-            return [] if unasked or news.action in _IDLE_ACTIONS else [pull.number]
-        if news.issue:
-            own = hasattr(self, "standing") and news.sender and news.sender.login == self.standing.account
-            return [news.issue.number] if news.issue.pull_request and not own else []
-        check = news.check_run or wire.Subject(name=news.context, head_sha=news.sha, conclusion=news.state)
-        if check.name not in self._required:
-            return []
-        # A pass matters only to one that is blocked, and anything else only to one that is not.
-        passed = (check.conclusion or "").upper() in rules.PASSED
-        return [
-            n for n, head in self.heads.items() if head == check.head_sha and self._blocked.get(n) == passed
-        ]
+        return self._news.in_webhook(msgspec.json.decode(body, type=wire.Delivery))
 
     async def updated(self, since: float | None) -> tuple[list[int], float]:
-        found, began, after = [], None, None
-        variables = {"states": ["OPEN"], "size": PAGE} if since is None else {"size": RECENT_PAGE}
-        while True:
-            page = (
-                await self._api.query(queries.UPDATED, wire.Listing, after=after, **variables)
-            ).pull_requests
-            began, after = began or self._api.limits.now, page.next.end_cursor
-            recent = [each for each in page.nodes if each.updated_at.timestamp() >= (since or 0)]
-            for pull in recent:
-                self._note_head(pull)
-                changed = since is None or self._read.get(pull.number) != _fingerprint(pull)
-                if changed and (pull.latest.nodes or pull.number in self._read):
-                    found.append(pull.number)
-            if len(recent) < len(page.nodes) or not page.next.has_next_page:
-                return found[::-1], began - OVERLAP_SECONDS
+        return await self._news.since(since)
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         branch = f"refs/heads/{self._repo.branch}"
@@ -128,9 +78,15 @@ class GitHubForge:
         if not (pull := reading.pull_request):
             self.heads.pop(number, None)
             return Pull(number=number, state="closed")
-        events = await read_events(self._api, pull, self._settings.label)
-        self._note_head(pull)
-        self._remember(pull, glance=glance)
+        events = await read_events(self._api, pull, self._settings)
+        self._news.note_reading(pull, glance=glance)
+        # What the gate itself wrote is newer than any reading.
+        run = self._own_run(pull)
+        self._runs.setdefault(
+            pull.head_ref_oid, wire.Run(run.database_id or 0, run.conclusion) if run else None
+        )
+        while len(self._runs) > MOST_REMEMBERED:
+            del self._runs[next(iter(self._runs))]
         return Pull(
             number=number,
             state=_STATES[pull.state],
@@ -150,8 +106,8 @@ class GitHubForge:
         blocker = rules.beyond_judging(found) or rules.blocker(
             pull, pull.reading.pull_request, found, writers
         )
-        self._required = {name for name, _ in found.checks} - {CONTEXT}
-        self._blocked[pull.number] = bool(blocker)
+        self._news.required = {name for name, _ in found.checks} - {CONTEXT}
+        self._news.blocked[pull.number] = bool(blocker)
         mergers = frozenset(login for login, (_, merges) in rights.items() if merges)
         return Ruling(mergers=mergers, restricted=bool(found.mergers), blocker=blocker)
 
@@ -214,26 +170,6 @@ class GitHubForge:
                     if error.code not in (403, 404, 410):
                         raise
 
-    def _note_head(self, pull: wire.Summary) -> None:
-        if pull.state == "OPEN" and pull.base_ref_name == self._repo.branch:
-            self.heads[pull.number] = pull.head_ref_oid
-        else:
-            self.heads.pop(pull.number, None)
-            self._blocked.pop(pull.number, None)
-
-    def _remember(self, pull: wire.PullRequest, *, glance: bool) -> None:
-        before = self._read.pop(pull.number, ())
-        self._read[pull.number] = before if glance else _fingerprint(pull)
-        # What the gate itself wrote is newer than any reading.
-        run = self._own_run(pull)
-        self._runs.setdefault(
-            pull.head_ref_oid, wire.Run(run.database_id or 0, run.conclusion) if run else None
-        )
-        memories: list[dict[Any, Any]] = [self._read, self._runs]
-        for memory in memories:
-            while len(memory) > MOST_REMEMBERED:
-                del memory[next(iter(memory))]
-
     def _own_run(self, pull: wire.PullRequest) -> wire.Check | None:
         own = [each for each in pull.checks if (each.name, each.app) == (CONTEXT, self._settings.app_id)]
         return max(own, key=lambda each: each.database_id or 0, default=None)
@@ -244,7 +180,3 @@ class GitHubForge:
         found = await self._api.find(path, wire.Runs)
         self._runs[commit] = max(found.check_runs if found else (), key=lambda run: run.id, default=None)
         return self._runs[commit]
-
-
-def _fingerprint(pull: wire.Summary) -> tuple[object, ...]:
-    return tuple(getattr(pull, name) for name in wire.Summary.__struct_fields__)

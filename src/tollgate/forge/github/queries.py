@@ -1,5 +1,7 @@
 """The GraphQL that the gate sends. Each query costs one point. `wire.py` has the replies' types."""
 
+LATEST_EVENTS = 10
+
 _MORE = "pageInfo { hasNextPage endCursor }"
 _EVENTS = """itemTypes: [PULL_REQUEST_REVIEW, ISSUE_COMMENT, LABELED_EVENT, UNLABELED_EVENT, CLOSED_EVENT,
   HEAD_REF_FORCE_PUSHED_EVENT, BASE_REF_CHANGED_EVENT, REVIEW_DISMISSED_EVENT]"""
@@ -8,7 +10,11 @@ _EVENTS = """itemTypes: [PULL_REQUEST_REVIEW, ISSUE_COMMENT, LABELED_EVENT, UNLA
 _SUMMARY = f"""
 fragment Summary on PullRequest {{
   number state isDraft updatedAt headRefOid baseRefName reviewDecision
-  latest: timelineItems(last: 1, {_EVENTS}) {{ nodes {{ ... on Node {{ id }} }} }}
+  latest: timelineItems(last: {LATEST_EVENTS}, {_EVENTS}) {{ nodes {{
+    __typename ... on Node {{ id }} ... on PullRequestReview {{ state }}
+    ... on IssueComment {{ body lastEditedAt }}
+    ... on LabeledEvent {{ label {{ name }} }} ... on UnlabeledEvent {{ label {{ name }} }}
+  }} }}
 }}"""
 
 _PROTECTION = f"""

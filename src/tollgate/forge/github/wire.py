@@ -60,9 +60,11 @@ class End(Struct):
 
 
 class Subject(Struct):
-    """A webhook's pull request, issue or check run."""
+    """A webhook's pull request, issue, review, comment or check run."""
 
     number: int = 0
+    state: str = ""
+    body: str | None = None
     head: End | None = None
     base: End | None = None
     pull_request: Any = None
@@ -72,7 +74,6 @@ class Subject(Struct):
 
 
 class Named(Struct):
-    login: str = ""
     full_name: str = ""
 
 
@@ -81,10 +82,13 @@ class Delivery(Struct):
 
     action: str = ""
     repository: Named | None = None
-    sender: Named | None = None
     pull_request: Subject | None = None
     issue: Subject | None = None
+    review: Subject | None = None
+    comment: Subject | None = None
     check_run: Subject | None = None
+    label: "Label | None" = None
+    changes: dict[str, Any] = {}
     sha: str = ""
     context: str = ""
     state: str = ""
@@ -195,7 +199,7 @@ class Summary(Node):
     head_ref_oid: str
     base_ref_name: str
     review_decision: str | None
-    latest: Nodes[Identified]
+    latest: Nodes[Entry]
 
 
 class PullRequest(Summary):

@@ -1,0 +1,96 @@
+"""Picks the pull requests that are worth a call, from webhooks and from lists. Most events are only talk."""
+
+from tollgate.config import GitHub
+from tollgate.forge.github import queries, rules, wire
+from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.timeline import addresses_the_gate, is_the_label
+
+# GitHub's lists may lag behind its writes.
+OVERLAP_SECONDS = 60
+PAGE = 50
+MOST_REMEMBERED = 50_000
+# Of a pull request or a thread. The rest change nothing that the gate reads.
+_ACTIONS = (
+    *("closed", "reopened", "edited", "synchronize", "converted_to_draft", "ready_for_review"),
+    *("dismissed", "resolved", "unresolved"),
+)
+
+
+class News:
+    def __init__(self, api: GitHubApi, settings: GitHub, branch: str) -> None:
+        self._api, self._settings, self._branch = api, settings, branch
+        self.heads: dict[int, str] = {}
+        # Each pull request as it was last acted on, so that a sync need not repeat what a webhook has done.
+        self._read: dict[int, tuple[object, ...]] = {}
+        # The names of the required checks, and by pull request whether the rules forbade its merge.
+        self.required: set[str] = set()
+        self.blocked: dict[int, bool] = {}
+
+    def in_webhook(self, news: wire.Delivery) -> list[int]:
+        # An App hears of every repository that it is installed on.
+        if not news.repository or news.repository.full_name.casefold() != self._settings.repo.casefold():
+            return []
+        if pull := news.pull_request:
+            if pull.head and pull.base and pull.base.ref == self._branch and pull.state == "open":
+                self.heads[pull.number] = pull.head.sha
+            asks = self._is_request(news.review.state.upper() if news.review else "", "", news.label)
+            return [pull.number] if asks or (pull.number in self._read and news.action in _ACTIONS) else []
+        if news.issue and news.comment:
+            texts = (news.comment.body or "", news.changes.get("body", {}).get("from", ""))
+            return (
+                [news.issue.number] if news.issue.pull_request and any(map(addresses_the_gate, texts)) else []
+            )
+        check = news.check_run or wire.Subject(name=news.context, head_sha=news.sha, conclusion=news.state)
+        if check.name not in self.required:
+            return []
+        # A pass matters only to one that is blocked, and anything else only to one that is not.
+        passed = (check.conclusion or "").upper() in rules.PASSED
+        on_commit = (number for number, head in self.heads.items() if head == check.head_sha)
+        return [number for number in on_commit if self.blocked.get(number) == passed]
+
+    async def since(self, since: float | None) -> tuple[list[int], float]:
+        found, began, after = [], None, None
+        variables = {"size": PAGE, "states": ["OPEN"] if since is None else None}
+        while True:
+            listing = await self._api.query(queries.UPDATED, wire.Listing, after=after, **variables)
+            page, began = listing.pull_requests, began or self._api.limits.now
+            recent = [each for each in page.nodes if each.updated_at.timestamp() >= (since or 0)]
+            for pull in recent:
+                self._note_head(pull)
+                if pull.number not in self._read:
+                    found += [pull.number] * bool(self._requests(pull))
+                elif since is None or self._read[pull.number] != self._fingerprint(pull):
+                    found.append(pull.number)
+            if len(recent) < len(page.nodes) or not page.next.has_next_page:
+                return found[::-1], began - OVERLAP_SECONDS
+            after = page.next.end_cursor
+
+    def note_reading(self, pull: wire.Summary, *, glance: bool) -> None:
+        self._note_head(pull)
+        before = self._read.pop(pull.number, ())
+        self._read[pull.number] = before if glance else self._fingerprint(pull)
+        if len(self._read) > MOST_REMEMBERED:
+            del self._read[next(iter(self._read))]
+
+    def _note_head(self, pull: wire.Summary) -> None:
+        if pull.state == "OPEN" and pull.base_ref_name == self._branch:
+            self.heads[pull.number] = pull.head_ref_oid
+        else:
+            self.heads.pop(pull.number, None)
+            self.blocked.pop(pull.number, None)
+
+    def _is_request(self, review: str, comment: str, label: wire.Label | None) -> bool:
+        """Whether it asks for a merge, or objects to one."""
+        labels = label is not None and is_the_label(self._settings, label.name)
+        return review in ("APPROVED", "CHANGES_REQUESTED") or addresses_the_gate(comment) or labels
+
+    def _requests(self, pull: wire.Summary) -> list[object]:
+        """Among the latest events. If talk has crowded all of them out, any update may have been one."""
+        latest = pull.latest.nodes
+        found: list[object] = [each for each in latest if self._is_request(each.state, each.body, each.label)]
+        return [pull.updated_at] if len(latest) == queries.LATEST_EVENTS and not found else found
+
+    def _fingerprint(self, pull: wire.Summary) -> tuple[object, ...]:
+        resets = [each.id for each in pull.latest.nodes if each.kind.endswith("Event") and not each.label]
+        facts = (pull.state, pull.is_draft, pull.head_ref_oid, pull.base_ref_name, pull.review_decision)
+        return (*facts, resets, self._requests(pull))
