@@ -6,7 +6,9 @@
     python benchmarks/real_suite.py --changes 30 --rate 0.3 --workers 16
 
 Among the changes are breaks, import errors, pairs, needs, a hang and a flaky test. A run of the suite takes
-some 25 s. Waits are in run times: the median length of this play's passes. It prints one line of JSON.
+some 25 s. Waits are in run times: the median length of this play's passes.
+If the gate stalls and the play is given up, a change that is still queued counts with its wait so far.
+It prints one line of JSON.
 """
 
 import json
@@ -65,10 +67,12 @@ def figures(day: Day, driver: Driver) -> dict:
     run = statistics.median(result["seconds"] for result in results if result["outcome"] == "passed")
     changes = {name: history.changes[id] for name, id in driver.ids.items()}
     approved_at = {event["approval"]["id"]: event["at"] for event in driver.events if "approval" in event}
-    spans = {name: (approved_at[each.id], each.ending["at"]) for name, each in changes.items() if each.ending}
+    last = driver.events[-1]
+    spans = {name: (approved_at[each.id], (each.ending or last)["at"]) for name, each in changes.items()}
+    ended = sorted((each.ending["index"], name) for name, each in changes.items() if each.ending)
     waits = sorted((end - start) / run for start, end in spans.values())
     main, wrongly_failed, wrongly_merged = set(), [], []
-    for name in sorted(spans, key=lambda name: changes[name].ending["index"]):
+    for _, name in ended:
         own = [each.defect for each in truth.firing(main | {name}) if each.involves(name)]
         if changes[name].state == "merged":
             main.add(name)
@@ -80,8 +84,8 @@ def figures(day: Day, driver: Driver) -> dict:
         "policy": driver.policy,
         "changes": len(day.splices),
         "planted": Counter(day.kinds.values()),
-        **Counter(change.state for change in changes.values()),
-        "unfinished": len(day.splices) - len(spans),
+        **Counter(changes[name].state for _, name in ended),
+        "unfinished": len(day.splices) - len(ended),
         "run_seconds": round(run, 1),
         "median_queued": statistics.median(queued),
         **{f"wait_{key}": round(percentile(waits, share), 2) for key, share in PERCENTILES.items()},
