@@ -289,6 +289,7 @@ async def test_a_large_commit_is_not_sent_back_with_its_pin(host, leader, monkey
         host.git("for-each-ref", "--format=%(refname)", f"--points-at={commit}"),
         host.change("on", commit),
     )
+    host.git("config", "receive.unpackLimit", "1")
     host.hook("pre-receive", 'find "$GIT_QUARANTINE_PATH" -type f -size +100k >>received')
     await leader.origin.pin(leader.mark.epoch, 1, [approval(commit)])
     assert (host.path / "received").read_text() == ""
