@@ -130,6 +130,8 @@ LISTED = {
         ("a key that was just added is taken", "key in self._state.keys or ", ""),
         ("a batch takes a commit once", " or applicant.request.commit in commits", ""),
         ("an archived parent that failed stays needed", 'parent and parent.state != "merged"', "False"),
+        ("a child does not overtake its parent", " or self._mirror.has(each.request.commit)", ""),
+        ("a large change is checked to its end", "result.paths is None and applicant.paths is None", "False"),
         ("a pin names the parents", "self._with_needs([", "list(["),
     ],
     "coordinator/assembler.py": [
@@ -226,6 +228,7 @@ LISTED = {
         ("a future without main may hold any commit", "shared if main else None", "shared"),
         ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
+        ("a sweep forgets which trees are written", "self._written.clear()", "pass"),
         ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
     ],
     "git/merge_processes.py": [
