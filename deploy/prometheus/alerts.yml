@@ -1,5 +1,4 @@
-# FrontIsStuck assumes that a run takes 35 minutes: put in your own.
-# A dry run counts as a pause: silence Paused and FrontIsStuck during one.
+# A dry run counts as a pause: silence Paused during one.
 groups:
   - name: tollgate
     rules:
@@ -45,12 +44,12 @@ groups:
           summary: "Main itself fails its tests."
           runbook: docs/runbook.md#main-is-red
       - alert: TollgateFrontIsStuck
-        expr: max(tollgate_oldest_wait_seconds) > 3 * 35 * 60
+        expr: max(tollgate_stalled) == 1 and max(tollgate_paused) == 0
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The first change has waited for over three runs."
-          runbook: docs/runbook.md#the-queue-is-slow
+          summary: "The first change has not moved for three runs. `tollgate status` says why."
+          runbook: docs/runbook.md#the-queue-is-stalled
       - alert: TollgatePoolIsFull
         expr: max(tollgate_workers_busy) > 0.95 * max(tollgate_workers_live)
         for: 1h
@@ -68,11 +67,11 @@ groups:
           summary: "A fifth of the workers are gone."
           runbook: docs/runbook.md#workers-are-missing
       - alert: TollgateMachinesOutOfService
-        expr: max(tollgate_machines_quarantined) > 0
+        expr: max(tollgate_machines_quarantined + tollgate_machines_slow) > 0
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "Machines keep failing or losing builds."
+          summary: "Machines keep failing or losing builds, or are slow."
           runbook: docs/runbook.md#workers-are-missing
       - alert: TollgateOutsidePush
         expr: sum(increase(tollgate_outside_pushes_total[15m])) > 0

@@ -84,6 +84,8 @@ class ChangeView(Struct, kw_only=True):
     suspect: bool = False
     # Why no verdict can come for now.
     paused: str | None = None
+    # As in `Status`.
+    stalled: str | None = None
     # The likeliest time of the verdict, and a range that holds nine verdicts in ten.
     expected_at: float | None = None
     expected_from: float | None = None
@@ -246,6 +248,8 @@ class Status(Struct, kw_only=True):
     paused: str | None
     # Who paused it, if someone did.
     paused_by: str = ""
+    # Why the first change of the queue has not moved for three run times, if it has not.
+    stalled: str | None = None
     window: int = 0
     queued: int = 0
     workers: Workers

@@ -14,7 +14,6 @@ WELL = {
     "leader": 1,
     "store_up": 1,
     "queued": 5,
-    "oldest_wait_seconds": 600,
     "workers_live": 100,
     "workers_busy": 50,
 }
@@ -25,7 +24,7 @@ TROUBLES = {
     "StoreDown": ({"store_up": 0}, "12m"),
     "Paused": ({"paused": 1}, "26m"),
     "MainRed": ({"main_red": 1}, "11m"),
-    "FrontIsStuck": ({"oldest_wait_seconds": 6400}, "16m"),
+    "FrontIsStuck": ({"stalled": 1}, "16m"),
     "PoolIsFull": ({"workers_busy": 99}, "71m"),
     "WorkersMissing": ({"workers_live": 70}, "21m"),
     "MachinesOutOfService": ({"machines_quarantined": 1}, "71m"),

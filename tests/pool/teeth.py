@@ -146,7 +146,7 @@ LISTED = {
     ),
     "worker/node.py": (
         "tests/worker/test_node.py tests/pool",
-        ("a worker holds one shard", "if self._held is None:", "if True:"),
+        ("a worker holds one shard", "if self._held is None and not", "if not"),
         ("a Stop is for the held build", " and self._held.build == order.build", ""),
         (
             "a worker is free once its job is gone",

@@ -86,4 +86,6 @@ def _print_merging(gate: Gate, status: Mapping[str, Any]) -> None:
 def _service(machine: Mapping[str, Any]) -> str:
     if machine["drained"]:
         return "draining" if machine["busy"] else "drained"
+    if machine["slow"]:
+        return f"avoided: {machine['slow']}"
     return f"out of service: {machine['quarantined']}" if machine["quarantined"] else "in service"

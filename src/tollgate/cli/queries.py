@@ -73,6 +73,8 @@ async def show(gate: Gate, change: int) -> None:
 
 def _print_summary(summary: Mapping[str, Any]) -> None:
     rows = [("merging", f"PAUSED: {summary['paused']}" if summary["paused"] else "yes")]
+    if summary["stalled"] and not summary["paused"]:
+        rows = [("merging", f"STALLED: {summary['stalled']}")]
     if summary["paused_by"]:
         rows.append(("paused by", summary["paused_by"]))
     rows.append(("leader", summary["leader"] or "none"))

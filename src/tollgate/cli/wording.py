@@ -14,7 +14,8 @@ def standing(change: Mapping[str, Any]) -> str:
     place = f"Change {change['id']} is number {change['position']} in the queue"
     waiting, paused = change["waiting_for"], change["paused"]
     pause = f". Merging is paused: {paused}" if paused and paused not in waiting else ""
-    return f"{place}, waiting for {waiting}{pause}"
+    stall = f". The queue is stalled: {change['stalled']}" if change["stalled"] and not paused else ""
+    return f"{place}, waiting for {waiting}{pause}{stall}"
 
 
 def expected(change: Mapping[str, Any]) -> str | None:

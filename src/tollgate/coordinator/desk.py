@@ -66,6 +66,7 @@ class Desk:
         lander: Lander,
         pins: QueuePins,
         notices: Callable[[], list[str]],
+        stall: Callable[[], str | None],
     ) -> None:
         self._config, self._term, self._archive, self._admission, self._pool = (
             config,
@@ -77,6 +78,7 @@ class Desk:
         self._history, self._reverts = history, reverts
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
         self._takeover, self._lander, self._pins, self._notices = takeover, lander, pins, notices
+        self._stall = stall
         self._may_answer, self._outcome_known = takeover.may_answer, lander.outcome_known
         # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
         self.vet: Callable[[ApprovalRequest], Awaitable[int]] | None = None
@@ -133,7 +135,9 @@ class Desk:
         raise NotFound(f"there is no build {id}, or it decided nothing and is no longer kept")
 
     def _view(self, change: Change) -> ChangeView:
-        return describe_change(self._config, self._gate, change, self._engine.now())
+        view = describe_change(self._config, self._gate, change, self._engine.now())
+        view.stalled = self._stall() if change.state == "queued" else None
+        return view
 
     async def _between_landings(self, request: Callable[[], None]) -> None:
         with contextlib.suppress(TimeoutError):
@@ -235,6 +239,7 @@ class Desk:
         return Status(
             leader=self._term.name,
             paused=pause_reason(self._config, self._gate),
+            stalled=self._stall(),
             paused_by=state.paused_by if state.paused is not None else "",
             window=self._gate.policy.window,
             queued=len(state.queue),

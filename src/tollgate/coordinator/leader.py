@@ -145,6 +145,7 @@ class Leader:
             lander=self._lander,
             pins=pins,
             notices=self._notices,
+            stall=self._stall,
         )
         self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.forge else None
 

@@ -12,6 +12,7 @@ LEAST_STALL_SECONDS = 30.0
 ASSUMED_RUN_SECONDS = 1200.0
 # So many lost builds in a row are a stall, however little time they took.
 STALLED_AFTER_LOSSES = 5
+STEP_SECONDS = 15
 
 
 def seconds_without_progress(state: State, now: float) -> float:
@@ -37,7 +38,12 @@ def stall(state: State, brakes: Brakes, now: float, trouble: str | None = None) 
     if why is None and head and rules.failures(state, head, brakes.machines):
         why = "it has failed, and its verdict waits for a pass that shows that main is not at fault"
     why = why or "it has no build"
-    return f"change {state.head.id} has been first in the queue for {duration(seconds)}: {why}"
+    return f"change {state.head.id} has been first in the queue for {_roughly(seconds)}: {why}"
+
+
+def _roughly(seconds: float) -> str:
+    """So that a client that prints each new sentence does not print one every second."""
+    return duration(seconds - seconds % STEP_SECONDS) if seconds >= STEP_SECONDS else "some seconds"
 
 
 def _lost_in_a_row(builds: list[Build]) -> list[Build]:
@@ -85,5 +91,5 @@ def _describe_live(build: Build, now: float) -> str:
     silent = {symptom.shard for symptom in build.symptoms if symptom.test is None} - ended
     shard = min(silent or set(build.shard_numbers) - ended)
     state = "has gone silent" if silent else "has not ended"
-    running = duration(now - build.started_at)
+    running = _roughly(now - build.started_at)
     return f"{name} has run for {running}, and its shard {shard} on {build.seat(shard).machine} {state}"

@@ -17,7 +17,7 @@ from statistics import fmean, median
 THRESHOLD = 12.0
 LEAST_NORMAL_RATE = 0.02
 # Of builds whose changes have not been seen to do well anywhere.
-LEAST_UNTRIED_RATE = 0.25
+LEAST_UNTRIED_RATE = 0.1
 RECENT_BUILDS = 100
 # A sudden rise shows in these before it moves the mean of all the recent ones.
 LATEST_BUILDS = 10
@@ -25,7 +25,7 @@ VISITS_KEPT, VISITS_KEPT_PER_MACHINE, MACHINES_KEPT = 2000, 32, 10_000
 # A build has outlived a failure once it has run this many times as long, and a second more.
 OUTLIVED_FACTOR = 2
 # A build is overdue at this many times the median pass, and some seconds more.
-OVERDUE_FACTOR, OVERDUE_MARGIN_SECONDS = 1.5, 10.0
+OVERDUE_FACTOR, OVERDUE_MARGIN_SECONDS = 1.25, 10.0
 DOUBTFUL_STREAK = 3
 
 
@@ -46,6 +46,8 @@ class Visit:
     failed: bool = False
     named_test: bool = False
     overdue: bool = False
+    # All of several shards were overdue. Shards straggle one by one, so that counts as two builds.
+    all_overdue: bool = False
 
     def end(self, now: float) -> None:
         if self.ended is None:
@@ -77,6 +79,10 @@ def failing_like(first: Visit, now: float) -> Reading:
 
 def being_slow(visit: Visit) -> bool | None:
     return True if visit.overdue else False if visit.passed else None
+
+
+def _weight(visit: Visit, reading: Reading) -> int:
+    return 2 if reading is being_slow and visit.all_overdue else 1
 
 
 class Health:
@@ -133,7 +139,7 @@ class Health:
             visit = waiting.popleft()
             # One straggling shard is common.
             if visit.ended is None and 2 * visit.unfinished >= visit.shards:
-                visit.overdue = True
+                visit.overdue, visit.all_overdue = True, visit.unfinished == visit.shards > 1
                 if count := self._judge(visit.machine, being_slow, limit, now):
                     yield visit.machine, count
 
@@ -145,7 +151,8 @@ class Health:
                 break
             if bad:
                 run.append(visit)
-        if len(run) * -math.log(LEAST_NORMAL_RATE) < THRESHOLD:
+        weight = sum(_weight(visit, reading) for visit in run)
+        if weight * -math.log(LEAST_NORMAL_RATE) < THRESHOLD:
             return 0
         mature = (each for each in reversed(self._visits) if each.passed or now - each.started >= maturity)
         shown = (each for each in mature if each.machine != machine and reading(each) is not None)
@@ -156,21 +163,23 @@ class Health:
             return 0
         bad_ones = [bool(reading(each)) for each in elsewhere]
         rate = max(fmean(bad_ones), fmean(bad_ones[:LATEST_BUILDS]), LEAST_NORMAL_RATE)
-        if len(run) * -math.log(rate) < THRESHOLD:
+        if weight * -math.log(rate) < THRESHOLD:
             return 0
-        return len(run) if self._surprise(run, good[: 3 * LATEST_BUILDS], rate) >= THRESHOLD else 0
+        return len(run) if self._surprise(run, reading, good[: 3 * LATEST_BUILDS], rate) >= THRESHOLD else 0
 
-    def _surprise(self, run: Sequence[Visit], good: Sequence[Visit], rate: float) -> float:
+    def _surprise(self, run: Sequence[Visit], reading: Reading, good: Sequence[Visit], rate: float) -> float:
         sound = [changes for each in good if (changes := self._changes_in(each.build)) is not None]
         cleared, counted, surprise = set[int]().union(*sound), set[int](), 0.0
-        for changes in (self._changes_in(visit.build) for visit in run):
-            if changes is None:
+        # Many changes break a build, and few slow it down.
+        untried_rate = rate if reading is being_slow else max(rate, LEAST_UNTRIED_RATE)
+        for visit in run:
+            if (changes := self._changes_in(visit.build)) is None:
                 continue
             if any(changes <= other for other in sound):
-                surprise -= math.log(rate)
+                surprise -= _weight(visit, reading) * math.log(rate)
             elif counted.isdisjoint(untried := changes - cleared or changes):
                 counted |= untried
-                surprise -= math.log(max(rate, LEAST_UNTRIED_RATE))
+                surprise -= _weight(visit, reading) * math.log(untried_rate)
         return surprise
 
     def forget(self, machine: str) -> None:

@@ -139,6 +139,7 @@ function describeWarnings(status) {
   ];
   return [
     status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", "")), status.paused_by && h("span.dim", {}, ` (by ${status.paused_by})`)),
+    status.stalled && !status.paused && banner("amber", "The queue is stalled:", linked(status.stalled)),
     status.main_health === "red" && banner("red", `${status.branch} itself is failing, so nobody is blamed.`, failure && [linked(failure), ". "], fix),
     status.notices.map((notice) => banner("blue", "Notice:", notice)),
   ];
