@@ -1,5 +1,6 @@
 """An honest gate's record, origin, clients and workers, written out so that tests can doctor them."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -79,6 +80,12 @@ class Story:
         self.root = self.candidates = self.candidates + 1
         method = "squash" if self.squash else "merge"
         self.record("configured", job=job, shards=2, merge_method=method, root=self.root)
+
+    def end_on_origin(self, change: int, state: str) -> None:
+        ending = {"change": {"id": change, "commit": self.commits[change], "state": state}}
+        endings = self.commit({}, message=f"Endings\n\n{json.dumps([ending])}")
+        fence = self.commit({}, endings, message=f"Fence\n\n{json.dumps({'endings': endings})}")
+        self.git.run("update-ref", "refs/tollgate/branches/main/@fence", fence)
 
     def push_outside(self) -> None:
         self.files = self.files | {"outside": "push"}

@@ -450,6 +450,36 @@ def lands_with_too_few_workers_under_format_1(story):
     story.merge(story.approve())
 
 
+@caught_by("acknowledged")
+def drops_an_approval_in_a_restore_with_no_client_to_say_so(story):
+    a = story.approve()
+    story.clients.clear()
+    story.record("restored", next_change=10, next_build=10)
+    story.record("withdrawn", change=a, note="")
+    story.record("caught_up")
+
+
+@caught_by("acknowledged")
+def lacks_a_change_whose_ending_the_origin_has(story):
+    a = story.approve()
+    story.forget("approved")
+    story.approve()
+    story.clients.clear()
+    story.end_on_origin(a, "failed")
+
+
+@caught_by("answers")
+def gives_another_ending_than_the_origin_has(story):
+    story.record("withdrawn", change=(a := story.approve()), note="")
+    story.end_on_origin(a, "failed")
+
+
+@caught_by("record")
+def recovers_an_ending_without_a_restore(story):
+    told = {"id": (a := story.approve()), "commit": story.commits[a], "state": "failed"}
+    story.record("recovered", change=a, ending={"change": told})
+
+
 @pytest.mark.parametrize(("check", "doctor"), DOCTORED, ids=[doctor.__name__ for _, doctor in DOCTORED])
 def test_a_doctored_story_is_caught(tmp_path, check, doctor):
     story = Story(tmp_path)

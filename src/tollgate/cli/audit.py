@@ -22,7 +22,13 @@ MOST_SHOWN = 50
 @click.option(
     "--dir", "folder", type=FOLDER, help="A gate that `up` started. Otherwise TOLLGATE_URL names it."
 )
-@click.option("--repo", help="The origin's URL or path. Needed with TOLLGATE_URL.")
+@click.option("--repo", help="The origin's URL or path. With TOLLGATE_URL, give this or --config.")
+@click.option(
+    "--config",
+    "config_file",
+    type=click.Path(path_type=Path),
+    help="Take the origin from this file, which keeps its password off the command line.",
+)
 @click.option("--branch", help="The gated branch.  [default: main, or the one that --dir has]")
 @click.option("--run", type=FOLDER, help="Audit what `tollgate bench --out` saved. No gate is needed.")
 @click.option(
@@ -35,21 +41,22 @@ MOST_SHOWN = 50
 def audit(
     folder: Path | None,
     repo: str | None,
+    config_file: Path | None,
     branch: str | None,
     run: Path | None,
     worker_logs: tuple[Path, ...],
     as_json: bool,
 ) -> None:
     """Check the five promises from the gate's record and from git itself. Exits 1 on a breach."""
-    if run and (folder or repo):
-        raise TollgateError("--run brings its own record and origin: leave out --dir and --repo")
+    if run and (folder or repo or config_file):
+        raise TollgateError("--run brings its own record and origin: leave out --dir, --repo and --config")
     with tempfile.TemporaryDirectory(prefix="tollgate-audit-") as scratch, progress() as show:
         show("reading the record and the origin")
         if run:
             seen = evidence.load_saved(run, Path(scratch), branch or "main")
         else:
             gate = find_gate(folder)
-            seen = gate.run(_read_live(gate, repo, branch, Path(scratch)))
+            seen = gate.run(_read_live(gate, repo, config_file, branch, Path(scratch)))
         logs = [*worker_logs, *([folder / "nodes"] if folder else [])]
         seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
         show(f"checking {len(seen.events)} records")
@@ -78,16 +85,18 @@ def print_findings(findings: Findings) -> None:
         say(f"and {len(findings.breaches) - MOST_SHOWN} more: --json lists them all")
 
 
-async def _read_live(gate: Gate, repo: str | None, branch: str | None, scratch: Path) -> Evidence:
+async def _read_live(
+    gate: Gate, repo: str | None, config_file: Path | None, branch: str | None, scratch: Path
+) -> Evidence:
     credentials = None
-    if gate.folder:
-        config = load_config(gate.folder / CONFIG_FILE)
+    if config_file := config_file or (gate.folder and gate.folder / CONFIG_FILE):
+        config = load_config(config_file)
         if not repo and (provider := git_credentials(config)):
             credentials = await provider()
         repo, branch = repo or config.repo.url, branch or config.repo.branch
     if not repo:
         raise TollgateError(
-            "which origin? Give --repo, so that the audit need not take the gate's word for it"
+            "which origin? Give --repo or --config, so that the audit need not take the gate's word for it"
         )
     async with gate.client() as client:
         return await evidence.read_live(client, repo, branch or "main", scratch, credentials)
