@@ -125,19 +125,22 @@ class Team(ABC):
     def _prepare(self, tokens: Path) -> tuple[str, str]:
         """Writes the gate's credential. Returns its own keys under [repo] and under the forge's table."""
 
-    def configure(
-        self, method: str = "merge", sync_seconds: float = 0.5, job: str = "", settings: str = ""
-    ) -> Path:
-        (tokens := self.gate.folder / "tokens").mkdir(parents=True, exist_ok=True)
-        repo, forge = self._prepare(tokens)
-        (path := self.gate.folder / "tollgate.toml").write_text(
-            f'[repo]\nmerge_method = "{method}"\ncommitter_email = "gate@example.com"\n{repo}\n'
+    def start(
+        self,
+        *options: object,
+        method: str = "merge",
+        sync_seconds: float = 0.5,
+        job: str = "",
+        repo: str = "",
+        settings: str = "",
+    ) -> None:
+        """`job`, `repo` and `settings` are more keys for the job, for [repo] and for the forge's table."""
+        (tokens := self.gate.folder / "tokens").mkdir(parents=True)
+        own_repo, forge = self._prepare(tokens)
+        (self.gate.folder / "tollgate.toml").write_text(
+            f'[repo]\nmerge_method = "{method}"\ncommitter_email = "gate@example.com"\n{own_repo}\n{repo}\n'
             f"[{self.forge}]\nsync_seconds = {sync_seconds}\n{forge}\n{settings}\n[[jobs]]\n{job}\n"
         )
-        return path
-
-    def start(self, *options: object, **settings: Any) -> None:
-        self.configure(**settings)
         self.gate.cli("up", "--job", self.gate.job, *options)
 
     def connect(self, *options: object, status: int = 0) -> str:

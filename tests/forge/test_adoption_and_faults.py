@@ -124,3 +124,18 @@ def test_a_push_that_is_seen_too_late_does_not_land_or_pass_for_merged(new_team)
     pull.is_told("has **not** landed")
     assert pull.state() == "open"
     assert team.main().keys() == {"README", "late"}
+
+
+def test_a_dry_run_writes_nothing_on_a_pull_request(new_team):
+    team = new_team
+    team.start(repo="dry_run = true")
+    team.connect()
+    pull = team.open("tried")
+    pull.say("/merge")
+    change = pull.queued()
+    until(lambda: team.api.change(change["id"])["phase"] == "passed")
+    pull.say("/cancel")
+    assert team.api.verdict(change["id"])["state"] == "withdrawn"
+    pull.say("/merge")
+    pull.queued()
+    assert (pull.status()["description"], pull.comments()) == ("", [])

@@ -249,3 +249,16 @@ def test_gates_for_two_branches_keep_their_own_webhooks(gitea_team):
         tollgate("gitea", "connect", "--config", config)
     urls = sorted(hook["config"]["url"] for hook in team.call(team.owner, "GET", "/hooks"))
     assert [url.partition("?")[2] for url in urls] == ["branch=main", "branch=release"]
+
+
+def test_the_webhook_that_the_first_release_made_still_counts(gitea_team):
+    team = gitea_team
+    team.start()
+    target = {"url": f"{team.api.urls[0]}/v1/webhooks/gitea", "content_type": "json"}
+    team.call(team.owner, "PATCH", "", {"has_pull_requests": True, "allow_manual_merge": True})
+    team.call(team.owner, "POST", "/hooks", {"type": "gitea", "active": True, "config": target})
+    pull = team.open("upgraded")
+    pull.review()
+    pull.merged()
+    team.connect()
+    assert len(team.call(team.owner, "GET", "/hooks")) == 1

@@ -237,8 +237,13 @@ def test_a_suspect_is_warned_before_its_verdict(new_team):
     assert broken.shows("Likely to fail: position 2")["status"] == "pending"
     assert team.forge != "gitea" or "Not all required status checks" in broken.press_merge()
     broken.is_told("```text")
+    behind = team.open("behind")
+    behind.review()
+    behind.shows("position 3")
     team.gate.release()
     assert "The failing test:\n\n```text\ntest_tolls\n```" in broken.is_told("**Failed.**")
     broken.shows("Failed: test_tolls")
     slow.merged()
+    behind.merged()
+    assert not any("fail" in text.lower() for text in behind.texts())
     assert len(broken.comments()) == (2 if team.forge == "gitea" else 1)

@@ -1,6 +1,7 @@
 """`tollgate gitea` and `tollgate github`: tie a gate to its repository on a forge."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import click
@@ -9,7 +10,7 @@ from tollgate.cli.options import config_option
 from tollgate.cli.output import say
 from tollgate.config import load_config
 from tollgate.errors import TollgateError
-from tollgate.forge.interface import Standing
+from tollgate.forge.interface import ForgeError, Standing
 from tollgate.forge.registry import open_forge
 from tollgate.forge.webhooks import secret_file
 from tollgate.net import client_session
@@ -37,6 +38,10 @@ def connect(context: click.Context, config_file: Path, gate_url: str | None) -> 
         async with client_session() as session:
             forge = open_forge(config, tokens, session)
             await forge.require_access()
+            if config.repo.dry_run:
+                # The webhook may be a live gate's. A dry run does without, by asking every few seconds.
+                with contextlib.suppress(ForgeError):
+                    return await forge.check()
             if not tokens.lines(secret_file(name)):
                 write_token(path := Path(config.security.tokens_dir, secret_file(name)))
                 say(f"Wrote {path}. Every coordinator needs a copy.")

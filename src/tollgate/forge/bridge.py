@@ -46,7 +46,9 @@ class Bridge:
         self._desk, self._sync_seconds = desk, settings.sync_seconds
         desk.vet = self._vet
         messages = Messages(config.dashboard_url, settings)
-        reporter = Reporter(self._forge, desk, messages)
+        # A dry run would write over what the live gate shows.
+        self._silent = config.repo.dry_run
+        reporter = Reporter(self._forge, desk, messages, silent=self._silent)
         self._reconciler = Reconciler(self._forge, desk, reporter, settings, config.repo.branch)
         self._ticker = Ticker(self._forge, desk, messages, self._reconciler)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
@@ -137,7 +139,8 @@ class Bridge:
     async def _tick(self) -> float:
         queue = await self._ticker.read_queue()
         self._add(self._news, (each for each in self._ticker.news(queue) if each not in self._failed))
-        await self._ticker.show(queue)
+        if not self._silent:
+            await self._ticker.show(queue)
         return TICK_SECONDS + TICK_SECONDS_PER_CHANGE * len(queue)
 
     async def _serve(self) -> None:

@@ -32,13 +32,13 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
 
 class Reporter:
-    def __init__(self, forge: Forge, desk: Desk, messages: Messages) -> None:
-        self._forge, self._desk, self._messages = forge, desk, messages
+    def __init__(self, forge: Forge, desk: Desk, messages: Messages, *, silent: bool) -> None:
+        self._forge, self._desk, self._messages, self._silent = forge, desk, messages, silent
 
     async def report(self, outcome: Outcome) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""
         # A pull request that was deleted has no head, and takes no comments.
-        if not outcome.pull.head:
+        if self._silent or not outcome.pull.head:
             return True
         done = [await _unless_deferred(self._tell(outcome, change)) for change in outcome.changes]
         done += [await _unless_deferred(self._answer(outcome, signal)) for signal in outcome.signals]

@@ -109,13 +109,13 @@ def test_a_required_check_counts_only_from_its_app_and_in_its_latest_run(team):
 
     for number in range(7):
         run(f"other-{number}", "failure")
-    run("unit", "failure")
     run("unit", "success", app=16)
     team.report(pull.commit, "unit", "success")
     pull.review()
     pull.shows("the required check lint has not passed")
     run("lint", "skipped")
     pull.shows("the required check unit has not passed")
+    run("unit", "failure")
     run("unit", "success")
     pull.queued()
     run("unit", None)
