@@ -101,4 +101,6 @@ install_test_tools() {
     unpack_github_schemas || missing npm "the GitHub tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
     have promtool || unpack_from_debian promtool prometheus || missing promtool "the test of the alerts is skipped"
+    have git-lfs || unpack_from_debian git-lfs git-lfs || from_conda_forge git-lfs git-lfs ||
+        missing git-lfs "the test of a job's own git-lfs is skipped"
 }

@@ -13,10 +13,12 @@ import pytest
 from tests.git.rig import full_disk
 from tests.worker.machine import Machine, next_second
 from tollgate.packs.ticket import FetchFailed
-from tollgate.worker import checkout
+from tollgate.worker import checkout, worktree
 
 
-async def test_the_next_checkout_rewrites_only_what_differs(machine):
+@pytest.mark.parametrize("large_index_bytes", [0, worktree.LARGE_INDEX_BYTES])
+async def test_the_next_checkout_rewrites_only_what_differs(machine, monkeypatch, large_index_bytes):
+    monkeypatch.setattr(worktree, "LARGE_INDEX_BYTES", large_index_bytes)
     machine.require_exactly(await machine.build(machine.host.change("a")))
     with (machine.workdir / "README").open() as kept:
         machine.require_exactly(await machine.build(machine.host.change("b")))

@@ -1,8 +1,10 @@
 """LFS content and submodules."""
 
+import asyncio
 import hashlib
 import os
 import shutil
+import socket
 from types import SimpleNamespace
 
 import pytest
@@ -165,6 +167,25 @@ async def test_a_server_that_is_gone_or_sends_other_content_is_nobodys_fault(mac
         with_lfs(machine.host, {"a.bin": pointer(MODEL)}),
     ):
         with pytest.raises(FetchFailed):
+            await machine.build(commit)
+
+
+@pytest.mark.parametrize(
+    ("answer", "verdict"), [(socket.EAI_NONAME, Unbuildable), (socket.EAI_AGAIN, FetchFailed)]
+)
+async def test_a_host_that_does_not_exist_is_the_trees_fault(machine, tmp_path, monkeypatch, answer, verdict):
+    async def look_up(*_):
+        raise socket.gaierror(answer, "the name server's answer")
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", look_up)
+    monkeypatch.setattr("urllib.request.getproxies", dict)
+    with content_server(tmp_path) as gone:
+        pass
+    for commit in (
+        with_submodule(machine.host, f"{gone.url}/lib.git", "1" * 40),
+        with_lfs(machine.host, {"a.bin": pointer(MODEL), ".lfsconfig": f"[lfs]\nurl = {gone.url}\n"}),
+    ):
+        with pytest.raises(verdict):
             await machine.build(commit)
 
 

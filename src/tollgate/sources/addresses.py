@@ -4,14 +4,19 @@ Any author can write `.gitmodules` and `.lfsconfig`. So only the origin's host a
 lists are *trusted*: no other is shown a password, an SSH key, or the account's git configuration.
 """
 
+import asyncio
+import contextlib
 import os
 import re
-from collections.abc import Sequence
+import socket
+import urllib.request
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 from msgspec import Struct
 from yarl import URL
 
+from tollgate.errors import Unavailable
 from tollgate.git.command import environment, redact
 from tollgate.packs.ticket import Unbuildable
 from tollgate.private import private_paths
@@ -49,6 +54,21 @@ class Address(Struct, frozen=True):
             return env
         anonymous = {"HOME": os.devnull, "GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1"}
         return {name: value for name, value in env.items() if name not in _IDENTITY} | anonymous
+
+    @contextlib.asynccontextmanager
+    async def blaming_unknown_host(self) -> AsyncIterator[None]:
+        """A misspelt host is not a server that is down: waiting for it would hold the queue for good."""
+        try:
+            yield
+        except Unavailable:
+            # Behind a proxy, this machine may know no outside name.
+            if self.url and not self.trusted and not urllib.request.getproxies().keys() - {"no"}:
+                try:
+                    await asyncio.get_running_loop().getaddrinfo(self.url.raw_host, None)
+                except socket.gaierror as error:
+                    if error.errno == socket.EAI_NONAME:
+                        raise Unbuildable(f"there is no host named {self.url.host}") from None
+            raise
 
 
 class Addresses:

@@ -51,7 +51,7 @@ class Clone:
 
     async def require(self, address: Address, commit: str) -> None:
         """Raises Unbuildable if the server says that it lacks the commit, and Unavailable if it is down."""
-        async with self._turn:
+        async with self._turn, address.blaming_unknown_host():
             init_bare(self._git_dir, self._borrow_from)
             os.utime(self._git_dir)
             # Like `git submodule update`, it asks for the commit itself only if no branch has it.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import os
 import secrets
@@ -61,6 +62,9 @@ class LfsStore:
         """Raises Damaged, unless `chunks` are what the pointer names."""
         path, found = self.path(pointer), hashlib.sha256()
         path.parent.mkdir(parents=True, exist_ok=True)
+        # It is copied once more, to be sent or checked out. A pointer may claim any size.
+        if shutil.disk_usage(path.parent).free < 2 * pointer.size:
+            raise OSError(errno.ENOSPC, f"no room for an LFS object of {pointer.size} bytes")
         scratch = path.with_name(f"incoming-{secrets.token_hex(8)}")
         try:
             with scratch.open("wb") as file:

@@ -110,7 +110,7 @@ class Supplier:
         address = addresses.at(url) if url else addresses.repository(question.via)
         git_dir = folder_for(self._folder, str(address), bool(url), "lfs")
         store = LfsStore(git_dir)
-        async with self._turns[git_dir]:
+        async with self._turns[git_dir], address.blaming_unknown_host():
             store.folder.mkdir(parents=True, exist_ok=True)
             git_dir.touch()
             if missing := [pointer for pointer in question.pointers if fresh or not store.has(pointer)]:

@@ -107,7 +107,9 @@ async def _try(cache: ObjectCache, places: Places, supply: Supply, *, last: bool
         # Sound packs are doubted only if nothing that a job left can explain it.
         wrong_content = isinstance(error, WrongContent) and not reused and not last
         damaged = any([await loan.heal(wrong_content=wrong_content) for loan in contents.loans[-1:]])
-        at_fault = not damaged and _blames_tree(error, reused)
+        # By the last try, the leader has checked the packs too.
+        never_right = isinstance(error, WrongContent) and not reused and last
+        at_fault = not damaged and (never_right or _blames_tree(error, reused))
         if not (at_fault and reused):
             # Half a checkout is of no use, and the disk may be full.
             await to_the_end(partial(_erase, cache.git_dir, workdir))

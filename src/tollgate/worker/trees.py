@@ -2,9 +2,9 @@
 
 import functools
 import hashlib
-import os
 import re
 import stat
+import sys
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ import pygit2
 from tollgate.git.command import GitFailed
 
 _ENTRY = re.compile(rb"([0-7]+) ([^\0]+)\0(.{20})", re.DOTALL)
+_ENCODING = sys.getfilesystemencoding()
 KEPT_TREES = 8192
 SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
@@ -74,7 +75,9 @@ class Trees:
             if len(self._recent) > KEPT_TREES:
                 self._recent = {None: {}}
             found = _ENTRY.findall(self.read(b"tree", tree))
-            self._recent[tree] = {os.fsdecode(name): Entry(_kind(mode), id) for mode, name, id in found}
+            self._recent[tree] = {
+                name.decode(_ENCODING, "surrogateescape"): Entry(_kind(mode), id) for mode, name, id in found
+            }
         return self._recent[tree]
 
 

@@ -20,6 +20,8 @@ from tollgate.worker.threads import to_the_end
 from tollgate.worker.trees import Trees
 from tollgate.worker.verify import Verification, opened
 
+# About 10,000 files.
+LARGE_INDEX_BYTES = 2**20
 _SETTINGS = {
     "core.fsync": "none",
     "checkout.workers": "4",
@@ -72,7 +74,7 @@ class WorkTree:
         # The clock may have been set back.
         since_ns = min(self.memory.handed_over_ns, self._disk_time())
         folder, removed_any = await to_the_end(partial(self._sweep, trees, tree))
-        if removed_any and self.memory.tree:
+        if removed_any and self.memory.tree and self._index.stat().st_size > LARGE_INDEX_BYTES:
             await self._forget_deleted(self.memory.tree, tree)
         # Unlike `read-tree`, this looks at the files in parallel.
         await self.git("checkout", "--force", "--quiet")
