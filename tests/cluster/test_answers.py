@@ -1,7 +1,9 @@
 """What authors and operators can find out, and do about it, from the command line."""
 
+import re
 import shlex
 import subprocess
+import time
 
 from tests.cluster.harness import ENVIRONMENT, TOLLGATE, tollgate, until
 
@@ -158,6 +160,19 @@ def test_the_record_names_who_asked_and_a_waiting_author_hears_of_the_pause(gate
         ("paused", "bo"), ("approved", "Ann Lee"), ("approved", "the admin token"),
         ("promoted", "bo"), ("withdrawn", "Ann Lee"), ("resumed", "bo"),
     ]  # fmt: skip
+
+
+def test_the_expected_time_is_a_range_that_stays_ahead_of_an_overdue_build(gate):
+    api = gate.up("--workers", 2)
+    api.verdict(api.approve(gate.project.branch("quick")))
+    gate.hold()
+    late = api.approve(gate.project.branch("late"))
+    until(lambda: api.change(late)["overdue"])
+    asked_at, change = time.time(), api.change(late)
+    assert asked_at < change["expected_from"] <= change["expected_at"] < change["expected_by"]
+    assert re.search(r"expected +in .*s \(its build is overdue\)", gate.cli("show", late).stdout)
+    gate.cli("pause")
+    assert re.search("expected +after the pause", gate.cli("show", late).stdout)
 
 
 def test_a_red_main_names_its_build_job_and_test_and_nobody_is_shown_as_failing(gate):

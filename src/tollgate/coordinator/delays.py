@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from tollgate.coordinator.describe import current_build
+from tollgate.coordinator.standing import current_build
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 from tollgate.core.trend import has_hung

@@ -2,17 +2,19 @@
 
 from tollgate.config import Config
 from tollgate.coordinator.archive import BuildRow
+from tollgate.coordinator.forecast import Forecast
+from tollgate.coordinator.standing import current_build, standing
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
 from tollgate.reasons import failure_cause
-from tollgate.views import BuildView, ChangeView, MainFailure, Phase, ShardView
+from tollgate.views import BuildView, ChangeView, MainFailure, ShardView
 
 # A build is overdue once it has run this many times as long as recent passes.
 OVERDUE = 1.25
 
 
-def describe_change(config: Config, gate: Gate, change: Change, now: float) -> ChangeView:
+def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Change, now: float) -> ChangeView:
     view = ChangeView(
         id=change.id,
         seq=change.id,
@@ -48,11 +50,12 @@ def describe_change(config: Config, gate: Gate, change: Change, now: float) -> C
     view.suspect = bool(view.evidence)
     if not (change.urgent and gate.brakes.may_decide(urgent=True)):
         view.paused = pause_reason(config, gate)
-    view.phase, view.waiting_for = _standing(gate, view, change, build)
+    view.phase, view.waiting_for = standing(gate, view, change, build)
     if build and build.live and build.started_at is not None:
         view.building_since = build.started_at
         view.overdue = run is not None and now - build.started_at > OVERDUE * run
-    view.expected_at = _expected_at(gate, build, ahead, now)
+    if expected := forecast.expect(ahead, build, now):
+        view.expected_from, view.expected_at, view.expected_by = expected
     return view
 
 
@@ -93,83 +96,6 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
             summary = f"Build {build.id} of main alone could not be run: {build.note}"
             return MainFailure(build=build.id, job="", shard=0, test=None, summary=summary)
     return None
-
-
-def current_build(gate: Gate, change: Change, ahead: int) -> Build | None:
-    return _own_build(gate, change) or _carrier(gate, change, ahead)
-
-
-def _own_build(gate: Gate, change: Change) -> Build | None:
-    state = gate.state
-    counting = [
-        build
-        for build in state.builds_of(change)
-        if build.kind == "chain" and build.state not in ("cancelled", "lost")
-        if not state.candidates[build.candidate].void
-    ]
-    # A build that is under way or has passed outranks a failure on the same prefix.
-    return max(counting, key=lambda build: (build.candidate, build.state != "failed", build.id), default=None)
-
-
-def _carrier(gate: Gate, change: Change, ahead: int) -> Build | None:
-    """In a short pool most changes get no build of their own, and land on the pass of one just behind."""
-    state, reach = gate.state, gate.planner.max_carry
-    for id in state.queue[ahead + 1 : ahead + reach]:
-        behind = state.changes[id]
-        if behind.builds and (build := _own_build(gate, behind)) and build.state != "failed":
-            top = state.candidates[build.candidate]
-            held = state.lineage(top, max(state.root.depth, top.depth - reach))
-            if any(each.change == change.id for each in held):
-                return build
-    return None
-
-
-def _standing(gate: Gate, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
-    state, paused, ahead = gate.state, view.paused, (view.position or 1) - 1
-    if state.landing and any(change.id in step.changes for step in state.landing.steps):
-        return "landing", "the push to main"
-    if build and build.live:
-        lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]
-        again = f" (build {lost[-1].id} was lost: {lost[-1].note})" if lost else ""
-        other = f"build {build.id} of change {build.change}, which tests it too"
-        name = f"its build {build.id}" if build.change == change.id else other
-        return "building", f"{'' if build.state == 'running' else 'workers for '}{name}{again}"
-    turn = f"the {ahead} changes ahead to end" if ahead > 1 else "the change ahead to end"
-    if not ahead:
-        turn = f"the pause to end: {paused}" if paused else ""
-    if build and build.state == "passed":
-        return "passed", turn or "the push to main"
-    if build and view.suspect:
-        return "failing", turn or f"a passing build to show that main is not why build {build.id} failed"
-    if build and state.health == "red":
-        return (
-            "waiting",
-            f"main to be repaired. Build {build.id} failed, but so does main without this change",
-        )
-    if build:
-        return (
-            "waiting",
-            f"more results. Build {build.id} failed, but a flaky test or another change may be the cause",
-        )
-    if scouts := [each.id for each in state.builds_of(change) if each.live]:
-        return "scouting", f"the early test in scout {scouts[-1]}, and for the first results of those ahead"
-    if paused and (not gate.brakes.may_build or state.health == "red"):
-        return "waiting", f"the pause to end: {paused}"
-    if ahead >= gate.policy.window:
-        return "waiting", f"its turn: only the first {gate.policy.window} changes are built at once"
-    if not ahead:
-        return "waiting", "its build to be planned"
-    return "waiting", "free workers" if gate.planner.room <= 0 else "the first results of the changes ahead"
-
-
-def _expected_at(gate: Gate, build: Build | None, ahead: int, now: float) -> float | None:
-    """If nothing ahead fails. It is a guess, and none is made during a pause."""
-    run = gate.state.trend.run_seconds
-    if run is None or gate.brakes.reason:
-        return None
-    if build and build.started_at is not None:
-        return max(now, build.started_at + run)
-    return now + run * (1 + ahead // max(1, min(gate.policy.window, gate.planner.capacity)))
 
 
 def _job_names(config: Config, build: Build) -> list[str]:

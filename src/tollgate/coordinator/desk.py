@@ -11,6 +11,7 @@ from tollgate.coordinator.archive import Archive, BuildRow
 from tollgate.coordinator.delays import slow_now
 from tollgate.coordinator.describe import describe_build, describe_change, main_failure, pause_reason
 from tollgate.coordinator.engine import Engine
+from tollgate.coordinator.forecast import Forecast
 from tollgate.coordinator.history.search import Search
 from tollgate.coordinator.history.service import History
 from tollgate.coordinator.lander import Lander
@@ -79,6 +80,7 @@ class Desk:
         self._engine, self._gate, self._state = engine, engine.gate, engine.state
         self._takeover, self._lander, self._pins, self._notices = takeover, lander, pins, notices
         self._stall = stall
+        self.forecast = Forecast(engine.gate)
         self._may_answer, self._outcome_known = takeover.may_answer, lander.outcome_known
         # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
         self.vet: Callable[[ApprovalRequest], Awaitable[int]] | None = None
@@ -135,7 +137,7 @@ class Desk:
         raise NotFound(f"there is no build {id}, or it decided nothing and is no longer kept")
 
     def _view(self, change: Change) -> ChangeView:
-        view = describe_change(self._config, self._gate, change, self._engine.now())
+        view = describe_change(self._config, self._gate, self.forecast, change, self._engine.now())
         view.stalled = self._stall() if change.state == "queued" else None
         return view
 

@@ -1,0 +1,108 @@
+"""How often a simulated verdict falls within the range that the gate gave for it, and how wide that is.
+
+    python benchmarks/forecast.py                       # field, seeds 201-206
+    python benchmarks/forecast.py peak quiet --policy classic --seeds 2
+
+"On approval" is the first range that a change gets. "While waiting" is every queued change's, once a minute.
+"""
+
+import statistics
+from concurrent.futures import ProcessPoolExecutor
+from typing import NamedTuple
+
+import click
+
+from tollgate.config import Queue
+from tollgate.coordinator.forecast import Forecast, Range
+from tollgate.coordinator.standing import current_build
+from tollgate.core.model import Change
+from tollgate.core.records import Approved, Record
+from tollgate.lab.sim import Simulation, sim_config
+from tollgate.lab.workload import load_workload
+
+POLL_SECONDS = 60
+FIRST_SEED = 201
+
+
+class Quote(NamedTuple):
+    change: int
+    at: float
+    range: Range | None
+
+
+class Score(NamedTuple):
+    # Of the changes that got a verdict, the share that had a range.
+    given: float
+    early: float
+    late: float
+    width_minutes: float
+    left_minutes: float
+
+    def __str__(self) -> str:
+        within = f"{1 - self.early - self.late:.1%} ({self.early:.1%}, {self.late:.1%})"
+        return f"{self.given:.0%} | {within} | {self.width_minutes:.0f} | {self.left_minutes:.0f}"
+
+
+def score(sim: Simulation, quotes: list[Quote]) -> Score:
+    decided = [each for each in quotes if sim.world.change(each.change).state in ("merged", "failed")]
+    given = [
+        (sim.world.change(each.change).ended_at or 0, each.at, each.range) for each in decided if each.range
+    ]
+    return Score(
+        len(given) / len(decided),
+        statistics.mean(ended < range.early for ended, _, range in given),
+        statistics.mean(ended > range.late for ended, _, range in given),
+        statistics.median(range.late - range.early for _, _, range in given) / 60,
+        statistics.median(ended - at for ended, at, _ in given) / 60,
+    )
+
+
+def play(name: str, policy: str, seed: int) -> tuple[Score, Score]:
+    workload = load_workload(name, seed)
+    sim = Simulation(workload, sim_config(workload, Queue(policy=policy)))
+    gate, forecast = sim.gate, Forecast(sim.gate)
+    on_approval, while_waiting, polled_at = [], [], 0.0
+
+    def quote(change: Change) -> Quote:
+        ahead = gate.state.position(change)
+        return Quote(change.id, sim.now, forecast.expect(ahead, current_build(gate, change, ahead), sim.now))
+
+    def note(record: Record) -> None:
+        nonlocal gate, forecast, polled_at
+        if sim.gate is not gate:
+            gate, forecast = sim.gate, Forecast(sim.gate)
+        forecast.observe(sim.now)
+        if isinstance(record, Approved) and (new := gate.state.changes[record.approval.id]).state == "queued":
+            on_approval.append(quote(new))
+        if sim.now - polled_at >= POLL_SECONDS:
+            polled_at = sim.now
+            while_waiting.extend(quote(gate.state.changes[id]) for id in gate.state.queue)
+
+    sim.on_record = note
+    sim.run()
+    return score(sim, on_approval), score(sim, while_waiting)
+
+
+@click.command(help=__doc__)
+@click.argument("workloads", nargs=-1)
+@click.option("--policy", default=Queue().policy)
+@click.option("--seeds", default=6)
+@click.option("--processes", default=3)
+def main(workloads: tuple[str, ...], policy: str, seeds: int, processes: int) -> None:
+    columns = "had a range | within (early, late) | median width, min | median time left, min"
+    print(f"| | on approval: {columns} | while waiting: {columns} |\n{'| --- ' * 9}|")
+    with ProcessPoolExecutor(processes) as pool:
+        for name in workloads or ["field"]:
+            numbers = range(FIRST_SEED, FIRST_SEED + seeds)
+            runs = list(pool.map(play, [name] * seeds, [policy] * seeds, numbers))
+            means = [
+                Score(*map(statistics.mean, zip(*scores, strict=True))) for scores in zip(*runs, strict=True)
+            ]
+            for label, (first, later) in zip(
+                [*(f"seed {n}" for n in numbers), "mean"], [*runs, means], strict=True
+            ):
+                print(f"| {name}, {label} | {first} | {later} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
