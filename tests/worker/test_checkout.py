@@ -12,7 +12,7 @@ import pytest
 
 from tests.git.rig import full_disk
 from tests.worker.machine import Machine, next_second
-from tollgate.packs.ticket import FetchFailed
+from tollgate.packs.ticket import FetchFailed, Unbuildable
 from tollgate.worker import checkout, worktree
 
 
@@ -109,7 +109,7 @@ def replace_git_checkout(folder, monkeypatch, script):
 
 async def test_a_git_that_succeeds_without_the_tree_gives_no_checkout(machine, tmp_path, monkeypatch):
     replace_git_checkout(tmp_path, monkeypatch, "true")
-    with pytest.raises(FetchFailed, match="is missing"):
+    with pytest.raises(Unbuildable, match="is missing"):
         await machine.build(machine.host.change("a"))
 
 
