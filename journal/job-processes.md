@@ -24,6 +24,16 @@ If the keeper itself is killed, the worker finds the job's processes by a variab
 are killed, that search happens before the worker's next checkout, and the job runs on until then. A process that
 also clears its environment escapes it.
 
+The keeper is now called the reaper. An [isolated](isolation.md) job also has a PID namespace, which closes that last gap. The
+reaper stays, since a namespace does nothing for a frozen worker, and isolation can be turned off.
+
+## Finishing a shard on SIGTERM
+
+An autoscaler sends SIGTERM, which lost the running build. Finishing the shard is the default and not an option, because every
+supervisor already has a grace period that bounds it. A second SIGTERM does not force a stop: a signal to the process group
+reaches each node twice, once directly and once through the supervisor. SIGINT does. A draining node never reports itself free,
+so the leader needs no new state.
+
 ## One keeper for many jobs
 
 A storm of 1,184 real jobs missed its 5 s. Git was the suspect, but about half of a shard's CPU time went to starting and ending the

@@ -77,7 +77,7 @@ async def test_the_configuration_beside_the_tokens_says_what_else_to_hide(tmp_pa
 async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
     write(tmp_path / "worker/cache/object", "cached\n")
     command = """set -e; mkdir ~/.tool; echo kept > ~/.tool/cache; ln ~/.tool/cache ../../linked
-        echo made > file; cat ../cache/object; ! touch ../cache/object 2>&-; id -u"""
+        echo made > file; cat ../cache/object; touch ../cache/object 2>&- || id -u"""
     assert await output_of(tmp_path, command) == f"cached\n{os.getuid()}\n"
     assert (tmp_path / "linked").read_text() == (home / ".tool/cache").read_text() == "kept\n"
     assert (tmp_path / "worker/checkout/file").read_text() == "made\n"
@@ -85,6 +85,12 @@ async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
 
 async def test_the_gates_own_code_is_read_only(tmp_path):
     await output_of(tmp_path, f"test -r {tollgate.__file__} && ! test -w {tollgate.__file__}")
+
+
+async def test_a_job_can_neither_unmount_what_hides_a_secret_nor_change_control_groups(tmp_path):
+    secret = write(tmp_path / "tokens/worker")
+    assert SECRET not in await output_of(tmp_path, f"umount -l {secret.parent}; cat {secret}; true")
+    await output_of(tmp_path, "findmnt -no VFS-OPTIONS /sys/fs/cgroup | tail -1 | grep ^ro")
 
 
 async def test_a_job_sees_only_its_own_processes_and_survives_killing_its_parent(tmp_path):

@@ -56,7 +56,7 @@ class Sandbox:
     def __init__(self, isolation: Isolation, dir: Path, tokens_dir: Path) -> None:
         self.user = isolation.user
         self._isolation = isolation
-        self._dir = dir = dir.resolve()
+        dir = dir.resolve()
         self._hidden = {dir, tokens_dir, tokens_dir.parent / CONFIG_FILE, *isolation.hide}
         self._secrets = set(_tokens_in(tokens_dir))
         # Both `up` and `init` keep the configuration beside the tokens, and the nodes' folders together.

@@ -1,0 +1,53 @@
+# Isolating a job while leaving the machine as it is
+
+## The problem
+
+Under `up`, a job could read the admin token and the origin's password, write the store and the cache, and push to the origin.
+With `--job-user` it could still write a neighbour's checkout. Yet jobs keep caches and tools all over the machine, so the
+sandbox has to take a few things away from everything, and can't start from nothing.
+
+## The tool
+
+| option | outcome |
+| --- | --- |
+| Landlock | Not built. It only grants. Hiding one folder means granting each sibling of each of its parents, and then no file can be made in `$HOME` or `/tmp`. |
+| An account for each worker | Not built. It needs root. |
+| bubblewrap | Chosen. It binds the whole machine, and then covers single paths. |
+
+A job starts in 13 to 17 ms, against 2 to 3 ms without it (`benchmarks/job_start.py`, busy host). Building the mounts in Python takes 1 ms of that.
+With the paths of other running gates to hide as well, one run took 20 ms. How starts contend in the kernel when hundreds happen at once
+was not measured.
+
+## What a first list of paths misses
+
+| hole | what closes it |
+| --- | --- |
+| A job renames a parent of the origin. The next job's mount then covers nothing. | Each parent is made a mount point, which can't be renamed. They are mounted deepest first, so that the top one covers the rest and hard links between them still work. |
+| When the machine replaces a file, the kernel drops the mount on it in every namespace. Git's `store` helper does that at each fetch. | That file's folder is rebuilt from its other entries. Everything else is hidden by its folder where it has one. |
+| A job creates `~/.gitconfig` with a `core.sshCommand`, and the coordinator runs it a second later. | The worker creates the empty file first, and hides it. |
+| `cluster.json` of another gate on the same repository | Each role lists its paths in a locked file, which every worker of the account reads. Unlocked lists are dropped: kept for good, they would add a mount for every gate that ever ran. |
+| Writing `cgroup.kill` or `cgroup.freeze` | Found by accident, when runc in a root job made control groups on the host. They are now read-only. |
+| bubblewrap fails with status 1, like a failed test | The job's shell first writes a byte to the reaper. Without that byte the build is lost, and nobody is blamed. |
+
+The second row bit the worker itself first. Each worker replaced one shared file of git settings at its start, and a neighbour that was
+mounting it refused to start. The folder is mounted now.
+
+Showing a read-only `~/.gitconfig` would break the common `git config --global user.email`. So git's variables point at a copy and
+at a private file. The price is that a test which sets its own `HOME` to get its own git settings must also unset `GIT_CONFIG_GLOBAL`.
+
+## The bundled git server
+
+It has no accounts, and a job shares the network. A password would change the address that people and scripts already push to, and
+would end up in a clone's `.git/config`, where a job reads it. A network namespace would cut jobs off from the machine's services.
+So the server looks up the process at the other end of a push, and accepts it only in its own PID namespace. That takes 11 ms with
+600 processes on the host. A client that has already closed its end is refused, since nothing can be shown about it.
+
+## Containers
+
+| tried inside a job | result |
+| --- | --- |
+| Rootless Podman 4.3 | Fails to set up its user namespace. Under `unshare -Urm` it imports an image, and then fails on control groups, or with crun on this host's hybrid ones. |
+| runc with a rootless bundle | Works as an ordinary user. Fails as root. |
+| A nested bubblewrap on an unpacked image | Works as both. This is the first recipe. |
+| A Podman service outside, with a plain `run --rm` | The container still ran 8 s after its build was cancelled. |
+| The same, with a watcher on standard input | Gone after 0.1 s. This is the second recipe. No Docker engine was at hand. |
