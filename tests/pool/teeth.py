@@ -246,11 +246,12 @@ LISTED = {
     ),
     "packs/cache.py": (
         "tests/packs",
-        ("a ticket needs its root", "return ticket.root in self.roots and ", "return "),
+        ("a ticket needs its root", "return ticket.root in holdings.roots and holdings", "return holdings"),
+        ("a ticket needs its parcels", " and has_parcels", ""),
         (
             "a ticket needs its length",
-            "self.streams.get(ticket.stream, 0) >= ticket.length",
-            "ticket.stream in self.streams",
+            "holdings.streams.get(ticket.stream, 0) >= ticket.length",
+            "ticket.stream in holdings.streams",
         ),
         (
             "damage empties the cache once",

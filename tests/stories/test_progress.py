@@ -47,6 +47,17 @@ def test_machines_that_abort_every_tree_fail_no_change(begin, policy):
     gate.expect(merged="A")
 
 
+def test_aborts_on_one_machine_do_not_fail_a_build_while_there_are_others(gate):
+    gate.approve("A")
+    core, state = gate.world.gate, gate.world.state
+    for _ in range(4):
+        core.build_aborted(gate.world.now, gate.run("A").build, "its disk is full", "m0")
+        gate.wait(30)
+        gate.wait(30)
+    assert {build.state for build in state.builds.values() if build.aborted_on} == {"lost"}
+    gate.passes("A")
+
+
 def test_an_outage_that_ends_just_before_main_is_tried_fails_no_change(gate):
     gate.approve("A")
     for _ in range(3):

@@ -3,6 +3,7 @@
 import functools
 import heapq
 from collections.abc import Callable
+from itertools import takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
 from tollgate.core import losses
@@ -83,7 +84,8 @@ class Ledger:
 
     def _is_stranded(self, build: Build) -> bool:
         lineage = self.state.lineage(self.state.candidates[build.candidate], build.base_depth)
-        return not build.attempt and any(candidate.broken for candidate in lineage)
+        # A merged candidate has no broken one ahead of it.
+        return any(candidate.broken for candidate in takewhile(lambda each: each.tree is None, lineage))
 
     def dispatch(self, build: Build) -> None:
         earlier = self.state.builds_of(self.state.candidates[build.candidate])

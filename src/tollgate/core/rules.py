@@ -29,7 +29,12 @@ def check_extension(state: State, parent: Candidate, change: Change) -> None:
 def lacks_parent(state: State, parent: Candidate, change: Change) -> bool:
     if not change.needs:
         return False
-    return not {ahead.change for ahead in state.lineage(parent, state.root.depth)}.issuperset(change.needs)
+    missing: set[int | None] = set(change.needs)
+    for ahead in state.lineage(parent, state.root.depth):
+        missing.discard(ahead.change)
+        if not missing:
+            return False
+    return True
 
 
 def check_start(

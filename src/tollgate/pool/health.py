@@ -24,8 +24,9 @@ LATEST_BUILDS = 10
 VISITS_KEPT, VISITS_KEPT_PER_MACHINE, MACHINES_KEPT = 2000, 32, 10_000
 # A build has outlived a failure once it has run this many times as long, and a second more.
 OUTLIVED_FACTOR = 2
-# A build is overdue at this many times the median pass, and some seconds more.
-OVERDUE_FACTOR, OVERDUE_MARGIN_SECONDS = 1.25, 10.0
+# A build is overdue at this many times the median pass, and some seconds more. Soon after, a later pass
+# usually carries its change, and it is cancelled.
+OVERDUE_FACTOR, OVERDUE_MARGIN_SECONDS = 1.1, 10.0
 DOUBTFUL_STREAK = 3
 
 

@@ -45,7 +45,7 @@ class Quarantine:
 
     def found_slow(self, machine: str, count: int, now: float) -> None:
         if machine not in self._cases:
-            why = f"{count} builds in a row took far longer here than builds do elsewhere"
+            why = f"{count} builds in a row were overdue here while others were on time elsewhere"
             self._confine(machine, Case(why, None), now)
 
     def _confine(self, machine: str, case: Case, now: float) -> None:
