@@ -1,6 +1,7 @@
 """Whatever is damaged, a job gets the files of its tree, or no checkout at all."""
 
 import os
+import random
 import subprocess
 import zlib
 
@@ -37,6 +38,7 @@ def files_in(folder):
     return sorted(done.stdout.splitlines())
 
 
+FLIPS_A_TREE = 50
 PAIRS = {"good/value": "good", "bad/value": "evil", "good/more": "more"}
 
 
@@ -81,6 +83,27 @@ async def test_any_damage_to_the_cache_heals(machine, harm):
     subprocess.run(harm, shell=True, cwd=machine.cache.git_dir, check=True)  # noqa: ASYNC221
     machine.require_exactly(await machine.check_out(supply))
     machine.require_exactly(await machine.build(machine.host.change("b")))
+
+
+async def test_no_flipped_bit_reaches_a_job_or_crashes_the_worker(machine):
+    host, chance = machine.host, random.Random(1)
+    host.set_main(base := host.commit(host.first, {f"d{n % 4}/f{n}": f"text {n}" for n in range(12)}))
+    builds = []
+    for odd in (0, 1):
+        supply = await machine.supply(
+            host.commit(base, {f"d{n % 4}/f{n}": f"{odd} {n}" for n in range(odd, 12, 2)})
+        )
+        await machine.check_out(supply)
+        builds.append((supply, files_in(machine.workdir)))
+    for supply, files in builds * FLIPS_A_TREE:
+        await machine.cache.discard()
+        await machine.cache.ensure(machine.network.cell_url, supply.ticket)
+        path = chance.choice(sorted(machine.cache.git_dir.glob("objects/pack/*")))
+        content = bytearray(path.read_bytes())
+        content[chance.randrange(len(content))] ^= 1 << chance.randrange(8)
+        path.write_bytes(content)
+        await machine.check_out(supply)
+        assert files_in(machine.workdir) == files
 
 
 async def test_a_loose_object_in_the_cache_is_never_read(machine):

@@ -17,9 +17,14 @@ class Loan:
 
     def __init__(self, folder: Path, lenders: Sequence[SharedRepository], needed: Sequence[str]) -> None:
         self.folder = folder
+        self.git_dir = lenders[0].git_dir
         self._packs = PackFolder(folder / "pack")
         self._lenders = {lender: lender.generation for lender in lenders}
         self._needed = needed
+
+    def environment(self) -> dict[str, str]:
+        """For a git in `git_dir` that sees only the borrowed objects."""
+        return environment() | {"GIT_OBJECT_DIRECTORY": str(self.folder)}
 
     def take(self) -> None:
         self._packs.mirror([lender.packs for lender in self._lenders])
@@ -34,11 +39,9 @@ class Loan:
         return True
 
     async def _complete(self) -> bool:
-        git_dir = next(iter(self._lenders)).git_dir
-        env = environment() | {"GIT_OBJECT_DIRECTORY": str(self.folder)}
         trees = [f"{oid}^{{tree}}" for oid in self._needed]
         try:
-            await git(git_dir, "rev-list", "--objects", "--quiet", *trees, env=env)
+            await git(self.git_dir, "rev-list", "--objects", "--quiet", *trees, env=self.environment())
         except GitFailed:
             return False
         return True

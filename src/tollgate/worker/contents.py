@@ -102,8 +102,8 @@ class Contents:
         """Makes the repository. Returns its trees, the one to check out, and the open work tree."""
         loan.take()
         root = stack.enter_context(work.open())
-        trees = stack.enter_context(contextlib.closing(Trees(loan.folder)))
-        content = trees.read(b"commit", bytes.fromhex(commit))
+        trees = stack.enter_context(contextlib.closing(Trees(loan)))
+        content = trees.commit(commit)
         tree = bytes.fromhex(content[len("tree ") :][:40].decode())
         repository.lay_out(work.git_dir, loan.folder)
         repository.write_history(work.git_dir, commit, None if via else self._ticket.branch, tags)

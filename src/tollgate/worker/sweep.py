@@ -65,7 +65,9 @@ class Sweep:
         if last and last.id == tree:
             return last
         folder, before = Folder(tree, verified=last.verified if last else b""), last.folders if last else {}
-        for name, (kind, id) in self._trees.entries(tree).items():
+        entries, known = self._trees.entries(tree), {each.id for each in before.values()}
+        self._trees.read_ahead({id for kind, id in entries.values() if kind == stat.S_IFDIR} - known)
+        for name, (kind, id) in entries.items():
             if kind == stat.S_IFDIR:
                 if (below := self.plan(before.get(name), id)).empty:
                     continue

@@ -1,19 +1,23 @@
 """Reads trees from a checkout's borrowed packs, and trusts none whose content does not hash to its id."""
 
+import contextlib
 import functools
 import hashlib
 import re
 import stat
+import subprocess
 import sys
-from pathlib import Path
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-import pygit2
-
 from tollgate.git.command import GitFailed
+from tollgate.packs.loan import Loan
 
 _ENTRY = re.compile(rb"([0-7]+) ([^\0]+)\0(.{20})", re.DOTALL)
 _ENCODING = sys.getfilesystemencoding()
+# So many fit in the smallest pipe, so asking never waits for the answers to be read.
+IDS_AT_ONCE = 96
+MOST_BYTES = 2**30
 KEPT_TREES = 8192
 SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
@@ -40,45 +44,69 @@ def object_id(kind: bytes, content: bytes) -> bytes:
 
 
 class Trees:
-    def __init__(self, objects_dir: Path) -> None:
-        self._objects_dir = str(objects_dir)
-        self._recent: dict[bytes | None, dict[str, Entry]] = {None: {}}
+    """Reads through a git process, since a damaged pack index can crash libgit2, and the worker with it."""
 
-    @functools.cached_property
-    def _objects(self) -> pygit2.Odb:
-        return pygit2.Odb(self._objects_dir)
+    def __init__(self, loan: Loan) -> None:
+        self._recent: dict[bytes | None, dict[str, Entry]] = {None: {}}
+        self._git = subprocess.Popen(
+            ["git", f"--git-dir={loan.git_dir}", "cat-file", "--batch"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            env=loan.environment(),
+        )
 
     def close(self) -> None:
-        """Libgit2 knows open packs by path, and would go on reading one that has been replaced."""
-        self.__dict__.pop("_objects", None)
+        with contextlib.suppress(BrokenPipeError), self._git:
+            self._git.kill()
 
-    def read(self, kind: bytes, id: bytes) -> bytes:
-        try:
-            content: bytes = self._objects.read(pygit2.Oid(id))[1]
-        except (KeyError, ValueError, OSError, MemoryError, pygit2.GitError) as error:
-            raise GitFailed(f"can't read {kind.decode()} {id.hex()}: {error}") from None
-        if object_id(kind, content) != id:
-            raise WrongContent(f"{id.hex()} is not the {kind.decode()} that it should be")
+    def commit(self, id: str) -> bytes:
+        [content] = self._read(b"commit", [bytes.fromhex(id)])
         return content
+
+    def entries(self, tree: bytes | None) -> dict[str, Entry]:
+        if tree not in self._recent:
+            self.read_ahead([tree])
+        return self._recent[tree]
+
+    def read_ahead(self, trees: Iterable[bytes | None]) -> None:
+        """Saves a round trip for each."""
+        missing = [tree for tree in trees if tree and tree not in self._recent]
+        if len(self._recent) > KEPT_TREES:
+            self._recent = {None: {}}
+        for tree, content in zip(missing, self._read(b"tree", missing), strict=True):
+            self._recent[tree] = {
+                name.decode(_ENCODING, "surrogateescape"): Entry(_kind(mode), id)
+                for mode, name, id in _ENTRY.findall(content)
+            }
 
     def read_difference(self, one: bytes, other: bytes) -> None:
         """Reads the trees that `git diff` would. Given a wrong one, a job may find nothing to test."""
-        pairs: list[tuple[bytes | None, bytes | None]] = [(one, other)]
-        for old, new in pairs:
-            before, after = self.entries(old), self.entries(new)
-            for name in {name for name, _ in before.items() ^ after.items()}:
-                if any(pair := (_subtree(before.get(name)), _subtree(after.get(name)))):
-                    pairs.append(pair)
+        level: set[tuple[bytes | None, bytes | None]] = {(one, other)}
+        while level:
+            self.read_ahead({tree for pair in level for tree in pair})
+            below = set()
+            for old, new in level:
+                before, after = self.entries(old), self.entries(new)
+                names = {name for name, _ in before.items() ^ after.items()}
+                below |= {(_subtree(before.get(name)), _subtree(after.get(name))) for name in names}
+            level = below - {(None, None)}
 
-    def entries(self, tree: bytes | None) -> dict[str, Entry]:
-        if tree and tree not in self._recent:
-            if len(self._recent) > KEPT_TREES:
-                self._recent = {None: {}}
-            found = _ENTRY.findall(self.read(b"tree", tree))
-            self._recent[tree] = {
-                name.decode(_ENCODING, "surrogateescape"): Entry(_kind(mode), id) for mode, name, id in found
-            }
-        return self._recent[tree]
+    def _read(self, kind: bytes, ids: Sequence[bytes]) -> Iterator[bytes]:
+        questions, answers = self._git.stdin, self._git.stdout
+        assert questions and answers
+        for first in range(0, len(ids), IDS_AT_ONCE):
+            batch = ids[first : first + IDS_AT_ONCE]
+            questions.write("".join(f"{id.hex()}\n" for id in batch).encode())
+            questions.flush()
+            for id in batch:
+                # `ID KIND SIZE`, or `ID missing`, or nothing if git has died.
+                size = answers.readline().rpartition(b" ")[2].strip()
+                if not size.isdigit() or int(size) > MOST_BYTES:
+                    raise WrongContent(f"can't read {kind.decode()} {id.hex()}")
+                if object_id(kind, content := answers.read(int(size) + 1)[:-1]) != id:
+                    raise WrongContent(f"{id.hex()} is not the {kind.decode()} that it should be")
+                yield content
 
 
 def _subtree(entry: Entry | None) -> bytes | None:
