@@ -88,6 +88,8 @@ class Checkout(Section, frozen=True, kw_only=True):
 class Queue(Section, frozen=True, kw_only=True):
     policy: Literal["classic", "wide", "scouted"] = "scouted"
     max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
+    # `scouted` builds only what landing needs, and those builds carry the other changes.
+    thin_chain: bool = False
     # Unset: one build's worth.
     min_workers: Count | None = None
     # Unset: the policy's own start.
