@@ -14,7 +14,7 @@ from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 
 # These are in run times.
-LEAST_GUESS, SAMPLE_EVERY, BACKLOG_WAIT, PACE_WINDOW = 0.1, 0.1, 3.5, 12
+LEAST_GUESS, QUICK_RUN, SAMPLE_EVERY, BACKLOG_WAIT, PACE_WINDOW = 0.1, 0.9, 0.1, 3.5, 12
 LEAST_SAMPLE_SECONDS = 0.5
 SAMPLE_SIZE, KEPT_FACTORS, MOST_OPEN = 32, 1500, 20_000
 # Misses come in bunches that the past did not show, so the tails are cut at less than a tenth in all.
@@ -67,7 +67,7 @@ class Forecast:
         if not (run := self._state.trend.run_seconds) or self._gate.brakes.reason:
             return None
         kind, guess = self._guess(ahead, build, run, now)
-        early, likely, late = self._ranges.get(kind) or _default(guess, run)
+        early, likely, late = self._ranges.get(kind) or _default(kind, guess, run)
         first, own = (self._state.changes[self._state.queue[place]].approved_at for place in (0, ahead))
         longer = max(0.0, own - max(first, self._paused_at))
         # A backlog may clear at once.
@@ -128,9 +128,14 @@ class Forecast:
         }
 
 
-def _default(guess: float, run: float) -> Range:
-    """However near the verdict looks, one failure ahead costs it another run."""
-    return DEFAULT_FACTORS._replace(late=max(DEFAULT_FACTORS.late, 1 + run / guess))
+def _default(kind: Kind, guess: float, run: float) -> Range:
+    """A build that has not begun takes about a run. And a failure ahead costs any change another."""
+    early, likely, late = DEFAULT_FACTORS
+    return Range(
+        max(early, QUICK_RUN * run / guess if kind.basis == "place" else 0),
+        likely,
+        max(late, 1 + run / guess),
+    )
 
 
 def _quantiles(factors: list[float]) -> Range:
