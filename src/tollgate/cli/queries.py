@@ -11,6 +11,7 @@ from tollgate.cli.output import duration, harmless, print_json, print_table, say
 from tollgate.cli.wording import expected, outcome, prefix, standing
 
 TITLE_WIDTH = 60
+EXCERPT_LINES = 40
 
 
 @click.command()
@@ -152,5 +153,12 @@ def _print_decider(build: Mapping[str, Any]) -> None:
     for shard in build["shards"]:
         if shard["outcome"] not in (None, "passed"):
             say(f"Shard {shard['shard']} ({shard['job']}, on {shard['worker']}): {shard['outcome']}")
-            for line in harmless(shard["excerpt"]).splitlines():
+            for line in _telling_lines(harmless(shard["excerpt"]).splitlines(), shard["test"]):
                 click.echo(f"  | {line}")
+
+
+def _telling_lines(lines: list[str], test: str | None) -> list[str]:
+    """The end of an excerpt, or else the part around the last mention of the failed test."""
+    named = [number for number, line in enumerate(lines) if test and test in line]
+    end = min(len(lines), named[-1] + EXCERPT_LINES // 2) if named else len(lines)
+    return lines[max(0, end - EXCERPT_LINES) : end]

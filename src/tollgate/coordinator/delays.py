@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from tollgate.coordinator.standing import current_build
+from tollgate.coordinator.standing import current_build, overdue_at
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 from tollgate.core.trend import has_hung
@@ -15,12 +15,13 @@ MOST_CHANGES = 2000
 CAUSES = {
     "paused": "Merging is paused: {paused}",
     "tests": "Their builds are running",
-    "workers": "There are too few workers: all {workers:,} are taken",
+    "overdue": "Their builds are overdue: they run longer than recent passes did",
+    "workers": "Their builds waited to start, as they do with too few workers. The pool has {workers:,}",
     "window": "Only the first {window:,} changes are built at once",
     "scouting": "They wait for early results, to learn who will fail",
-    "order": "They have a result, and wait for those ahead. Change {head} is first",
+    "order": "They have passed, and wait for those ahead. Change {head} is first",
     "rebuilds": "Builds were started again because what was ahead of them changed",
-    "failures": "Builds failed, and are being checked or run again",
+    "failures": "Builds failed, and had to be checked or to wait for their turn",
     "hangs": "Builds hung",
     "losses": "Builds were lost with their workers",
 }
@@ -58,9 +59,11 @@ def slow_now(gate: Gate, paused: str | None, now: float) -> list[Delay]:
 def _spans(gate: Gate, change: Change, ahead: int, now: float) -> Iterator[tuple[str, float]]:
     """Cuts a change's wait so far into stretches, from now backwards, each with its cause."""
     state, current = gate.state, current_build(gate, change, ahead)
-    marks = [(current.started_at, "tests")] if current and current.live else []
-    if current and not current.live:
-        result = "order" if current.state == "passed" or ahead else _why_repeated(current)
+    marks: list[tuple[float | None, str]] = []
+    if current and current.live and current.started_at is not None:
+        marks = [(overdue_at(gate, current.started_at), "overdue"), (current.started_at, "tests")]
+    elif current and not current.live:
+        result = "order" if current.state == "passed" else _why_repeated(current)
         marks = [(current.ended_at, result), (current.started_at, "tests")]
     if gate.brakes.reason and state.shown_pause and not (current and current.live):
         # A build goes on during a pause, so only the time after it is the pause's.

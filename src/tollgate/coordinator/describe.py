@@ -3,15 +3,12 @@
 from tollgate.config import Config
 from tollgate.coordinator.archive import BuildRow
 from tollgate.coordinator.forecast import Forecast
-from tollgate.coordinator.standing import current_build, standing
+from tollgate.coordinator.standing import current_build, overdue_at, standing
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
 from tollgate.reasons import failure_cause
 from tollgate.views import BuildView, ChangeView, MainFailure, ShardView
-
-# A build is overdue once it has run this many times as long as recent passes.
-OVERDUE = 1.25
 
 
 def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Change, now: float) -> ChangeView:
@@ -42,7 +39,7 @@ def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Chan
         view.because_of, view.evidence = because_of(change), change.evidence
         view.verdict = _verdict(change)
         return view
-    ahead, run = gate.state.position(change), gate.state.trend.run_seconds
+    ahead = gate.state.position(change)
     build = current_build(gate, change, ahead)
     view.position, view.current_build = ahead + 1, build.id if build else None
     # While main is red, a failure says nothing about a change.
@@ -53,7 +50,7 @@ def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Chan
     view.phase, view.waiting_for = standing(gate, view, change, build)
     if build and build.live and build.started_at is not None:
         view.building_since = build.started_at
-        view.overdue = run is not None and now - build.started_at > OVERDUE * run
+        view.overdue = now > overdue_at(gate, build.started_at)
     if expected := forecast.expect(ahead, build, now):
         view.expected_from, view.expected_at, view.expected_by = expected
     return view

@@ -1,8 +1,17 @@
 """Where a queued change stands: which build counts for it, and what it waits for."""
 
+import math
+
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 from tollgate.views import ChangeView, Phase
+
+# A build is overdue once it has run this many times as long as recent passes.
+OVERDUE_RUNS = 1.25
+
+
+def overdue_at(gate: Gate, started_at: float) -> float:
+    return started_at + OVERDUE_RUNS * (gate.state.trend.run_seconds or math.inf)
 
 
 def current_build(gate: Gate, change: Change, ahead: int) -> Build | None:

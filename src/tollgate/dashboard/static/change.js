@@ -4,7 +4,7 @@ import { get, now } from "./api.js";
 import { buildPanel, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
-import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone } from "./parts.js";
+import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
 
@@ -50,7 +50,7 @@ function nextStep({ id, state, reason, because_of: others }) {
 
 function summary(change, causes) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
-  const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : change.verdict;
+  const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : verdictOf(change);
   return h(
     "section.card.summary",
     {},

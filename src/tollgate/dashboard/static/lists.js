@@ -2,8 +2,8 @@
 
 import { get, now, query } from "./api.js";
 import { h, patch } from "./dom.js";
-import { ago, count, duration, expected, moment, plural, sentence } from "./format.js";
-import { authorLink, card, empty, indexing, linked, pill, row, standing, table, titleLink } from "./parts.js";
+import { ago, count, duration, expected, moment, plural } from "./format.js";
+import { authorLink, card, empty, indexing, linked, pill, row, standing, table, titleLink, verdictOf } from "./parts.js";
 
 const PAGE_ROWS = 20;
 const LAST_PAGE = 10 ** 9;
@@ -36,7 +36,7 @@ export async function queueList(path, parameters) {
       authorLink(change.author),
       h("span", { title: `Waiting for ${change.waiting_for}` }, pill(standing(change))),
       duration(now() - change.approved_at),
-      [expected(change) ?? "–", change.overdue && h("span.pill.amber", {}, "overdue")],
+      [expected(change) ?? "–", change.overdue && h("b", {}, ", overdue")],
     ]),
   );
   const body = rows.length ? table(["#", "Change", "Author", "State", "Waited", "Verdict"], rows) : empty(nothing || "Nothing is queued.");
@@ -51,7 +51,7 @@ export async function endedList(path, parameters) {
       authorLink(change.author),
       pill(change.state),
       h("span", { title: moment(change.ended_at) }, ago(change.ended_at)),
-      linked(sentence(change.verdict.replace(/^Change \d+ (was )?/, ""))),
+      linked(verdictOf(change)),
     ]),
   );
   const body = rows.length ? table(["Change", "Author", "State", "Ended", "Verdict"], rows) : empty(nothing || "Nothing has ended yet.");

@@ -52,7 +52,7 @@ async function results(status, parameters) {
   ]);
   const ids = new Set(matching.changes.map((change) => change.id));
   const strip = chain(status, front, (change) => ids.has(change.id));
-  return [matching.total ? lists : lists.toReversed(), strip, matching.total > 0 && suspects(matching.changes)];
+  return [matching.total ? lists : lists.toReversed(), strip, matching.changes.some((change) => change.suspect) && suspects(matching.changes)];
 }
 
 function tile(name, value, note, ...extra) {

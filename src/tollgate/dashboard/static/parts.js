@@ -2,7 +2,7 @@
 
 import { query } from "./api.js";
 import { h } from "./dom.js";
-import { count } from "./format.js";
+import { count, sentence } from "./format.js";
 
 // The colour of each state of a change, a build or a shard.
 const TONES = {
@@ -19,6 +19,7 @@ export const buildUrl = (id) => `#/builds/${id}`;
 export const indexing = (left) => left > 0 && h("p.banner.blue", {}, `The gate is still indexing its history, so about ${count(left)} older entries are left out.`);
 export const changeLink = (id) => h("a", { href: changeUrl(id) }, id);
 export const authorLink = (author) => h("a.quiet", { href: `#/${query({ author })}` }, author);
+export const verdictOf = (change) => sentence(change.verdict.replace(/^Change \d+ (was )?/, ""));
 export const titleOf = (change) => change.title || change.commit.slice(0, 10);
 
 export function standing(change) {
