@@ -1,0 +1,102 @@
+"""What counts as a flake, and as useful time. Stories supply the builds."""
+
+import pytest
+
+from tests.coordinator.test_catalog import EmptyStore
+from tests.stories.story import Story
+from tollgate.coordinator.delays import slow_now
+from tollgate.coordinator.history.indexer import Indexer
+from tollgate.coordinator.history.service import History
+from tollgate.core.model import Symptom
+
+
+@pytest.fixture
+def history(tmp_path):
+    indexers = []
+
+    def of(gate):
+        indexers.append(Indexer(gate.world.config, tmp_path, EmptyStore(), gate.world.state))
+        return History(indexers[-1])
+
+    yield of
+    for indexer in indexers:
+        indexer.catalog.close()
+
+
+async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_retry(history):
+    gate = Story("classic")
+    gate.approve(*"ABC")
+    unlucky = gate.ids["A"]
+    gate.wait(100)
+    gate.fails("A", test="test_clock")
+    gate.wait(500)
+    gate.passes(*gate.workers.runs)
+    gate.play()
+    assert (await history(gate).flakes(10)).flakes == []
+    gate.approve("A")
+    began = gate.world.now
+    gate.play()
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.failures, flake.since_change, flake.same_tree_passed) == (
+        "test_clock",
+        1,
+        unlucky,
+        0,
+    )
+    assert (flake.wasted_runs, flake.worker_seconds) == (3, 3 * 2 * 100)
+    assert flake.wait_seconds == pytest.approx(began - flake.first_at + 100 + 2 * 100)
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+async def test_broken_changes_pairs_and_a_red_main_are_not_flakes(history, policy):
+    gate = Story(policy)
+    gate.approve("A", effect="breaks")
+    gate.approve(*"BC")
+    gate.approve("D", effect="breaks", only_with="C")
+    gate.approve("E")
+    gate.play()
+    gate.pushes_to_main("R", effect="breaks")
+    gate.approve(*"FG")
+    gate.play(rounds=4)
+    gate.pushes_to_main("S", repairs="R")
+    gate.play()
+    gate.expect(merged="BCEFG", failed="AD")
+    assert (await history(gate).flakes(10)).flakes == []
+
+
+async def test_a_test_that_failed_and_passed_within_one_build_is_a_flake_that_cost_no_run(history):
+    gate = Story()
+    gate.approve("A")
+    gate.world.gate.symptom_seen(gate.world.now, gate.run("A").build, Symptom(0, 5, "test_retried"))
+    gate.play()
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.same_tree_passed, flake.wasted_runs, flake.wait_seconds) == (
+        "test_retried",
+        1,
+        0,
+        0,
+    )
+
+
+async def test_scouts_and_hung_builds_are_not_useful_time(history):
+    gate = Story()
+    gate.approve("A")
+    gate.planner.start(gate.planner.extend(gate.world.state.root, gate.change("A")), "scout", 1, "a look")
+    gate.settle()
+    gate.wait(100)
+    gate.passes(gate.workers.runs[1])
+    gate.wait(200)
+    gate.hangs("A")
+    gate.wait(50)
+    delays = {each.cause: each.wait_seconds for each in slow_now(gate.world.gate, None, gate.world.now)}
+    assert (next(iter(delays)), delays["hangs"], sum(delays.values())) == ("hangs", 300, 350)
+    gate.passes(*gate.workers.runs)
+    gate.expect(merged="A")
+
+    work = (await history(gate).report(gate.world.now, 1, 10, [])).projects[0].worker_seconds
+    assert (work.scouts, work.hung, work.useful, work.total) == (200, 600, 100, 900)
+    periods = gate.world.state.trend.periods
+    assert [sum(each.scout_seconds for each in periods), sum(each.wasted_seconds for each in periods)] == [
+        200,
+        600,
+    ]
