@@ -20,6 +20,7 @@ from tollgate.git.origin import Fenced, FenceLost, LandingStep, MainMoved, Origi
 log = structlog.get_logger()
 
 RETRY_SECONDS = 0.5
+REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
 
@@ -91,7 +92,7 @@ class Lander:
                 self._gate.origin_failed(str(error))
                 self._engine.stir()
                 self._takeover.go_on_without_origin()
-                pause = RETRY_SECONDS
+                pause = REFUSED_SECONDS if self._takeover.refusal else RETRY_SECONDS
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(pause):
                     await self._due.wait()

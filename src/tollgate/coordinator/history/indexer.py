@@ -122,6 +122,9 @@ class Indexer:
     async def _add_archived(self, table: Table) -> int:
         """Adds one batch. Returns about how many are left."""
         state = self._state
+        if state.known_below is not None:
+            # The rows that a restore lost are still coming back, and would be taken for gaps.
+            return 0
         ids, held = (
             (range(1, state.next_change), state.changes)
             if table == "endings"
