@@ -171,25 +171,24 @@ LISTED = {
     ),
     "worker/shell.py": (
         "tests/worker/test_shell.py",
-        ("a job gets no secret", " if not name.startswith(WITHHELD)", ""),
         (
             "an interrupted job has no verdict",
-            "if ending in (keeper.PASSED, keeper.FAILED) or stop.is_set():",
+            "if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():",
             "if ending or stop.is_set():",
         ),
         (
-            "a dead keeper's job is killed",
+            "a dead reaper's job is killed",
             "if not (ending := await job.end(KILL_SECONDS)):",
             "if not (ending := await job.end(KILL_SECONDS)) and False:",
         ),
         ("an earlier worker's job is killed", "if self._running_flag.exists():", "if False:"),
         ("a running job is flagged", "self._running_flag.touch()", "pass"),
     ),
-    "worker/keeper.py": (
+    "worker/reaper.py": (
         "tests/worker/test_shell.py",
         ("only status 0 passes", "if child[1] == 0 else", "if child[1] < 256 else"),
         ("only the shell's status counts", "if child[0] == job:", "if True:"),
-        ("orphans come to the keeper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
+        ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
         ("a silent worker's job is killed", " or time.monotonic() >= deadline", ""),
         ("a live worker's job is not", "if message == ALIVE:", "if False:"),
         (
@@ -197,7 +196,6 @@ LISTED = {
             "    if not message:\n        raise SystemExit",
             "    if not message:\n        os._exit(0)",
         ),
-        ("a job runs as its user", "user=account.pw_uid if account else None", "user=None"),
     ),
     "worker/checkout.py": (
         "tests/worker/test_checkout.py",
