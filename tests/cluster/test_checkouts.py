@@ -2,10 +2,10 @@
 
 import shutil
 
-from tests.cluster.harness import run, until
+from tests.cluster.harness import TOLLGATE, run, until
 from tests.git.rig import Host
 from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
-from tests.worker.test_leftovers import needs_root, small_disk
+from tests.worker.test_leftovers import UNPRIVILEGED, needs_root, small_disk
 from tests.worker.test_verification import redirect
 
 
@@ -71,6 +71,16 @@ def test_lfs_content_and_submodules_are_tested(gate, project, tmp_path):
         server.failing = None
         assert api.endings(good) == ["merged"]
     gate.check_promises()
+
+
+@needs_root
+def test_a_worker_outlives_a_folder_that_it_may_not_delete(gate, project):
+    job = "test ! -e out && mkdir out && touch out/x && chown -R nobody out"
+    options = ("--dir", gate.folder, "--repo", project.origin, "--job", job, "--workers", 1, "--no-isolation")
+    run([*UNPRIVILEGED, *TOLLGATE, "up", *options])
+    api = gate.api
+    assert api.endings(*(api.approve(project.branch(name)) for name in "ab")) == ["merged", "merged"]
+    assert list(gate.folder.glob("nodes/machine-1/worker-1/set-aside-*/out/x"))
 
 
 @needs_root

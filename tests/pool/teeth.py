@@ -197,15 +197,6 @@ LISTED = {
             "    if not message:\n        os._exit(0)",
         ),
     ),
-    "worker/checkout.py": (
-        "tests/worker/test_checkout.py",
-        ("the index holds the tree", "if found != tree:", "if False:"),
-        ("an edited index is dropped", " or memory.index != self._index_stamp()", ""),
-        ("new attributes rewrite the files", "sweep.attributes_changed or ", ""),
-        ("git holds the lock", ", inherit=[self._lock]", ""),
-        ("a damaged cache is emptied", "await cache.discard()", "pass"),
-        ("a sound cache is kept", "if not await cache.intact(tree):", "if True:"),
-    ),
     "worker/sweep.py": (
         "tests/worker/test_checkout.py",
         (

@@ -1,4 +1,4 @@
-"""The checks that isolate a job, for `tests.simulation.teeth` to remove.
+"""The safety checks of a checkout and its sources, for `tests.simulation.teeth` to remove.
 
 `python -m tests.worker.teeth` takes the same options.
 """
@@ -6,49 +6,55 @@
 from tests.simulation import teeth
 from tests.simulation.safety_checks import Check
 
-SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
-CLUSTER = "tests/cluster/test_isolation.py"
+REUSE, DAMAGE = "tests/worker/test_checkout.py", "tests/worker/test_verification.py"
+SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftovers.py"
 
-# For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
-LISTED = {
-    "worker/sandbox.py": (
-        (SANDBOX, SHELL),
-        ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
-        ("no variable holds a token", "set(_tokens_in(tokens_dir))", "set()"),
-        ("no variable holds the password", "[origin_secret(config)]", "[]"),
-        ("a job has its own processes", '"--unshare-pid", ', ""),
-        ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
-        ("a job can't signal bubblewrap", ', "setsid"]', "]"),
-        ("other checkouts are hidden", "{dir, tokens_dir,", "{tokens_dir,"),
-        ("the configuration's files are hidden", "*gate_paths(config_file, config), ", ""),
-        ("other gates are hidden", " | private_paths()", ""),
-        ("credentials are hidden", "*self._credentials.paths(), ", ""),
-        ("a job can't plant git settings", "self._credentials.reserve_names()", "pass"),
-        ("a rewritten store stays hidden", "mounts.freeze_entries(store.resolve().parent)", "pass"),
-        ("the cache is read-only", "Access.READ, shared", "Access.WRITE, shared"),
-        ("the gate's code is read-only", "_programs(self._bwrap)", "[]"),
-        ("control groups are read-only", ', Path("/sys/fs/cgroup")', ""),
-        ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
+# As (file, tests that answer for it, name, code, what stands there without it).
+LISTED = (
+    ("worker/verify.py", DAMAGE, "a written file is hashed", "found) != entry.id:", "found) is None:"),
+    ("worker/verify.py", REUSE, "a folder has its tree's names", "^ {*files, *folder.folders}", "& set()"),
+    (
+        "worker/verify.py",
+        DAMAGE,
+        "a converted file's blob is hashed",
+        ' or object_id(b"blob", blob) != id',
+        "",
     ),
-    "worker/mounts.py": (
-        (SANDBOX,),
-        ("a hidden path's folders can't be renamed", "if not self._emptied(parent):", "if False:"),
+    ("worker/trees.py", DAMAGE, "a tree is hashed", "[:-1]) != id:", "[:-1]) is None:"),
+    ("worker/contents.py", DAMAGE, "the base's trees are read", "read_difference(tree, ", "entries("),
+    ("worker/checkout.py", DAMAGE, "a failure needs sound packs", "if failed and kept and", "if False and"),
+    ("worker/checkout.py", LEFTOVERS, "a mount is not swept", " and not holds_mount(workdir)", ""),
+    (
+        "worker/checkout.py",
+        REUSE,
+        "a full disk is not the tree's fault",
+        "for fault in _MACHINE_FAULTS",
+        "for fault in ()",
     ),
-    "worker/reaper.py": (
-        (SANDBOX,),
-        ("a failed sandbox is no verdict", " or announced.read(1) else NOT_STARTED", " else ending"),
+    (
+        "worker/worktree.py",
+        REUSE,
+        "an edited index is dropped",
+        " or memory.index != self._index_stamp()",
+        "",
     ),
-    "git/server.py": (
-        (CLUSTER,),
-        ("a job can't push over HTTP", "[_refuse_jobs] if", "[] if"),
+    ("worker/worktree.py", REUSE, "new attributes rewrite the files", "sweep.attributes_changed or ", ""),
+    ("worker/worktree.py", REUSE, "git holds the lock", ", inherit=[self._lock]", ""),
+    ("worker/lfs_files.py", SOURCES, "LFS content is hashed", "!= pointer.oid:", "is None:"),
+    (
+        "packs/loan.py",
+        DAMAGE,
+        "a damaged cache is emptied",
+        "await lender.discard(generation, doubt_leader=sealed)",
+        "pass",
     ),
-}
+    ("packs/loan.py", REUSE, "a sound cache is kept", "if sealed and not wrong_content and", "if False and"),
+    ("packs/packer.py", DAMAGE, "a doubted leader checks its pack", "if verify:", "if False:"),
+    ("sources/addresses.py", SOURCES, "a stranger sees no login", "if self.trusted:", "if True:"),
+    ("sources/addresses.py", SOURCES, "the gate's files stay out", "private_paths(), False", "(), False"),
+    ("sources/addresses.py", SOURCES, "nor are they borrowed", " and not borrows", ""),
+    ("sources/lfs.py", SOURCES, "a login stays on its site", "if same_site else", "if True else"),
+)
 
 if __name__ == "__main__":
-    teeth.main(
-        obj={
-            Check(file, *check): list(suites)
-            for file, (suites, *checks) in LISTED.items()
-            for check in checks
-        }
-    )
+    teeth.main(obj={Check(file, *check): [suite] for file, suite, *check in LISTED})
