@@ -27,12 +27,12 @@ One run each, on a busy 32-core machine, with the `scouted` of 693b42d unless an
 | | before | after |
 | --- | --- | --- |
 | `field`, seed 1: p99 in minutes, and runs per change | 108.0, 2.08 | 107.9, 2.16 |
-| The same run: time | 6.8 s | 9.0 s, of which 3.1 s is outside the gate's step |
+| The same run: time | 6.8 s, by the clock | 9.0 s of CPU, of which 3.1 s is outside the gate's step |
 | `field-tenfold` with `classic`: 38,445 builds | | 38 s, of which 19 s is outside the gate's step; 320 MB |
 | 400 storms: rejections for tests, conflicts, parents, timeouts | 541, 395, 264, 168 | 486, 405, 351, 162 |
 | 400 storms: pushes by an old leader | 61 | 31 |
 
-The simulator's own time is spread thinly: about half of it is the real scheduler.
+The simulator's own time is spread thinly: about a third of it is the real scheduler.
 
 The same files were played by `sim` and by `bench` at 120 times their speed, with `wide`: 240 changes on 360 workers. Trees have other hashes in real git, so
 the two draw different flakes, and one run of each says little. The gap on `field-faults` was not traced. A real second is two minutes there.
@@ -55,4 +55,4 @@ Not at first. Each of the core's checks was removed in turn, and the result set 
 
 - A story had a retry run at once on the machine that had just died under it, in a pool with no other room. The real scheduler waits. The story now loses the build to a worker's error.
 - A test said that a failover costs at most 20 more cancelled builds over a day. That was luck. At 693b42d it was false on 2 of 6 seeds, and without flakes a failover cost
-  50 to 100 more on all six, in both simulators. The test was narrowed to the first tenth of a run after the takeover.
+  50 to 110 more on all six, in both simulators. The test was narrowed to the first tenth of a run after the takeover.

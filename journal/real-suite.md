@@ -26,7 +26,7 @@ and each was run once to see that it fails. Picking them by coverage was conside
 | Nothing fails in the first second or so. | Any moment | `startup` |
 | A hang stops one process. A shard goes silent when all three are stuck or done. | Silence at once | `processes` |
 
-The workload `real-suite` is `real-going`'s day with these traits. It is harsher than the suite in one way. Half of the real breaks showed within 3 s, and a simulated one begins
+The workload `real-suite` is `real-going`'s day with these traits. It is harsher than the suite in one way. Of the 31 real breaks, 14 showed within 3 s, and a simulated one begins
 to show at a uniformly drawn moment. Runs that slow each other down on a full machine were not seen at this size, and are not modelled.
 
 ## The first trials
