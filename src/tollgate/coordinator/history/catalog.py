@@ -29,16 +29,18 @@ Table = Literal["endings", "builds"]
 # So many digits of a hash tell it from all others.
 DIGITS = 16
 READERS = 2
+DAY_SECONDS = 86_400
 # A row is final once it comes from the archive. Until then a crash may undo it, or a policy may add to it.
 SCHEMA = """
 CREATE TABLE progress (name TEXT PRIMARY KEY, total INTEGER, done BLOB);
 INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
 
 CREATE TABLE endings (
-    id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, waited REAL, tip TEXT,
-    build INTEGER, blames_others INTEGER, project TEXT, title TEXT, author TEXT
+    id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, day INTEGER, waited_ms INTEGER,
+    tip TEXT, build INTEGER, blames_others INTEGER, project TEXT, title TEXT, author TEXT
 );
 CREATE INDEX endings_by_time ON endings (ended_at);
+CREATE INDEX endings_by_day ON endings (day, project, state, waited_ms);
 CREATE INDEX endings_unmerged ON endings (id) WHERE state != 'merged';
 CREATE INDEX endings_provisional ON endings (id) WHERE NOT final;
 CREATE VIRTUAL TABLE words USING fts5(
@@ -166,8 +168,9 @@ class Catalog:
             name for path in kept_paths(change) for name in projects_of([path], self._settings)
         )
         ended_at = change.ended_at or 0.0
+        waited_ms = max(0, round(1000 * (ended_at - change.approved_at)))
         return (
-            *(change.id, final, change.state, ended_at, max(0.0, ended_at - change.approved_at)),
+            *(change.id, final, change.state, ended_at, int(ended_at // DAY_SECONDS), waited_ms),
             *(change.commit[:DIGITS], change.build, bool(because_of(change))),
             *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
         )

@@ -7,15 +7,15 @@ from collections import defaultdict
 
 import msgspec
 
+from tollgate.coordinator.history.catalog import DAY_SECONDS
 from tollgate.views import Usage, WorkerTime
 
-DAY_SECONDS = 86_400
 NO_PROJECT, TOP_LEVEL, MAIN_ALONE = "(not known)", "(top level)", "(main alone)"
 
 PROJECT = f"coalesce(iif(project = '', '{TOP_LEVEL}', project), '{NO_PROJECT}')"
 WAITS = f"""
-SELECT CAST(ended_at / {DAY_SECONDS} AS INTEGER), {PROJECT}, sum(state = 'merged'), json_group_array(waited)
-FROM endings WHERE ended_at >= ? AND state != 'withdrawn' GROUP BY 1, 2
+SELECT day, {PROJECT}, sum(state = 'merged'), json_group_array(waited_ms)
+FROM endings WHERE day >= ? AND state != 'withdrawn' GROUP BY day, project
 """
 # The third column names a field of `WorkerTime`.
 WORK = f"""
@@ -29,13 +29,13 @@ FROM builds AS b LEFT JOIN endings AS e ON e.id = b.change WHERE b.ended_at >= ?
 class _Tally:
     def __init__(self) -> None:
         self.merged = 0
-        self.waits: list[float] = []
+        self.waits: list[int] = []
         self.work: defaultdict[str, float] = defaultdict(float)
 
     def usage(self, name: str) -> Usage:
         waits = sorted(self.waits)
         p50, p99, most = (
-            waits[math.ceil(share * len(waits)) - 1] if waits else None for share in (0.5, 0.99, 1)
+            waits[math.ceil(share * len(waits)) - 1] / 1000 if waits else None for share in (0.5, 0.99, 1)
         )
         return Usage(
             name=name,
@@ -51,7 +51,7 @@ class _Tally:
 def usage(db: sqlite3.Connection, since: float) -> tuple[Usage, list[Usage], list[Usage]]:
     """In all, by UTC day with the latest first, and by project with the costliest first."""
     whole, days, projects = _Tally(), defaultdict[int, _Tally](_Tally), defaultdict[str, _Tally](_Tally)
-    for day, project, merged, text in db.execute(WAITS, [since]):
+    for day, project, merged, text in db.execute(WAITS, [since // DAY_SECONDS]):
         waits = msgspec.json.decode(text)
         for tally in (whole, days[day], projects[project]):
             tally.merged += merged
