@@ -26,7 +26,7 @@ LISTED = (
     ("worker/checkout.py", LEFTOVERS, "a mount is not swept", " and not holds_mount(workdir)", ""),
     (
         "worker/checkout.py",
-        REUSE,
+        LEFTOVERS,
         "a full disk is not the tree's fault",
         "for fault in _MACHINE_FAULTS",
         "for fault in ()",

@@ -42,6 +42,8 @@ async def test_the_next_checkout_rewrites_only_what_differs(machine, monkeypatch
         "git config core.fsmonitor 'touch ran'; git config core.sparseCheckout true",
         "cp .git/index ../i; GIT_INDEX_FILE=$PWD/../i git update-index --skip-worktree README;"
         "cat ../i > .git/index; echo HELLO > README",
+        "cp .git/index ../i; GIT_INDEX_FILE=$PWD/../i git update-index --skip-worktree deep/er/file;"
+        "cat ../i > .git/index; echo edited > deep/er/file",
         "cp -p README ../old; echo HELLO > README; touch -r ../old README",
         "cp -p README ../old; echo HELLO > README; touch -r ../old README; touch -d tomorrow .git/index",
         "chmod a-w README src/lines.txt",
@@ -61,6 +63,7 @@ async def test_nothing_that_a_job_did_reaches_the_next(machine, mess, settled):
         await machine.build(commit)
     subprocess.run(mess, shell=True, cwd=machine.workdir, check=True)  # noqa: ASYNC221
     machine.require_exactly(await machine.build(machine.host.change("b")))
+    assert (machine.workdir / "deep/er/file").read_text() == "in both trees"
 
 
 async def test_only_directories_that_changed_are_listed(machine, monkeypatch):

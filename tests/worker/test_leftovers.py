@@ -8,7 +8,7 @@ import pytest
 
 from tests.worker.machine import Machine
 from tollgate.errors import TollgateError
-from tollgate.packs.ticket import DiskFull
+from tollgate.packs.ticket import DiskFull, FetchFailed
 from tollgate.worker.checkout import after_job
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
@@ -103,3 +103,12 @@ async def test_a_failure_on_a_disk_that_another_has_filled_blames_nobody(machine
             await after_job(small.cache.git_dir, small.workdir, failed=True)
         with pytest.raises(DiskFull):
             await small.build(machine.host.commit(machine.host.first, {"new": os.urandom(2**19).hex()}))
+
+
+@needs_root
+async def test_a_tree_that_does_not_fit_on_the_disk_blames_nobody(machine, tmp_path):
+    with small_disk(tmp_path / "disk") as disk:
+        small = Machine(machine.network, disk)
+        with pytest.raises(FetchFailed):
+            await small.build(machine.host.commit(machine.host.first, {"large": "x" * 2**24}))
+        small.require_exactly(await small.build(machine.host.change("a")))
