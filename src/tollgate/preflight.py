@@ -106,11 +106,12 @@ async def check_origin(config: Config) -> str:
                     f"the origin has no branch {repo.branch}: push it, or name yours, as in"
                     " `--branch master` (repo.branch in a configuration)"
                 )
+            if repo.dry_run:
+                return f"{redact(repo.url)} has {repo.branch}, and a dry run pushes nothing"
             await Origin(mirror).check()
         finally:
             await mirror.close()
-    to_branch = "" if repo.dry_run else f", and a push to {repo.branch}"
-    return f"{redact(repo.url)} takes atomic pushes and custom refs{to_branch}"
+    return f"{redact(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
 
 
 async def check_forge(config: Config) -> str:

@@ -1,11 +1,14 @@
 import asyncio
+import itertools
 
 import pytest
 
 from tests.git.rig import FENCE, PINS, approval
+from tollgate.config import Config, Job
 from tollgate.git.commits import LandedChange
-from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, PushRefused
+from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, OriginDown, PushRefused
 from tollgate.git.pins import Pin
+from tollgate.preflight import check_origin
 
 FORGED = f"Hi\n\nTollgate-Change: 9 {'a' * 40} forged\rTollgate-Build: 9\0\n"
 
@@ -220,7 +223,25 @@ async def test_the_check_finds_a_host_without_atomic_pushes(host, leader):
         await leader.origin.check()
 
 
-async def test_a_dry_run_needs_no_right_to_push_to_main(host, leaders):
-    host.hook("update", '[ "$1" != refs/heads/main ]')
-    await (await leaders.next(dry_run=True)).origin.check()
-    assert host.refs("refs/tollgate/check") == []
+async def test_a_dry_run_needs_no_right_to_push(host, leaders, tmp_path):
+    host.hook("pre-receive", f"touch {tmp_path / 'pushed'}; exit 1")
+    leader = await leaders.standby(dry_run=True)
+    await leader.origin.check_landing()
+    assert "pushes nothing" in await check_origin(
+        Config(repo=leader.mirror.repo, jobs=(Job(command="true"),))
+    )
+    assert not (tmp_path / "pushed").exists()
+
+
+@pytest.mark.parametrize("lost", ["creation", "deletion"])
+async def test_the_check_outlasts_a_lost_reply_and_leaves_no_trace(host, leader, monkeypatch, lost):
+    before, push, count = host.git("for-each-ref"), leader.mirror.push, itertools.count()
+
+    async def lossy(*arguments):
+        await push(*arguments)
+        if next(count) == ("creation", "deletion").index(lost):
+            raise OriginDown("the reply was lost")
+
+    monkeypatch.setattr(leader.mirror, "push", lossy)
+    await leader.origin.check()
+    assert host.git("for-each-ref") == before

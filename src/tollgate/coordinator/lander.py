@@ -50,6 +50,7 @@ class Lander:
         # The latest landing whose intent is stored, and whether its push has begun.
         self._to_push: Landing | None = None
         self._is_landing = False
+        self._intended_index = 0
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
         self._main_heard = asyncio.Event()
@@ -62,17 +63,17 @@ class Lander:
         return time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     def push(self, landing: Landing) -> None:
-        self._to_push = landing
+        self._to_push, self._intended_index = landing, self._state.index
         self._due.set()
 
     def read_main(self) -> None:
         self._due.set()
 
-    def call_off_landing(self) -> bool:
+    def call_off_landing(self, why: str = "a request came before its push") -> bool:
         """A landing that only waits for its turn must not hold up a request. It is proposed again."""
         if not (self._state.landing and self._holds_branch) or self._is_landing:
             return False
-        self._gate.not_landed(self._engine.now(), "a request came before its push")
+        self._gate.not_landed(self._engine.now(), why)
         self._settled(reread=False)
         return True
 
@@ -118,6 +119,7 @@ class Lander:
     async def _push(self) -> bool:
         """Returns whether it was a landing. That is decided only when the pace allows a push."""
         async with self._mirror.pace.turn():
+            await self._renew_intent()
             landing, self._to_push = self._to_push, None
             if landing and landing == self._state.landing:
                 self._is_landing = True
@@ -129,6 +131,13 @@ class Lander:
             if not self._state.landing:
                 await self._pins.clean_up()
             return False
+
+    async def _renew_intent(self) -> None:
+        """Under a pace, what has passed while a landing waited for its turn goes in the same push."""
+        is_outdated = self._mirror.pace.gap_seconds and self._state.last_pass_index > self._intended_index
+        if is_outdated and self.call_off_landing("more builds passed while it waited for its turn"):
+            self._engine.step()
+            await self._engine.stored()
 
     async def confirm_main(self) -> None:
         """Returns once the gate knows of every push to main that was made before the call."""

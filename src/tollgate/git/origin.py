@@ -233,6 +233,8 @@ class Origin:
         Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
         then fails as a whole.
         """
+        if self._mirror.repo.dry_run:
+            return
         name, probe = self._probe()
         clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
         refusal = await self._doomed_push([f"{probe}:{name}", *clash], {})
@@ -240,8 +242,7 @@ class Origin:
             with contextlib.suppress(PushRefused):
                 await push(self._mirror, [f":{name}", f":{name}-b"])
             raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
-        if not self._mirror.repo.dry_run:
-            await self._check_main(clash, refusal.states)
+        await self._check_main(clash, refusal.states)
 
     async def _check_main(self, clash: Sequence[str], usual: Set[str]) -> None:
         branch = self._mirror.branch
