@@ -68,3 +68,7 @@ On Gitea 1.25 with a small repository, alternately, three times each, in seconds
 
 The aims were 0.3 core, and 1 s for the slowest of 297 passes. Such a pass waits for a small push of 0.3 s and then its own of 0.6 s, of which
 0.25 s is our packing and the rest the host's.
+
+With 10,000 branches on the origin it is still 0.7-0.8 core. In one run of 22 s, 48 pins cost 131 ms of CPU each, 26 landings 201 ms, and 48 looks
+at main 27 ms. A trace of a push shows no one step to remove: reading the list, matching it, `send-pack` and `pack-objects` each take 10-50 ms.
+What is left is to push less often, which slows acknowledgements, or to send the push without git's transport. Neither was done.
