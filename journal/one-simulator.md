@@ -26,13 +26,14 @@ One run each, on a busy 32-core machine, with the `scouted` of 693b42d unless an
 
 | | before | after |
 | --- | --- | --- |
-| `field`, seed 1: p99 in minutes, and runs per change | 108.0, 2.08 | 107.9, 2.16 |
-| The same run: time | 6.8 s, by the clock | 9.0 s of CPU, of which 3.1 s is outside the gate's step |
+| `field`, seed 1: p99 in minutes, and runs per change | 108.0, 2.08 | 108.0, 2.08 |
+| The same run: time | 6.8 s, by the clock | 8.0 s of CPU, of which 3.1 s is outside the gate's step |
 | `field-tenfold` with `classic`: 38,445 builds | | 38 s, of which 19 s is outside the gate's step; 320 MB |
 | 400 storms: rejections for tests, conflicts, parents, timeouts | 541, 395, 264, 168 | 486, 405, 351, 162 |
 | 400 storms: pushes by an old leader | 61 | 31 |
 
-The simulator's own time is spread thinly: about a third of it is the real scheduler.
+The simulator's own time is spread thinly: about a third of it is the real scheduler. With `wide`, which plans far more builds, three hours of
+`real-going` took 15.1 s. Rarer garbage collections, and a referee that remembers which paths can land, brought that to 10.4 s.
 
 The same files were played by `sim` and by `bench` at 120 times their speed, with `wide`: 240 changes on 360 workers. Trees have other hashes in real git, so
 the two draw different flakes, and one run of each says little. The gap on `field-faults` was not traced. A real second is two minutes there.

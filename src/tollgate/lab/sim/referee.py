@@ -50,21 +50,17 @@ class Path:
         self._longer: dict[int, Path] = {}
 
     def __iter__(self) -> Iterator[int]:
-        return iter(self.split(0)[1])
+        path, changes = self, []
+        while path.before:
+            changes.append(path.last)
+            path = path.before
+        return reversed(changes)
 
     def plus(self, changes: Iterable[int]) -> "Path":
         path = self
         for change in changes:
             path = path._longer.get(change) or path._longer.setdefault(change, Path(path, change))
         return path
-
-    def split(self, length: int) -> tuple["Path", list[int]]:
-        """Its first changes, and the rest."""
-        path, rest = self, []
-        while path.length > length and path.before:
-            rest.append(path.last)
-            path = path.before
-        return path, rest[::-1]
 
 
 @dataclass(slots=True)
@@ -103,6 +99,9 @@ class Referee:
         self._main = ""
         # What the gate has landed since main last moved from outside.
         self._landed = Path()
+        # The paths that were found able to land since the queue last lost a change or was reordered, each
+        # with how much of the queue it spans.
+        self._reach: dict[Path, int] = {}
         self._intent: Json | None = None
         self._pushed: dict[str, tuple[str, ...]] = {}
         self._urgent: set[int] = set()
@@ -168,6 +167,7 @@ class Referee:
     def _end(self, change: int, ending: str) -> None:
         promise(2, change in self.queue, f"change {change} ended twice")
         self.queue.remove(change)
+        self._reach.clear()
         self.endings[change] = ending
 
     def _on_withdrawn(self, record: Json) -> None:
@@ -184,6 +184,7 @@ class Referee:
         promise(2, not self._intent, "the queue was reordered under a landing")
         front = record["changes"]
         self.queue = [*front, *(id for id in self.queue if id not in front)]
+        self._reach.clear()
         for position, id in enumerate(self.queue):
             promise(2, not self._parents[id] & set(self.queue[position:]), f"{id} is ahead of its parent")
         self._urgent |= set(front) if record["urgent"] else set()
@@ -215,6 +216,7 @@ class Referee:
 
     def _on_configured(self, record: Json) -> None:
         self._landed = self._paths[record["root"]] = Path()
+        self._reach.clear()
 
     def _on_extended(self, record: Json) -> None:
         self._paths[record["candidate"]] = self._paths[record["parent"]].plus([record["change"]])
@@ -242,8 +244,20 @@ class Referee:
     def _is_void(self, build: Attempt) -> bool:
         if build.displaced:
             return True
-        (base, ahead), queue = build.path.split(self._landed.length), iter(self.queue)
-        return base is not self._landed or not all(id in queue for id in ahead)
+        path, unchecked, reach = build.path, [], self._reach
+        reach.setdefault(self._landed, 0)
+        while path not in reach:
+            if path.before is None or path.length <= self._landed.length:
+                return True
+            unchecked.append(path)
+            path = path.before
+        passed = reach[path]
+        for path in reversed(unchecked):
+            try:
+                passed = reach[path] = self.queue.index(path.last, passed) + 1
+            except ValueError:
+                return True
+        return False
 
     def _on_started(self, record: Json) -> None:
         build = self.builds[record["build"]]

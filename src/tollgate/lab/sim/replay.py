@@ -1,11 +1,12 @@
 """Plays a workload on a world, in virtual time. Nothing but jobs takes time, except for `Delays`."""
 
+import gc
 import heapq
 import itertools
 import math
 from collections import Counter, deque
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -66,6 +67,17 @@ def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool =
     )
 
 
+@contextmanager
+def _rare_collections() -> Iterator[None]:
+    """Most of what a run makes stays alive, so the collector would waste a quarter of its time."""
+    usual = gc.get_threshold()
+    gc.set_threshold(200_000)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*usual)
+
+
 class Simulation:
     def __init__(
         self,
@@ -120,7 +132,7 @@ class Simulation:
 
     def run(self, until: float = math.inf) -> Report:
         # The scheduler logs each quarantine.
-        with capture_logs():
+        with capture_logs(), _rare_collections():
             try:
                 self._run(until)
             except Breach as breach:
