@@ -18,7 +18,7 @@ A lost reply to a leader's own first fence was read the same way.
 
 ## Deleted refs
 
-On some hosts any writer can delete them. In 0.1.0, an old leader whose lease failed read the fence again, found none, and pushed on that.
+On some hosts any writer can delete them. By its code, an old leader of 0.1.0 whose lease failed would read the fence again, find none, and push.
 Now a landing goes only onto a fence of the same owner and epoch, and a missing one sends the leader through its takeover again.
 A landing in doubt is then looked for among main's trailers, and the squash history is linked up again from them.
 Each mirror remembers the last fence that it saw, so a deletion usually loses no ending either.

@@ -1,10 +1,11 @@
 """Two gates that `up` starts on one origin."""
 
+import asyncio
 import shlex
 
 import pytest
 
-from tests.cluster.harness import Gate, tollgate
+from tests.cluster.harness import Gate, tollgate, until
 
 
 @pytest.fixture
@@ -47,3 +48,11 @@ def test_a_second_gate_is_refused_with_the_command_that_takes_over(gate, second,
     second.check_promises()
     assert second.json("take-over")["paused"] is None
     assert "another gate holds main" in gate.refusal("up")
+
+    # As in a deployment, where a refused gate keeps running.
+    second.cli("down")
+    asyncio.run(gate.cluster.start(gate.cluster.nodes()))
+    until(lambda: gate.api.status()["other_gate"])
+    assert "`tollgate take-over`" in gate.cli("status").stdout
+    assert "caught up" in gate.cli("take-over").stdout
+    assert gate.api.change(waiting)["state"] == "merged"

@@ -24,7 +24,7 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
     async with gate.client(patience=3) as client:
         summary = await client.get("/v1/status")
         page: dict[str, Any] = {"changes": [], "total": 0}
-        if summary["leader"]:
+        if summary["leader"] and not summary.get("other_gate"):
             page = await client.get(
                 "/v1/changes", author=author, limit=limit, state="ended" if ended else None
             )

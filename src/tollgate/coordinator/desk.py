@@ -240,7 +240,7 @@ class Desk:
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
         return Status(
             leader=self._term.name,
-            paused=pause_reason(self._config, self._gate),
+            paused=self._takeover.refusal or pause_reason(self._config, self._gate),
             stalled=self._stall(),
             paused_by=state.paused_by if state.paused is not None else "",
             window=self._gate.policy.window,
