@@ -144,3 +144,17 @@ def test_workers_of_a_machine_that_is_out_of_service_are_not_counted_as_busy():
     world.dispatch(1, 2)
     world.roster.set_drained({"m0"})
     assert (world.roster.busy_in_service, world.roster.live) == (2, 2)
+
+
+def test_failures_from_a_bad_hour_do_not_count_against_a_machine_after_it():
+    health = Health(lambda build: set())
+
+    def run(machine, now, *, fails):
+        visits = health.started(now, [machine], now, whole=True)
+        return health.failed(visits[machine], now) if fails else health.passed(visits.values(), now)
+
+    for now in range(60):
+        run(MACHINES[now % 10], now, fails=True)
+    for now in range(60, 300):
+        run(MACHINES[1 + now % 9], now, fails=False)
+    assert not run("m0", 300, fails=True)

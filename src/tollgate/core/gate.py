@@ -66,6 +66,8 @@ class Gate:
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)
+        # The changes that ended in this term without merging. The archive may have taken them since.
+        self._dropped: set[int] = set()
         self._policy_error: Exception | None = None
         self._main_is_fresh = False
         self._archived: r.Archived | None = None
@@ -205,7 +207,8 @@ class Gate:
         if build_id not in state.builds:
             return None
         members = state.members(state.builds[build_id])
-        return {id for id in members if id in state.changes and state.changes[id].state != "merged"}
+        known, dropped = state.changes, self._dropped
+        return {id for id in members if id in dropped or (id in known and known[id].state != "merged")}
 
     @property
     def workers_wanted(self) -> int:
@@ -314,6 +317,7 @@ class Gate:
     def _note_records(self) -> None:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
         self._unobserved += fresh
+        self._dropped.update(each.change for each in fresh if isinstance(each, r.Rejected | r.Withdrawn))
         self._explained.update(record.change for record in fresh if isinstance(record, r.Explained))
         self._policy_is_stale |= any(isinstance(record, _UPHEAVALS) for record in fresh)
 

@@ -7,10 +7,10 @@ full if a build that holds them all did well elsewhere, a little if they are its
 """
 
 import math
+from bisect import bisect_left
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
-from itertools import islice
 from statistics import fmean, median
 
 # A machine like the others has such a run less than once in e**12 builds.
@@ -21,6 +21,8 @@ LEAST_UNTRIED_RATE = 0.1
 RECENT_BUILDS = 100
 # A sudden rise shows in these before it moves the mean of all the recent ones.
 LATEST_BUILDS = 10
+# So many builds that did well are searched for the changes of one that did not.
+WITNESS_BUILDS = 30
 VISITS_KEPT, VISITS_KEPT_PER_MACHINE, MACHINES_KEPT = 2000, 32, 10_000
 # A build has outlived a failure once it has run this many times as long, and a second more.
 OUTLIVED_FACTOR = 2
@@ -86,6 +88,16 @@ def _weight(visit: Visit, reading: Reading) -> int:
     return 2 if reading is being_slow and visit.all_overdue else 1
 
 
+def _rate_around(visit: Visit, elsewhere: Sequence[Visit], reading: Reading) -> float:
+    """The share that went wrong, of builds that started at about its time. `elsewhere` is newest first."""
+    place = bisect_left(elsewhere, -visit.started, key=lambda each: -each.started)
+    rates = [LEAST_NORMAL_RATE]
+    for count in (RECENT_BUILDS, LATEST_BUILDS):
+        first = max(0, min(place - count // 2, len(elsewhere) - count))
+        rates.append(fmean(bool(reading(each)) for each in elsewhere[first : first + count]))
+    return max(rates)
+
+
 class Health:
     def __init__(self, changes_in: Callable[[int], Set[int] | None]) -> None:
         self._changes_in = changes_in
@@ -130,7 +142,8 @@ class Health:
             return 0
         visit.failed, visit.named_test, visit.ended = True, named_test, now
         maturity = min(OUTLIVED_FACTOR * visit.age(now), self._usual_seconds or 0)
-        return self._judge(visit.machine, failing_like(visit, now), maturity, now)
+        shortest = (visit.age(now) - 1) / OUTLIVED_FACTOR
+        return self._judge(visit.machine, failing_like(visit, now), maturity, now, shortest)
 
     def slow_machines(self, now: float) -> Iterator[tuple[str, int]]:
         """Those that are found slow just now, each with how many of its builds are overdue."""
@@ -144,43 +157,44 @@ class Health:
                 if count := self._judge(visit.machine, being_slow, limit, now):
                     yield visit.machine, count
 
-    def _judge(self, machine: str, reading: Reading, maturity: float, now: float) -> int:
-        """A visit that is younger than `maturity` has had time to go wrong, and none to do well."""
+    def _judge(self, machine: str, reading: Reading, maturity: float, now: float, shortest: float = 0) -> int:
+        """A visit that is younger than `maturity` has had time to go wrong, and none to do well.
+
+        One that went wrong sooner than `shortest` did so in another way.
+        """
         run: list[Visit] = []
         for visit in reversed(self._by_machine.get(machine, ())):
             if (bad := reading(visit)) is False:
                 break
-            if bad:
+            if bad and visit.age(now) >= shortest:
                 run.append(visit)
-        weight = sum(_weight(visit, reading) for visit in run)
-        if weight * -math.log(LEAST_NORMAL_RATE) < THRESHOLD:
+        if sum(_weight(visit, reading) for visit in run) * -math.log(LEAST_NORMAL_RATE) < THRESHOLD:
             return 0
         mature = (each for each in reversed(self._visits) if each.passed or now - each.started >= maturity)
-        shown = (each for each in mature if each.machine != machine and reading(each) is not None)
-        elsewhere = list(islice(shown, RECENT_BUILDS))
-        good = [each for each in elsewhere if each.whole and not reading(each)]
+        elsewhere = [each for each in mature if each.machine != machine and reading(each) is not None]
+        good = [each for each in elsewhere[:RECENT_BUILDS] if each.whole and not reading(each)]
         # Unless a build that started no earlier has done well, the trouble may be everywhere by now.
         if not good or good[0].started < run[-1].started:
             return 0
-        bad_ones = [bool(reading(each)) for each in elsewhere]
-        rate = max(fmean(bad_ones), fmean(bad_ones[:LATEST_BUILDS]), LEAST_NORMAL_RATE)
-        if weight * -math.log(rate) < THRESHOLD:
+        rates = {visit: _rate_around(visit, elsewhere, reading) for visit in run}
+        if sum(-_weight(visit, reading) * math.log(rate) for visit, rate in rates.items()) < THRESHOLD:
             return 0
-        return len(run) if self._surprise(run, reading, good[: 3 * LATEST_BUILDS], rate) >= THRESHOLD else 0
+        return len(run) if self._surprise(rates, reading, good[:WITNESS_BUILDS]) >= THRESHOLD else 0
 
-    def _surprise(self, run: Sequence[Visit], reading: Reading, good: Sequence[Visit], rate: float) -> float:
+    def _surprise(self, rates: dict[Visit, float], reading: Reading, good: Sequence[Visit]) -> float:
+        """How unlikely it is that these builds all went wrong by chance, or through their own changes."""
         sound = [changes for each in good if (changes := self._changes_in(each.build)) is not None]
         cleared, counted, surprise = set[int]().union(*sound), set[int](), 0.0
         # Many changes break a build, and few slow it down.
-        untried_rate = rate if reading is being_slow else max(rate, LEAST_UNTRIED_RATE)
-        for visit in run:
+        least_untried = LEAST_NORMAL_RATE if reading is being_slow else LEAST_UNTRIED_RATE
+        for visit, rate in rates.items():
             if (changes := self._changes_in(visit.build)) is None:
                 continue
             if any(changes <= other for other in sound):
                 surprise -= _weight(visit, reading) * math.log(rate)
             elif counted.isdisjoint(untried := changes - cleared or changes):
                 counted |= untried
-                surprise -= _weight(visit, reading) * math.log(untried_rate)
+                surprise -= _weight(visit, reading) * math.log(max(rate, least_untried))
         return surprise
 
     def forget(self, machine: str) -> None:

@@ -1,0 +1,40 @@
+# Learning when a job is hung
+
+## The problem
+
+A timeout must repeat on another machine, and the default was two hours. So one hanging change held the queue for four.
+The aim was a cost of under one more run to those behind it, without failing a slow job that still prints.
+
+## The choices
+
+**Length and silence are learnt differently.** The plain reading, "well past the longest recent pass", gives a limit of about 3.6 runs
+once 1 to 3% of shards straggle to three times a run. Stragglers still print, so the length needs no allowance for them: it is 1.2 times the
+90th percentile. Silence is then all that protects a good change, so it is a true maximum, kept for 500 to 1,000 passes.
+
+**The worker applies the limit, and the leader sends it again when it moves by a tenth.** A limit sent only with the order to start would miss
+every build that began before the first pass, and on a new gate that is all of them. The worker reports the limit that it holds, so a lost
+order is repaired like any other.
+
+**Only passes teach, so a suite that grows slower would never be learnt.** Every build would be stopped, main too. Three things prevent that.
+Bare main gets four times the limit, and more after each failure. A timeout is excused once some pass has been nearly as silent: without
+that, main's slow pass would have cleared main and convicted the change. And a commit that is approved again after a timeout gets four times as long.
+
+**The floors are judgement, and were not measured.** A job that tests only what changed passes bare main in no time, which says nothing of
+real work. So nothing is hung before 30 s, or 120 s while passes take under a second. Such a job can still be failed wrongly if its real work
+is silent for longer. Its log then says to approve it again.
+
+## What a hang costs
+
+The simulator, 35-minute runs with a spread of 0.1, 3,000 workers, one hang among changes that come every 30 s. The figure is the most that any
+other change waits beyond the same day without the hang, in runs. One seed. The last row is a draft of the policy that replaced 693b42d's.
+
+| the job goes silent at this share of its run | 0.1 | 0.3 | 0.5 | 0.7 | 0.9 |
+| --- | --- | --- | --- | --- | --- |
+| `classic` | 2.58 | 2.58 | 2.58 | 2.58 | 2.58 |
+| `wide` | 2.63 | 2.63 | 2.63 | 2.63 | 2.63 |
+| 693b42d's `scouted`, which ignores symptoms | 1.51 | 1.51 | 1.51 | 1.51 | 1.51 |
+| A second copy from the first long silence | 0.51 | 0.70 | 0.88 | 1.08 | 1.26 |
+
+With a change every 15 minutes the last row is 0.18 to 1.07. A hang in the last third of a run misses the aim. The second copy starts 0.18 runs after the
+silence, and must then run well past a pass itself. Two ways round that were left unbuilt. Letting a scout's timeout be the repeat would have a
+hint help to fail a change. Building every change twice would cost a run each. A job that never prints gives no early warning at all.
