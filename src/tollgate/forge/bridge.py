@@ -140,7 +140,9 @@ class Bridge:
         queue = await self._ticker.read_queue()
         self._add(self._news, (each for each in self._ticker.news(queue) if each not in self._failed))
         if not self._silent:
-            await self._ticker.show(queue)
+            # What is held back must not slow the next round, which may bring an ending.
+            with contextlib.suppress(Deferred):
+                await self._ticker.show(queue)
         return TICK_SECONDS + TICK_SECONDS_PER_CHANGE * len(queue)
 
     async def _serve(self) -> None:
@@ -191,8 +193,6 @@ class Bridge:
             if str(error) not in self._errors.values():
                 log.warning("the forge failed", during=activity, error=str(error))
             self._errors[activity] = str(error)
-        except Deferred:
-            pass
         except TollgateError as error:
             log.info("the gate can't serve the forge now", during=activity, error=str(error))
         except Exception:

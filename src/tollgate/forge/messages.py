@@ -136,12 +136,9 @@ class Messages:
 def _expected(change: ChangeView) -> str:
     if change.overdue:
         return ", taking longer than usual"
-    if not (middle := change.expected_at):
+    if not (change.expected_from and change.expected_by):
         return ""
-    first, last = (
-        time.gmtime(moment)
-        for moment in (change.expected_from or middle, (change.expected_by or middle) + 59)
-    )
+    first, last = time.gmtime(change.expected_from), time.gmtime(change.expected_by + 59)
     day = " on %d %b" if first.tm_yday != last.tm_yday else ""
     since, until = time.strftime(f"%H:%M{day}", first), time.strftime("%H:%M UTC on %d %b", last)
     return f", verdict expected between {since} and {until}"
