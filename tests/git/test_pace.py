@@ -25,3 +25,13 @@ async def test_a_turn_that_is_not_used_costs_nothing():
         async with pace.turn():
             pass
         await pace.spend()
+
+
+async def test_a_push_that_is_slow_to_reach_the_host_does_not_crowd_its_window():
+    pace, arrived = Pace(pushes_per_minute=1200), []
+    for delay in (0.04, *[0] * 7):
+        await pace.spend()
+        await asyncio.sleep(delay)
+        arrived.append(time.monotonic())
+        pace.note_end()
+    assert arrived[6] - arrived[0] >= 6 * 60 / 1200

@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 import time
+from collections import deque
 from collections.abc import AsyncIterator
 
 # A push takes a varying time to reach the host, which must still never count one too many.
 MARGIN = 1.03
+# A slow one can outlast that margin. So a push also waits out this many gaps from the end of an earlier one.
+WINDOW_PUSHES = 6
 
 
 class Pace:
@@ -17,6 +20,7 @@ class Pace:
         self._line = asyncio.Lock()
         self._holder: object = None
         self._free_at = 0.0
+        self._ends: deque[float] = deque(maxlen=min(WINDOW_PUSHES, int(pushes_per_minute or 1)))
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
@@ -38,6 +42,12 @@ class Pace:
             await self._until_free()
             self._free_at = time.monotonic() + self.gap_seconds
 
+    def note_end(self) -> None:
+        """Call after each push, whatever became of it. The host counted it by then at the latest."""
+        self._ends.append(time.monotonic())
+        if len(self._ends) == self._ends.maxlen:
+            self._free_at = max(self._free_at, self._ends[0] + len(self._ends) * self.gap_seconds / MARGIN)
+
     async def _until_free(self) -> None:
-        if (wait := self._free_at - time.monotonic()) > 0:
+        while (wait := self._free_at - time.monotonic()) > 0:
             await asyncio.sleep(wait)

@@ -100,7 +100,10 @@ class Remote:
         command = ("push", "--progress", "--porcelain", "--no-verify", _NAME, *arguments)
         refs = sum(":refs/" in each for each in arguments)
         await self.pace.spend()
-        await self._talk(self._upkeep.git_dir, command, settings, SECONDS_A_REF * refs)
+        try:
+            await self._talk(self._upkeep.git_dir, command, settings, SECONDS_A_REF * refs)
+        finally:
+            self.pace.note_end()
 
     async def _talk(
         self, git_dir: Path, command: Sequence[str], settings: Mapping[str, str], extra_seconds: float = 0
