@@ -85,7 +85,7 @@ def test_what_happens_while_the_gate_is_down_is_acted_on_once(new_team):
     team = new_team
     team.start()
     team.connect()
-    done, kept, moved, raced = map(team.open, ("done", "kept", "moved", "raced"))
+    done, kept, moved, raced, extended = map(team.open, ("done", "kept", "moved", "raced", "extended"))
     done.review()
     done.merged()
     team.gate.hold()
@@ -97,9 +97,12 @@ def test_what_happens_while_the_gate_is_down_is_acted_on_once(new_team):
     moved.edit(base="release")
     raced.say("/merge")
     head = raced.push({"unreviewed": "1"})
+    extended.say("/merge")
+    added = extended.push({"unreviewed": "2"}, on=extended.commit)
     team.gate.cli("up")
     moved.is_told("the target changed to release")
     raced.shows("Not queued: rob's approval is not of", head)
+    extended.shows("Not queued: rob's approval is not of", added)
     team.gate.release()
     kept.merged()
     assert team.main().keys() == {"README", "done", "kept"}
