@@ -40,3 +40,17 @@ took, up to ten seconds.
 With 460 changes on 60 workers, the first seven in the queue were grey, and the first said that its build was yet to be planned.
 All seven were being tested, in the eighth one's build. A change with no build of its own now takes its standing from the nearest
 build behind it that could carry it.
+
+## Moving to another coordinator, and long logs
+
+A trial found that a page kept asking its dead coordinator, that a phone hid the state and verdict off to the side, and that a log
+showed only its last 500,000 characters, which can lack the failure.
+
+| Question | Chosen | Not built, and why |
+| --- | --- | --- |
+| How to leave a lost coordinator | Read from another across origins. The page stays as it is, and goes back if that one is lost too. | Send the browser there. The token would have to travel in the address, and a load balancer's brief restart would strand people on an inner host. |
+| How to show megabytes of log | All of it, in blocks of 200 lines that the browser lays out only near the screen. The test's log has 80,000 lines. | A window of lines with buttons for more, which the browser's own search can't see past. |
+| How to find the failure | In the page: the first line that names the failed test and says that it failed, or else the best line short of that. | An offset from the worker, which old logs and jobs that name no test would lack. |
+
+The screenshots showed an "overdue" mark cut off in the queue's last column. They also showed the report putting 88% of the waiting down to
+running builds when all of them were overdue. That is now a cause of its own.
