@@ -13,3 +13,4 @@ async def test_files_come_with_their_policy_and_are_cached_until_they_change():
         assert (await client.get("/", headers={"If-None-Match": page.headers["ETag"]})).status == 304
         assert (await client.get("/", headers={"If-None-Match": script.headers["ETag"]})).status == 200
         assert (await client.get("/static/routes.py")).status == 404
+        assert await (await client.put("/")).text() == "this address takes GET or HEAD, not PUT"

@@ -42,6 +42,9 @@ def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
         error = request.match_info.http_exception
         if error and request.headers.get("Access-Control-Request-Method") == "GET":
             return web.Response(status=204, headers=CROSS_ORIGIN)
+        if isinstance(error, web.HTTPMethodNotAllowed):
+            text = f"this address takes {' or '.join(sorted(error.allowed_methods))}, not {request.method}"
+            raise web.HTTPMethodNotAllowed(request.method, error.allowed_methods, text=text)
         if not isinstance(error, web.HTTPNotFound):
             return await handler(request)
         if "text/html" in request.headers.get("Accept", ""):
