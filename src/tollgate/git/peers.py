@@ -23,8 +23,10 @@ def is_outside_sandboxes(client: Address, server: Address) -> bool:
     if os.geteuid() not in (0, uid):
         return True
     namespace = Path("/proc/self/ns/pid").readlink()
-    # The client is most likely among the newest.
-    return any(_holds(pid, inode, namespace) for pid in reversed(psutil.pids()))
+    # The client is most likely among the newest. Ids wrap round, so those are not always the highest.
+    latest = int(Path("/proc/loadavg").read_text().split()[-1])
+    newest_first = sorted(psutil.pids(), key=lambda pid: (pid > latest, -pid))
+    return any(_holds(pid, inode, namespace) for pid in newest_first)
 
 
 def _find_socket(client: Address, server: Address) -> tuple[int, str] | None:
