@@ -33,7 +33,8 @@ later merged unchanged. Failures on a red main meet that test too, and had to be
 ## What went wrong on the way
 
 - With a million changes, `report --days 90` took 1,753 ms, where every other command took under 500. Sorting 756,000 waits by
-  day and project was 897 ms of that. An index in that order, with whole milliseconds, does it in 159 ms.
+  day and project was 897 ms of that. An index in that order, with whole milliseconds, does it in 159 ms, and the command takes 797.
+  The first run had the SQLite store and the second etcd, but this command reads neither much.
 - A child that failed for its parent named the start of its stack only if its parent had not been archived yet. A test of
   `retry` failed on that. A failed parent now stays in the state until its queued children have ended.
 - A policy may explain a change after its verdict, while its row is being written. Such a change now stays for the next batch.
