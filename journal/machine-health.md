@@ -45,7 +45,7 @@ On `real-sick` (seed 1, 693b42d's policy, 300 machines, three of them sour for t
 The rule is now a run of like failures: the same age within a factor of two, and all with a test's name or all without. A build that outlives
 that age ends the run. Each failure is weighed by the rate of such failures among builds that started elsewhere at about its time. It counts in full only
 if a build that holds all its changes did well elsewhere. Builds that share an untried change count once, so one broken change can't convict a machine.
-On the same day the sour machines took 18 builds, 5 of them trials, and all three were caught. With a draft of the new policy they took 17 to 21 on seeds 1 to 3.
+On the same day the sour machines took 19 builds, 5 of them trials, and all three were caught. With a draft of the new policy they took 17 to 21 on seeds 1 to 3.
 
 A canary was considered and not built: a shard of a tree that has passed, run on the suspect machine. It would be decisive, but it is a build that
 the record, the logs and the audit would all have to learn about. A returning machine gets one scout instead.
@@ -62,4 +62,5 @@ Two versions were wrong:
 The same test is used, with "overdue" for "failed". At 1.5 times the median pass and four builds in a row, it found none of 18 slow machines. A machine
 of ten workers sees one or two builds last that long in two hours, since a later pass carries the change and its build is cancelled. A build whose shards are all
 overdue now counts twice, and overdue is 1.1 times the median. That finds 10 of 17 on seeds 1 to 3 with the draft policy, and late: they had taken most of their builds by then.
+With 693b42d's policy it finds none of the six on seed 1.
 A slow machine is only avoided, and not taken out, because a machine that is steadily a fifth slower than the rest is found too.
