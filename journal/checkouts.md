@@ -50,7 +50,7 @@ one differs. A job can set an mtime back, but not a ctime. The same six checkout
 | `gitformat-index` | Directories have no entries, so **a read-only directory stayed read-only**. Its mode is now restored. The flags live in the index, which the job shares by a hard link: **`cat other > .git/index` carried skip-worktree, and an edit, into the next job.** An index whose size or time moved is now dropped. |
 | `gitformat-pack` | Offsets above 2 GiB need a second table, which `join` lacks, but it only gets packs under 1 MiB each. Deltas by distance survive a join. Trying an index with one id twice showed that **`verify-pack` rejects it**, and packs of single trees overlap. Only disjoint packs are joined now. |
 | `gitattributes` (to the section on filters) | A checkout falls back on a `.gitattributes` in the work tree, so the sweep must come first, as it does. No filter is configured, so none runs. |
-| `gitrepository-layout` | An absolute path in `alternates` is right for local use. Borrowed objects must outlive the borrower: a job that outlasts 16 streams, or 256 MiB of them, can lose some. Left so. |
+| `gitrepository-layout` | An absolute path in `alternates` is right for local use. Borrowed objects must outlive the borrower: a job that outlasts 16 streams, or 256 MiB of them, can lose some. Since mended by [hard links](verified-checkouts.md#borrowed-objects). |
 | `safe.directory` | The job's user owns both the checkout and `.git`, so its git accepts them. |
 
 Only git 2.39.5 was run.

@@ -242,9 +242,12 @@ LISTED = {
             "holdings.streams.get(ticket.stream, 0) >= ticket.length",
             "ticket.stream in holdings.streams",
         ),
+    ),
+    "packs/shared.py": (
+        "tests/packs",
         (
             "damage empties the cache once",
-            "if self._generation in (None, self._read().generation):",
+            "if generation in (None, self._read().generation):",
             "if True:",
         ),
     ),
