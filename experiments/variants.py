@@ -17,13 +17,13 @@ from unittest.mock import patch
 import click
 
 from benchmarks.policies import Case, play, print_table, seed_range
+from experiments.released_scouted import builds, causes, chain, hedges, policy, scouts
+from experiments.released_scouted.pools import design
+from experiments.released_scouted.scouts import Pool, Scouts
 from tollgate.core import records as r
 from tollgate.core.planner import Planner
 from tollgate.lab.report import Report
 from tollgate.policy import front
-from tollgate.policy.scouted import builds, causes, chain, hedges, policy, scouts
-from tollgate.policy.scouted.pools import design
-from tollgate.policy.scouted.scouts import Pool, Scouts
 
 
 def settings(module, **values) -> Callable[[], list]:

@@ -19,7 +19,7 @@ PURE = ("tollgate.core", "tollgate.policy")
 PURE_LIBRARIES = (
     *("__future__", "abc", "array", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum"),
     *("fnmatch", "functools", "hashlib", "heapq", "itertools", "math", "msgspec", "operator", "re"),
-    *("statistics", "typing"),
+    *("numpy", "statistics", "threadpoolctl", "typing"),
 )
 
 

@@ -87,7 +87,7 @@ def test_the_window_bounds_the_chain_and_follows_the_verdicts(begin):
     gate.expect(merged="BC", failed="A")
 
 
-def test_a_child_that_fails_with_its_parent_does_not_shrink_the_window_again(begin):
+def test_a_child_that_fails_with_its_parent_shrinks_the_window_again_as_in_zuul(begin):
     gate = begin(window_start=4, window_floor=1)
     gate.approve("A")
     gate.approve("B", on="A")
@@ -95,9 +95,9 @@ def test_a_child_that_fails_with_its_parent_does_not_shrink_the_window_again(beg
     gate.fails("A")
     gate.passes("")
     gate.expect(failed="AB", queued="C")
-    assert gate.window == 2
+    assert gate.window == 1
     gate.passes("C")
-    assert gate.window == 3
+    assert gate.window == 2
 
 
 def test_a_build_that_a_shrunken_window_left_outside_survives_a_restart(begin):

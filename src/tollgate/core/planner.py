@@ -42,6 +42,11 @@ class Planner:
         return self.state.index - self._pass_began >= RECORDS_PER_PASS
 
     @property
+    def verdict_is_near(self) -> bool:
+        """A rejection waits only for the origin's main to be read."""
+        return self._reading_main
+
+    @property
     def capacity(self) -> int:
         """How many builds the pool can run at once."""
         return self._brakes.workers // self.shards

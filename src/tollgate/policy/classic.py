@@ -27,7 +27,7 @@ class Classic:
     def observe(self, record: r.Record) -> None:
         if isinstance(record, r.Landed):
             self._resize(self.window + self._settings.window_increase * len(record.commits))
-        elif isinstance(record, r.Rejected) and self._state.changes[record.change].reason != "parent":
+        elif isinstance(record, r.Rejected):
             self._resize(self.window // self._settings.window_divisor)
 
     def plan(self, planner: Planner) -> None:
@@ -53,7 +53,8 @@ class Classic:
             if failures and not passed:
                 self._failing[id] = failures[0]
                 planner.cancel_above(candidate, f"change {id} failed in build {failures[0].id}")
-                if position == 0 and planner.reject(failures[0]):
+                # Zuul reports the head, and so halves its window, before it rebuilds what is behind.
+                if position == 0 and (planner.reject(failures[0]) or planner.verdict_is_near):
                     return
             elif not candidate.broken:
                 if passed and len(passes) == position:

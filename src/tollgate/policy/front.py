@@ -1,5 +1,7 @@
 """The front of the queue, for policies in which a later pass may carry a change."""
 
+import math
+
 from tollgate.core.model import Build, Candidate
 from tollgate.core.planner import MAX_STEPS_PER_PUSH, Planner
 
@@ -8,7 +10,7 @@ from tollgate.core.planner import MAX_STEPS_PER_PUSH, Planner
 NEARLY_AS_OLD, OVERDUE = 0.1, 1.5
 
 
-def land_front(planner: Planner) -> None:
+def land_front(planner: Planner, straggling: float = math.inf) -> None:
     """Lands every pass that nothing is ahead of, and with it the changes that have no pass of their own."""
     state = planner.state
     if state.landing:
@@ -22,7 +24,7 @@ def land_front(planner: Planner) -> None:
             break
         if passed := state.passed(tip := candidate):
             own = (build for each in carried for build in state.chain_builds(each))
-            if any(_about_to_end(build, passed, planner.now) for build in own):
+            if any(_about_to_end(build, passed, planner.now, straggling) for build in own):
                 break
             passes.append(passed)
             carried = []
@@ -32,13 +34,13 @@ def land_front(planner: Planner) -> None:
         planner.land(passes)
 
 
-def _about_to_end(build: Build, passed: Build, now: float) -> bool:
+def _about_to_end(build: Build, passed: Build, now: float, straggling: float) -> bool:
     """A change normally gets its own commit, so builds that merely finish out of order are not carried."""
     if not build.live or build.started_at is None or passed.started_at is None or passed.ended_at is None:
         return False
     length = passed.ended_at - passed.started_at
     as_old = build.started_at <= passed.started_at + NEARLY_AS_OLD * length
-    return as_old and now - build.started_at <= OVERDUE * length
+    return as_old and not build.symptoms and now - build.started_at <= min(straggling, OVERDUE * length)
 
 
 def cancel_other_futures(planner: Planner, wanted: set[int], why: str) -> int:

@@ -1,69 +1,64 @@
-"""The scouted chain. Each pass weighs the evidence, lays the chain out, and starts what is missing."""
+"""The scouted chain. Each pass observes, infers, plans and allocates. docs/policies.md gives the theory."""
 
 import math
-from collections import deque
+from bisect import bisect_right
 from collections.abc import Iterator
-from itertools import islice
+from functools import partial
 
 import msgspec
+import numpy as np
+from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from tollgate.config import Config
 from tollgate.core import records as r
-from tollgate.core.model import Build, Change
+from tollgate.core.model import Change
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
 from tollgate.policy.base import Memory
-from tollgate.policy.front import cancel_other_futures, land_front
-from tollgate.policy.scouted.beliefs import Beliefs, recall_beliefs
-from tollgate.policy.scouted.blame import Blame
-from tollgate.policy.scouted.builds import Staffing, deciding_build
-from tollgate.policy.scouted.chain import Chain, Outlook
-from tollgate.policy.scouted.exposure import measure_exposure
-from tollgate.policy.scouted.hedges import Guesses, choose_hedges
-from tollgate.policy.scouted.observer import Observer
-from tollgate.policy.scouted.rates import FLAKE_HORIZON, Hiding, recall_rates
+from tollgate.policy.front import land_front
+from tollgate.policy.scouted import verdicts
+from tollgate.policy.scouted.allocate import Allocator
+from tollgate.policy.scouted.cuts import cut
+from tollgate.policy.scouted.infer import Blame
+from tollgate.policy.scouted.learn import Learner
+from tollgate.policy.scouted.observe import Evidence, Table
+from tollgate.policy.scouted.partners import PartnerSearch
+from tollgate.policy.scouted.plan import Link, Outlook
+from tollgate.policy.scouted.rates import Rates
 from tollgate.policy.scouted.scouts import Scouts
+from tollgate.policy.scouted.tuning import Tuning
 from tollgate.policy.scouted.window import Window
 
-# A long queue is planned this often in a run's time, and a short one at every event too.
-PASSES_PER_RUN, SHORT_QUEUE = 128, 64
-# Spares the leader's processor when runs take next to no time, or their length is not known yet.
+# The arrays are small, so more threads would only spin.
+threadpool_limits(1)
+
+# A long queue is planned on a timer, and one this short at every event too.
+SHORT_QUEUE = 32
 MIN_PAUSE_SECONDS = 0.05
-# Shares of a run: for which a thinned batch may wait to fill, and in which late results reach a new leader.
-FLUSH, CATCH_UP = 0.05, 0.1
-# The share of the pool that other futures leave free.
-HEDGE_RESERVE = 0.1
-# A pass goes on in the gate's next step once it has looked at so many changes or builds in this one.
-WORK_PER_STEP = 5000
-# In one step, a new policy takes in so many changes or builds, or ten times as many records.
-RECALLED_PER_STEP = 1000
-_ROUTINE = (r.Planned, r.Started, r.Extended, r.Assembled, r.LandingIntended, r.Learned, r.Archived)
+# A pass goes on in the gate's next step once it has looked at about so many changes or builds in this one.
+WORK_PER_STEP = 8000
+# A change that is this likely to fail is taken to be no partner, and to meet no need.
+DOOMED = 0.9
+_NEWS = (r.Approved, r.BuildEnded, r.SymptomSeen, r.Landed, r.Rejected)
 
 
 class Scouted:
-    def __init__(self, config: Config, state: State, memory: Memory) -> None:
+    def __init__(self, config: Config, state: State, memory: Memory, tuning: Tuning | None = None) -> None:
         self._state = state
-        self.rates = recall_rates(memory)
-        self._window = Window(config.queue, self.rates)
-        beliefs = recall_beliefs(memory)
-        self._observer = Observer(config, state, self.rates, beliefs)
-        # The records that came while it was recalling. None once it has caught up.
-        self._backlog: deque[r.Record] | None = deque()
-        self.evidence = self._observer.evidence
-        self.scouts = Scouts(self.evidence, self.rates)
-        self.blame = Blame()
-        self._suspects = beliefs.suspects
-        self._hedged: list[Guesses] = [frozenset(ids) for ids in beliefs.hedged]
-        # By candidate: the build that fails its change, should it come to the head.
-        self._verdicts: dict[int, Build] = {}
-        self._cause = "the gate planned afresh"
-        self._planned_at: float | None = None
-        self._began_at, self._built_at = math.inf, 0.0
-        self._news = True
-        # The pass under way, and whether it ran out of records to write, so that another must follow.
-        self._stages: Iterator[int] | None = None
-        self._cut_short = False
-        self._catch_up()
+        self._tuning = tuning = tuning or Tuning(own_builds=not config.queue.thin_chain)
+        self.rates = Rates.recall(memory)
+        self.evidence = Evidence(state, config.queue, self.rates.flaky_names)
+        self.blame = Blame(state, self.evidence, self.rates)
+        self.scouts = Scouts(tuning, self.evidence, self.rates)
+        self._learner = Learner(state, self.evidence, self.rates)
+        self._partners = PartnerSearch(self.evidence)
+        self._window = Window(config.queue, self.rates, tuning.wasteful)
+        self.futures: list[list[Link]] = [[]]
+        self._left_out: dict[int, Link] = {}
+        # What is left of the pass under way.
+        self._work: Iterator[int] | None = None
+        self._passed_at = -math.inf
+        self._news, self._urgent = False, True
 
     @property
     def window(self) -> int:
@@ -71,177 +66,102 @@ class Scouted:
 
     @property
     def memory(self) -> Memory:
-        beliefs = Beliefs(
-            suspects={id: round(chance, 3) for id, chance in self._suspects.items()},
-            hedged=[sorted(guesses) for guesses in self._hedged],
-            conflicts={id: self.evidence.ids(rivals) for id, rivals in self.evidence.conflicts.items()},
-            dropped=self._observer.dropped,
-        )
-        memory: Memory = msgspec.to_builtins(self.rates, str_keys=True)
-        return memory | {"beliefs": msgspec.to_builtins(beliefs, str_keys=True)}
+        memory: Memory = msgspec.to_builtins(self.rates)
+        return memory
 
     def observe(self, record: r.Record) -> None:
-        if self._backlog is None:
-            self._take_in(record)
-        else:
-            self._backlog.append(record)
-
-    def _catch_up(self) -> bool:
-        """Whether the evidence was up to date. If not, it takes a step's worth of it in."""
-        if self._backlog is None:
-            return True
-        if sum(1 for _ in islice(self._observer.recall, RECALLED_PER_STEP)) < RECALLED_PER_STEP:
-            for _ in range(min(len(self._backlog), 10 * RECALLED_PER_STEP)):
-                self._take_in(self._backlog.popleft())
-            self._backlog = self._backlog or None
-        return False
-
-    def _take_in(self, record: r.Record) -> None:
-        self._news |= not isinstance(record, _ROUTINE)
-        queued = self.evidence.queued
-        self._observer.observe(record, self.blame)
+        self._news |= isinstance(record, _NEWS)
+        self._urgent |= self.evidence.observe(record)
+        self._learner.observe(record, self.blame)
         if isinstance(record, r.Landed):
-            self._window.grow((queued ^ self.evidence.queued).bit_count())
-        elif isinstance(record, r.Withdrawn):
-            self._cause = f"change {record.change} was withdrawn"
+            self._window.grow(self._learner.landed(), len(self._state.queue))
 
     def plan(self, planner: Planner) -> float | None:
         state, now = self._state, planner.now
-        self._window.fit(planner.capacity, planner.max_carry)
-        run = self._run_seconds(now)
-        pause = max(run / PASSES_PER_RUN, MIN_PAUSE_SECONDS)
-        since = pause if self._planned_at is None else now - self._planned_at
+        since = now - self._tuning.urgent_between[0] * self._learner.run
+        waiting_long = bisect_right(state.queue, since, key=lambda id: state.changes[id].approved_at)
+        self._window.fit(planner.capacity, waiting_long)
+        land_front(planner, self._learner.straggling)
         # The margin keeps a wake-up that rounding made a hair early from being lost.
-        due = not 0 <= since < 0.99 * pause or (self._news and len(state.queue) <= SHORT_QUEUE)
-        land_front(planner)
-        if self._stages is None and (due or self._cut_short):
-            self._stages = self._pass(planner, run, min(max(since, 0), pause * 2))
-            self._planned_at, self._news, self._cut_short, since = now, False, False, 0
-        self._proceed(planner)
-        while self._reject_head(planner):
-            land_front(planner)
-        if self._stages or self._cut_short:
-            return now
-        wake_at = now + max(0.0, pause - since)
-        return wake_at if state.queue and (state.live_builds or self._news) else None
-
-    def _proceed(self, planner: Planner) -> None:
+        due = not 0 <= now - self._passed_at < 0.99 * self._pause
+        if not self._work and (due or self._urgent or (self._news and len(state.queue) <= SHORT_QUEUE)):
+            self._work = self._pass(planner)
         work = 0
-        while self._stages and work < WORK_PER_STEP:
-            if (done := next(self._stages, None)) is None:
-                self._stages = None
-            work += done or 0
-            self._cut_short |= planner.spent
+        for done in self._work or ():
+            if (work := work + done) >= WORK_PER_STEP:
+                return now
+        self._work = None
+        while self._reject_head(planner):
+            land_front(planner, self._learner.straggling)
+        if self._urgent:
+            return now
+        return max(now, self._passed_at + self._pause) if state.live_builds or self._news else None
 
-    def _run_seconds(self, now: float) -> float:
-        """Until a build has passed, the oldest running one is taken to be half done."""
-        if self.rates.run.weight:
-            return self.rates.run.value
-        oldest = next((trial for trial in self.evidence.trials.values() if trial.live), None)
-        return 2 * max(0.0, now - oldest.started) if oldest else 0.0
+    @property
+    def _pause(self) -> float:
+        return max(self._learner.run / self._tuning.passes_per_run, MIN_PAUSE_SECONDS)
 
-    def _count_exposure(self, seconds: float, run: float) -> None:
-        """The flake rate is per run of testing done, so it needn't wait for builds to end."""
-        if run:
-            running = sum(trial.live for trial in self.evidence.trials.values())
-            self.rates.flakes.add(0, FLAKE_HORIZON, weight=running * seconds / run)
-
-    def _pass(self, planner: Planner, run: float, seconds_since_last: float) -> Iterator[int]:
-        """Yields the work of each stage. The state may have moved on after any of them."""
-        state, evidence, rates, blame = self._state, self.evidence, self.rates, self.blame
-        while not self._catch_up():
-            yield WORK_PER_STEP
-        if shift := self._observer.tidy():
-            blame.shift(shift)
-        yield len(evidence.trials) // 4
-        while not blame.update(evidence, rates, run, self._heard(planner.now, run), state.main_passed):
-            yield WORK_PER_STEP
-        yield len(blame.charges)
-        self._count_exposure(seconds_since_last, run)
-        spoilers = blame.spoilers(id - evidence.offset for id in self._suspects)
-        exposure = measure_exposure(evidence, spoilers, Hiding(rates, run), planner.now)
-        yield len(evidence.trials) // 2
-        outlook = Outlook(planner, evidence, blame, exposure, rates, self.window, self._suspects)
-        futures = [chain := outlook.lay()]
-        self._hedged = choose_hedges(outlook, chain, self._hedged, run)
-        yield len(state.queue)
-        for guesses in self._hedged:
-            futures.append(outlook.lay(guesses))
-            yield len(futures[-1].links)
-        self._cut(planner, chain, futures[1:])
-        self._suspects = chain.suspects
-        yield len(state.live_builds) // 2
-        yield from self._staff(planner, futures, run)
-        chain.refresh(state, evidence)
-        self.scouts.send(planner, chain, blame, run)
-
-    def _heard(self, now: float, run: float) -> float:
-        """Results from during a failover may still be on their way. Until then silence proves nothing."""
-        self._began_at = min(now, self._began_at)
-        return now if now - self._began_at >= CATCH_UP * run else min(now, self._observer.heard_at or now)
-
-    def _staff(self, planner: Planner, futures: list[Chain], run: float) -> Iterator[int]:
-        state, evidence, rates = self._state, self.evidence, self.rates
-        self._verdicts = {
-            link.candidate.id: build
-            for future in futures
-            for link in future.links
-            if link.suspect and (build := deciding_build(planner, link, evidence, self.blame, rates))
+    def _pass(self, planner: Planner) -> Iterator[int]:
+        """Yields the work done so far. The state may move on at a yield, so planning comes last."""
+        evidence, learner = self.evidence, self._learner
+        self._news = self._urgent = False
+        for _ in range(len(evidence.unread)):
+            learner.trial_ended(evidence.read(evidence.unread.popleft()))
+            yield 4
+        runs = learner.begin_pass(planner.now)
+        evidence.forget_old(planner.now, learner.run)
+        doomed = {
+            id for id, link in self._left_out.items() if link.unmergeable or self.blame.chance(id) > DOOMED
         }
-        flush = abs(planner.now - self._built_at) >= FLUSH * run
-        reserve, first_build = self.scouts.reserve(planner, futures[0]), state.next_build
-        causes = (self._cause, *(f"change {min(ids)} may fail" for ids in self._hedged))
-        for future, cause in zip(futures, causes, strict=True):
-            future.refresh(state, evidence)
-            Staffing(planner, rates, future.links, reserve, flush).staff(self._verdicts, cause)
-            reserve = max(reserve, int(planner.capacity * HEDGE_RESERVE))
-            if state.next_build != first_build:
-                self._built_at = planner.now
-            yield len(future.links)
+        yield from self.blame.update(Table(evidence, learner.heard_until, learner.run), doomed, planner.now)
+        learner.causes_weighed(self.blame, planner.now)
+        yield 2 * len(self._state.queue)
+        self._build(planner, runs)
+        self._passed_at = planner.now
+        self._urgent |= planner.spent
 
-    def _cut(self, planner: Planner, chain: Chain, hedges: list[Chain]) -> None:
-        """Cancels what was built on futures that are no longer likely."""
-        moved = (link for link in chain.links if link.suspect != (link.change.id in self._suspects))
-        surprise, why = False, "the doubt about a change ahead is settled"
-        if first := next(moved, None):
-            id = first.change.id
-            against = self.blame.against(id - self.evidence.offset)[:1]
-            builds = (self._state.builds.get(failure.trial.build) for failure in against)
-            foreseen = any(build and build.kind == "scout" for build in builds)
-            surprise = first.suspect and not first.candidate.broken and not foreseen
-            news = "expected to fail" if first.suspect else "back in the chain"
-            why = self._cause = f"change {id} is {news}"
-        wanted = {link.candidate.id for future in (chain, *hedges) for link in future.links}
-        if cancel_other_futures(planner, wanted, why) and surprise:
-            self._window.shrink(planner.now, self._run_seconds(planner.now))
+    def _build(self, planner: Planner, runs_since_last: float) -> None:
+        state, now, tuning, run = self._state, planner.now, self._tuning, self._learner.run
+        ages = self.evidence.ages(now) / run
+        risks = self.rates.still_hidden(ages)
+        self.futures = Outlook(planner, tuning, self.evidence, self.blame, risks.tolist()).futures()
+        chain = self.futures[0]
+        self._left_out = {link.change.id: link for link in chain if link.out}
+
+        running = [build for build in state.live() if build.kind == "chain" and build.started_at is not None]
+        cancelled = []
+        if not self._learner.is_deaf(now):
+            cancelled = cut(planner, self.futures, self.evidence, self.blame, tuning.cancel_below)
+        self._window.spend(len(running), runs_since_last * run, run)
+        self._window.waste(sum(now - (build.started_at or now) for build in cancelled), now, run)
+
+        wanted = partial(verdicts.failures_wanted, planner, self.blame, sure=tuning.sure)
+        allocator = Allocator(planner, tuning, self.rates, run, self._learner.straggling, self.window, wanted)
+        allocator.build_needed(chain, likeliest=True)
+        allocator.build_the_rest(chain, tuning.unscouted_above)
+        self.scouts.send(planner, chain, np.cumsum(risks), ages, self.blame, run)
+        for links in self.futures[1:]:
+            allocator.build_needed(links, likeliest=False)
+        self._partners.search(planner, chain, self.blame)
+        for links in self.futures:
+            allocator.build_the_rest(links, tuning.build_at)
 
     def _reject_head(self, planner: Planner) -> bool:
         state = self._state
         head = state.child(state.root, state.queue[0]) if state.queue else None
-        build = self._verdicts.get(head.id) if head else None
-        if build and head and build in planner.failures(head) and not state.passed(head):
-            return planner.reject(build)
-        return False
+        if not (head and head.builds and planner.failures(head)):
+            return False
+        links = (link for links in self.futures for link in links if link.candidate is head)
+        link = next(links, None)
+        if (
+            link is None
+            or state.passed(head)
+            or verdicts.failures_wanted(planner, self.blame, link, self._tuning.sure)
+        ):
+            return False
+        self._partners.tell(planner, link.change, self.blame)
+        return planner.reject(planner.failures(head)[0])
 
     def suspicion(self, change: Change) -> list[str]:
-        chance = self._suspects.get(change.id)
-        if chance is None:
-            return []
-        if lost := [need for need in change.needs if need in self._suspects or need not in self._state.queue]:
-            return [f"It needs change {lost[0]}, which is not expected to land."]
-        if (rivals := self.evidence.conflicts.get(change.id)) is not None:
-            names = ", ".join(map(str, self.evidence.ids(rivals)[-5:]))
-            return [f"It has a merge conflict with {f'one of the changes {names}' if names else 'main'}."]
-        owner = change.id - self.evidence.offset
-        lines = [f"It is {chance:.1%} likely to fail on the changes ahead that are expected to land."]
-        for failure in self.blame.against(owner)[:5]:
-            test = f" {failure.symptom.test}" if failure.symptom.test else ""
-            lines.append(
-                f"Build {failure.trial.build} holds it, and failed{test} in shard {failure.symptom.shard}"
-                f" after {failure.seconds:.0f} s."
-            )
-        best = self.blame.strongest(owner)
-        if best and best.cause.partners:
-            names = ", ".join(map(str, self.evidence.ids(best.cause.partners)[-5:]))
-            lines.append(f"It may fail only together with another change, such as {names}.")
-        return lines
+        link = self._left_out.get(change.id)
+        return verdicts.suspicion(self.blame, link) if link else []

@@ -1,133 +1,114 @@
-"""What the policy has learnt about this repository's builds. It is stored, and survives a failover."""
+"""What is learnt about the jobs and the traffic. It is stored, so it survives a change of leader.
+
+Every estimate is a ratio of decaying counts. The first values are weak guesses that a busy hour outweighs.
+"""
 
 import math
-from bisect import bisect_left
+import statistics
 
 import msgspec
+import numpy as np
 from msgspec import Struct, field
 
 from tollgate.policy.base import Memory
+from tollgate.policy.scouted.observe import NAMELESS, SILENCE, Floats
 
-FORMAT = 1
-# The accepted chance that a good change is failed by flakes alone.
-WRONGLY_FAILED = 5e-5
-# How many recent observations each estimate rests on.
-FLAKE_HORIZON, VERDICT_HORIZON, RUN_HORIZON, FAILURE_HORIZON, NAME_HORIZON = 300, 1000, 100, 64, 500
-
-
-class Average(Struct):
-    """A mean that forgets. It starts from a guess, which counts as `weight` observations."""
-
-    value: float
-    weight: float
-
-    def add(self, total: float, horizon: float, weight: float = 1.0) -> None:
-        kept = self.weight * math.exp(-weight / horizon)
-        self.weight = kept + weight
-        if self.weight:
-            self.value = (self.value * kept + total) / self.weight
+# A change's age under test is counted in so many steps a run. What shows after the last can't be waited for.
+STEPS_PER_RUN, STEPS = 20, 23
+FEWEST_PASSES, REMEMBERED_PASSES, REMEMBERED_NAMES = 8, 48, 64
 
 
-class Rates(Struct, kw_only=True):
-    format: int = FORMAT
-    window: int = 0
-    # The most builds that the pool could ever run at once.
-    capacity: int = 0
-    flakes: Average = field(default_factory=lambda: Average(0.02, 50))
-    breaks: Average = field(default_factory=lambda: Average(0.035, 100))
-    # The share of failures that name their test.
-    named: Average = field(default_factory=lambda: Average(0, 0))
-    # Seconds from a build's start to its pass.
-    run: Average = field(default_factory=lambda: Average(0, 0))
-    # Seconds that a shard's result takes beyond its job: checkout, and the way back.
-    lag: Average = field(default_factory=lambda: Average(0, 0))
-    # By shard, the log of its job's seconds.
-    shard_logs: dict[int, Average] = field(default_factory=dict)
-    # Variances of the log of the time at which one shard passes, and at which one defect shows.
-    pass_variance: Average = field(default_factory=lambda: Average(0.01, 1))
-    failure_variance: Average = field(default_factory=lambda: Average(0, 1))
-    # How far into their jobs the latest distinct failures came.
-    failure_seconds: list[float] = field(default_factory=list)
-    flaky_tests: dict[str, float] = field(default_factory=dict)
+class Share(Struct, array_like=True):
+    """`count` out of `total`, over about the last `horizon`. It stays between 0 and 1."""
+
+    count: float
+    total: float
+    horizon: float
 
     @property
-    def flake_rate(self) -> float:
-        """Never so low that one failure would prove anything."""
-        return min(max(self.flakes.value, 0.01), 0.6)
+    def value(self) -> float:
+        return min(1.0, self.count / self.total)
+
+    def add(self, count: float, total: float = 1.0) -> None:
+        keep = min(1.0, self.horizon / (self.total + total))
+        self.count, self.total = (self.count + count) * keep, (self.total + total) * keep
+
+
+def _hazard() -> list[Share]:
+    return [Share(3 / STEPS, 100, 2000) for _ in range(STEPS)]
+
+
+class Rates(Struct):
+    # The lengths of the latest passes, in seconds.
+    passes: list[float] = field(default_factory=list)
+    # Of whole runs: those that flake, and those that run long or are lost.
+    flakes: Share = field(default_factory=lambda: Share(1, 40, 200))
+    stragglers: Share = field(default_factory=lambda: Share(1, 40, 1000))
+    flaky_names: dict[str, float] = field(default_factory=dict)
+    # By step of age: the changes that turn out to fail or are withdrawn.
+    dropouts: list[Share] = field(default_factory=_hazard)
+    # Of defects: those that show at any time, and in any shard.
+    shuffled: Share = field(default_factory=lambda: Share(0.5, 2, 30))
+    moving: Share = field(default_factory=lambda: Share(0.2, 2, 30))
+    # How far the time of one defect's failures varies, as a share of that time.
+    blur: Share = field(default_factory=lambda: Share(0.3, 2, 30))
+    # Of failures: those that have a name, and those after which the shard went on.
+    named: Share = field(default_factory=lambda: Share(0, 1, 200))
+    going: Share = field(default_factory=lambda: Share(0, 1, 200))
+    # Of the changes that blame expected to fail: those whose own build passed.
+    mistakes: Share = field(default_factory=lambda: Share(0, 3, 20))
+    # How long it takes to check a tree out and to hear its result, in runs.
+    delay: Share = field(default_factory=lambda: Share(0, 1, 200))
+    window: int = 0
+
+    @classmethod
+    def recall(cls, memory: Memory) -> "Rates":
+        """What another version stored in another form is learnt again."""
+        try:
+            return msgspec.convert(memory, cls)
+        except msgspec.ValidationError:
+            return cls()
+
+    def passed(self, seconds: float) -> None:
+        self.passes = [*self.passes[1 - REMEMBERED_PASSES :], round(seconds, 3)]
+
+    def run_lengths(self) -> tuple[float, float] | None:
+        """The usual length of a pass, and the length past which a build is a straggler."""
+        if not self.passes:
+            return None
+        usual = statistics.median(self.passes)
+        spread = statistics.median(abs(seconds - usual) for seconds in self.passes)
+        return usual, 1.03 * usual + 2.5 * spread if len(self.passes) >= FEWEST_PASSES else math.inf
+
+    def flaked(self, name: str) -> None:
+        names = self.flaky_names
+        names[name] = names.pop(name, 0.0) + 1
+        if len(names) > REMEMBERED_NAMES:
+            del names[min(names, key=names.__getitem__)]
+        if sum(names.values()) > 2 * REMEMBERED_NAMES:
+            names |= {each: round(count / 2, 3) for each, count in names.items()}
+
+    def flake_rate(self, name: str) -> float:
+        """The chance that one run flakes under this name."""
+        seen = self.flaky_names.get(name, 0) + (1.0 if name == SILENCE else 0.3)
+        share = self.nameless if name == NAMELESS else seen / (sum(self.flaky_names.values()) + 10)
+        return max(self.flakes.value, 0.002) * share
+
+    @property
+    def nameless(self) -> float:
+        """The share of failures that have no name, or one that does not come again."""
+        return max(1 - self.named.value, 0.4)
 
     @property
     def break_rate(self) -> float:
-        return min(max(self.breaks.value, 0.005), 0.5)
+        return min(0.5, max(0.005, sum(step.value for step in self.dropouts)))
 
     @property
-    def failures_that_prove(self) -> int:
-        """So many failures of one tree are no flakes, whatever else is known."""
-        return max(2, math.ceil(math.log(WRONGLY_FAILED) / math.log(self.flake_rate)))
+    def spoil_rate(self) -> float:
+        """The chance that a build of a good tree does not pass on time."""
+        return min(0.9, self.flakes.value + self.stragglers.value)
 
-    @property
-    def spread(self) -> float:
-        """The deviation of the log of the ratio between two times at which one defect shows."""
-        return math.sqrt(2 * max(self.pass_variance.value, self.failure_variance.value, 1e-5))
-
-    def shard_passed(self, shard: int, seconds: float, elapsed: float) -> None:
-        self.lag.add(min(max(0.0, elapsed - seconds), seconds), RUN_HORIZON)
-        value = math.log(max(seconds, 1e-3))
-        usual = self.shard_logs.setdefault(shard, Average(value, 0))
-        if usual.weight:
-            self.pass_variance.add((value - usual.value) ** 2, RUN_HORIZON)
-        usual.add(value, RUN_HORIZON)
-
-    def defect_showed(self, seconds: list[float]) -> None:
-        """The times at which one proven defect showed in different builds."""
-        if len(seconds) > 1:
-            logs = [math.log(max(value, 1e-3)) for value in seconds]
-            mean = sum(logs) / len(logs)
-            self.failure_variance.add(sum((value - mean) ** 2 for value in logs) / (len(logs) - 1), 20)
-
-    def failure_came(self, seconds: float) -> None:
-        self.failure_seconds = [*self.failure_seconds[1 - FAILURE_HORIZON :], seconds]
-
-    def flaked(self, test: str | None) -> None:
-        self.flakes.add(1, FLAKE_HORIZON, weight=0)
-        if test is None:
-            return
-        self.flaky_tests[test] = self.flaky_tests.get(test, 0) + 1
-        if sum(self.flaky_tests.values()) > NAME_HORIZON:
-            self.flaky_tests = {name: count / 2 for name, count in self.flaky_tests.items() if count >= 1}
-
-    def flake_odds(self, test: str | None, shards: int, own: bool) -> tuple[float, float]:
-        """How well flakes explain a symptom, against a defect: its first showing, and each repeat.
-
-        `own`: the failure in question is itself among the flakes on record.
-        """
-        if test is None:
-            return self.flake_rate, self.flake_rate / shards
-        # A Chinese restaurant process: flakes mostly repeat known names, and defects mostly bring new ones.
-        count, total = max(0.0, self.flaky_tests.get(test, 0) - own), sum(self.flaky_tests.values())
-        novelty = 3 + len(self.flaky_tests) / 3
-        first = 10 if count else novelty / (total + novelty)
-        return self.flake_rate * first, self.flake_rate * (count + 1) / (total + novelty)
-
-
-def recall_rates(memory: Memory) -> Rates:
-    """A memory in another format is dropped: it is all learnt again within a few runs."""
-    return msgspec.convert(memory, Rates, str_keys=True) if memory.get("format") == FORMAT else Rates()
-
-
-class Hiding:
-    """The chance that a defect is still hidden after a job has run for some time."""
-
-    # Until failures have been seen, they are taken to come evenly over a run.
-    GUESSES = 3
-
-    def __init__(self, rates: Rates, run_seconds: float) -> None:
-        self._seen = sorted(rates.failure_seconds)
-        self._run = run_seconds
-        # A head start too small to matter.
-        self.grain = run_seconds / 20
-        self._lag = rates.lag.value
-
-    def after(self, elapsed: float) -> float:
-        later = len(self._seen) - bisect_left(self._seen, elapsed - self._lag)
-        guessed = self.GUESSES * max(0.0, 1 - elapsed / self._run) if self._run else self.GUESSES
-        return (later + guessed) / (len(self._seen) + self.GUESSES)
+    def still_hidden(self, ages: Floats) -> Floats:
+        """For changes under test for so many runs, the chance of a dropout that has not shown."""
+        later = np.cumsum([step.value for step in reversed(self.dropouts)])[::-1]
+        return np.asarray(np.interp(ages * STEPS_PER_RUN, np.arange(STEPS + 1), [*later, 0.0])).clip(0, 0.5)

@@ -1,163 +1,172 @@
-"""Starts scouts. New changes are gathered into a block, and each joins a few small pools of two kinds.
+"""Scouts: hints that test new changes before the chain is built on them.
 
-Bare pools hold nothing else, so little can hide a broken change there. Pools with company are built on the
-solid part of the chain, and add the queued changes in their members' projects, to catch pairs.
+A batch is split into overlapping pools, so that each change is in a different two. A pool is built on the
+chain, as far as that is unlikely to hide a defect that would stop the shard first, and with the queued
+changes to its members' projects.
 """
 
-from collections.abc import Sequence
-from typing import NamedTuple
+import itertools
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from hashlib import blake2b
 
-from tollgate.core.model import Build, Change
+import numpy as np
+
+from tollgate.core.model import Build
 from tollgate.core.planner import Planner
-from tollgate.policy.scouted.blame import Blame
-from tollgate.policy.scouted.chain import Chain
-from tollgate.policy.scouted.evidence import Evidence, highest
-from tollgate.policy.scouted.pools import design
+from tollgate.policy.scouted.explain import Cause
+from tollgate.policy.scouted.infer import Blame
+from tollgate.policy.scouted.observe import Evidence, Floats, is_test
+from tollgate.policy.scouted.plan import Link, extend_with
 from tollgate.policy.scouted.rates import Rates
+from tollgate.policy.scouted.tuning import BARE, Tuning
 
-# New changes are gathered for this share of a run, or until there are this many.
-GATHER, BLOCK = 0.08, 28
-# How many bare pools a change joins, and how many with company. Without the names of failed tests it
-# takes more to tell two defects apart.
-NAMED, UNNAMED = (2, 2), (3, 3)
-# So many of the changes in a subject's project go with it. In a more crowded project each is less likely
-# to be its partner, and still costs a merge, so ever fewer of the latest go.
-MAX_MATES = 24
-MAX_PROBES = 3
-# The share of a run for which a scout is worth starting again.
-YOUNG = 0.3
-# With fewer changes than this, each has one scout to itself.
-SMALL_BLOCK = 8
-WHY_BARE, WHY_COMPANY = "tries new changes early", "tries new changes with others in their projects"
+# Scouts never hold more of the pool than this.
+LARGEST_SHARE = 2 / 3
+# They are served before all but the very front of the queue.
+PRIORITY = 1
+MOST_TRIES = 8
 
 
-class Pool(NamedTuple):
-    subjects: Sequence[Change]
-    company: bool
-    why: str
-    # The changes that may not come along as company.
-    apart: int = 0
+@dataclass(eq=False)
+class Scout:
+    members: list[int]
+    # The whole batch. The others in it are left out, so that the pools can tell them apart.
+    batch: frozenset[int]
+    # It is built on the changes that have been under test for so many runs.
+    age: float
+    # The shards for which it has not been sent again.
+    shards: set[int]
+    # It is dropped if the pool is full.
+    is_extra: bool
+    tries: int = 1
+    build: Build | None = None
+
+
+def pools(batch: list[int], layer: int) -> list[list[int]]:
+    """The fewest pools in which each change can have a pair of its own. Each layer deals them differently."""
+    count = next(n for n in itertools.count(2) if math.comb(n, 2) >= len(batch))
+    if count >= len(batch):
+        return [[id] for id in batch]
+    pairs = sorted(
+        itertools.combinations(range(count), 2), key=lambda pair: blake2b(bytes([layer, *pair])).digest()
+    )
+    dealt = [[id for id, pair in zip(batch, pairs, strict=False) if pool in pair] for pool in range(count)]
+    return [pool for pool in dealt if pool]
 
 
 class Scouts:
-    def __init__(self, evidence: Evidence, rates: Rates) -> None:
-        self._evidence, self._rates = evidence, rates
-        self._gathered_at = 0.0
-        self._young: list[tuple[Build, Pool]] = []
-        self._probes: dict[int, list[Build]] = {}
+    def __init__(self, tuning: Tuning, evidence: Evidence, rates: Rates) -> None:
+        self._tuning, self._evidence, self._rates = tuning, evidence, rates
+        self._sent: list[Scout] = []
+        self._unsent: list[Scout] = []
 
-    def reserve(self, planner: Planner, chain: Chain) -> int:
-        """The room that the chain must leave them."""
-        all_open = len(planner.state.queue) == len(chain.links) and all(link.open for link in chain.links)
-        return 0 if all_open else min(BLOCK, planner.capacity // 4)
+    def send(
+        self, planner: Planner, chain: list[Link], hidden: Floats, ages: Floats, blame: Blame, run: float
+    ) -> None:
+        """By position: the dropouts likely `hidden` up to there, and the `ages` in runs under test."""
+        links = {link.change.id: link for link in chain if not link.out}
+        safe, deepest = np.searchsorted(hidden, self._tuning.hidden_between).tolist()
+        self._resend(planner, links, blame, run)
+        self._gather(planner, links, run, all_safe=safe >= len(chain))
+        reserve = self._tuning.reserve * planner.capacity
+        unsent, self._unsent = sorted(self._unsent, key=lambda scout: scout.is_extra), []
+        for scout in unsent:
+            scout.members = [id for id in scout.members if id in links]
+            if not scout.members or (scout.is_extra and planner.room < 0):
+                continue
+            aged = 1 + int(np.flatnonzero(ages >= scout.age).max(initial=-1))
+            depth = 0 if scout.age == BARE else min(max(safe, aged), deepest)
+            if (
+                planner.room >= -reserve
+                and not planner.spent
+                and self._start(planner, scout, chain[:depth], links)
+            ):
+                self._sent.append(scout)
+            else:
+                self._unsent.append(scout)
 
-    def send(self, planner: Planner, chain: Chain, blame: Blame, run_seconds: float) -> None:
-        if not planner.state.queue:
-            for scout in (build for build in planner.state.live() if build.kind == "scout"):
-                planner.cancel(scout, "the queue is empty")
-        self._resend(planner, chain, run_seconds)
-        self._probe(planner, chain, blame)
-        state, waiting = planner.state, chain.unscouted
-        live = sum(state.builds[build].kind == "scout" for build in state.live_builds) if waiting else 0
-        due = abs(planner.now - self._gathered_at) >= GATHER * run_seconds
-        size = min(BLOCK, planner.capacity // 4)
-        # When merges can't keep up, company is left out: it takes most of them.
-        overdue = planner.now - GATHER * run_seconds
-        behind = any(build.planned_at < overdue and not build.attempt for build, _ in self._young)
-        while waiting and (due or len(waiting) >= size) and not planner.spent:
-            pools = self.pools(waiting[:size])
-            pools = [pool._replace(company=False) for pool in pools] if behind else pools
-            # The chain keeps at least a third of the pool.
-            if not 0 < len(pools) <= min(planner.room, planner.capacity * 2 // 3 - live):
+    def _gather(self, planner: Planner, links: Mapping[int, Link], run: float, *, all_safe: bool) -> None:
+        tuning, rates, tested_at, new = self._tuning, self._rates, self._evidence.tested_at, []
+        for id, link in links.items():
+            if id in tested_at:
+                continue
+            # With so little ahead, its own build is its scout.
+            if link.likely >= tuning.unscouted_above and link.candidate and link.candidate.builds:
+                tested_at[id] = planner.now
+            else:
+                new.append(id)
+        layers = tuning.layers_if_jobs_go_on if rates.going.value > 0.3 else tuning.layers_if_jobs_stop
+        layers = layers if rates.named.value > 0.3 else tuning.layers_without_names
+        layers = layers[-1:] if all_safe else layers
+        held = sum(scout.build.unfinished for scout in self._sent if scout.build and scout.build.live)
+        allowed = LARGEST_SHARE * planner.capacity - held / planner.shards
+        while new and len(self._unsent) < tuning.largest_batch:
+            waited = abs(planner.now - links[new[0]].change.approved_at)
+            if waited < tuning.gather * run and len(new) < tuning.largest_batch:
                 break
-            for pool in pools:
-                if build := self._start(planner, chain, pool):
-                    self._young.append((build, pool))
-            waiting, live, self._gathered_at, due = waiting[size:], live + len(pools), planner.now, False
+            batch, new = new[: tuning.largest_batch], new[tuning.largest_batch :]
+            scouts = [
+                Scout(
+                    pool, frozenset(batch), age, set(range(planner.shards)), is_extra=age == 0 and layer > 0
+                )
+                for layer, age in enumerate(layers)
+                for pool in pools(batch, layer)
+            ]
+            if len(self._unsent) + sum(not scout.is_extra for scout in scouts) > allowed:
+                break
+            self._unsent += scouts
+            tested_at |= dict.fromkeys(batch, planner.now)
 
-    def pools(self, block: Sequence[Change]) -> list[Pool]:
-        size, evidence = len(block), self._evidence
-        if size < SMALL_BLOCK:
-            return [Pool([change], True, WHY_COMPANY) for change in block]
-        members = sum(evidence.bit(change.id) for change in block)
-        in_bare, in_company = NAMED if self._rates.named.value > 0.5 else UNNAMED
-        bare = design(size, in_bare)
-        pools = [Pool([block[index] for index in pool], False, WHY_BARE) for pool in bare]
-        # Changes of one block don't bring each other along, or they would always fail together.
-        # Instead they share one more pool.
-        company = design(size, in_company, bare)
-        pools += (Pool([block[index] for index in pool], True, WHY_COMPANY, members) for pool in company)
-        related = 0
-        for change in block:
-            if mates := evidence.neighbours(change.id - evidence.offset)[1] & members:
-                related |= mates | evidence.bit(change.id)
-        if related:
-            pools.append(
-                Pool([each for each in block if evidence.bit(each.id) & related], False, WHY_COMPANY)
-            )
-        return pools
+    def _start(self, planner: Planner, scout: Scout, prefix: list[Link], links: Mapping[int, Link]) -> bool:
+        first = min(links[id].position for id in scout.batch if id in links)
+        base = next((link for link in reversed(prefix[:first]) if not link.out), None)
+        wanted = set(scout.members)
+        for id in scout.members if scout.age != BARE else ():
+            for others in self._evidence.same_project(id):
+                ahead = [other for other in others if other in links and links[other].position < first]
+                wanted.update(ahead[max(0, len(ahead) - self._tuning.same_project) :])
+        if tip := extend_with(planner, base, wanted, links):
+            why = "It tests new changes early, and decides nothing"
+            scout.build = planner.start(tip, "scout", PRIORITY, why, fail_fast=False, only=scout.shards)
+        return bool(tip)
 
-    def _resend(self, planner: Planner, chain: Chain, run_seconds: float) -> None:
-        """Replaces, once, a scout that met a conflict, or has hardly begun and holds a new suspect."""
-        evidence = self._evidence
-        young, self._young = self._young, []
-        for build, pool in young:
-            trial = evidence.trials.get(build.id)
-            if trial and (not trial.live or planner.now - trial.started > YOUNG * run_seconds):
+    def _resend(self, planner: Planner, links: Mapping[int, Link], blame: Blame, run: float) -> None:
+        """A defect that stops a shard hides the rest of it. Once that is known, scout without it."""
+        masks, landed = [0] * planner.shards, self._evidence.holds(planner.state.root)
+        for cause in blame.causes() if self._tuning.resend else ():
+            if cause.culprit not in links and cause.culprits[cause.culprit] > 0.5 and not cause.needed:
+                for shard in _stopped_shards(cause):
+                    masks[shard] |= self._evidence.bit(cause.culprit) & ~landed
+        sent, self._sent = self._sent, []
+        for scout in sent:
+            assert scout.build
+            build, trial = scout.build, self._evidence.trials.get(scout.build.id)
+            if abs(planner.now - build.planned_at) > 1.25 * run or links.keys().isdisjoint(scout.members):
+                planner.cancel(build, "it can tell nothing more")
                 continue
-            spoilt = trial and pool.company and trial.members & chain.out and not trial.failed_in
-            if spoilt and not planner.spent:
-                planner.cancel(build, "it holds a change that is expected to fail")
-            if build.live:
-                self._young.append((build, pool))
-            elif build.state != "lost":
-                self._start(planner, chain, pool._replace(why=f"replaces build {build.id}"))
+            if unused := build.state in ("lost", "cancelled") or build.reason in ("conflict", "parent"):
+                again = {
+                    shard for shard in scout.shards if all(each.shard != shard for each in build.results)
+                }
+            else:
+                again = {shard for shard in scout.shards if trial and trial.holds & masks[shard]}
+            scout.shards -= again
+            if again and scout.tries < MOST_TRIES:
+                is_extra = scout.is_extra or not (unused or len(again) == planner.shards)
+                self._unsent.append(
+                    Scout(scout.members, scout.batch, scout.age, again, is_extra, scout.tries + 1)
+                )
+            if scout.shards:
+                self._sent.append(scout)
+            else:
+                planner.cancel(build, "it holds a change that fails, and is sent again without it")
 
-    def _probe(self, planner: Planner, chain: Chain, blame: Blame) -> None:
-        """Tries alone each change that the evidence can neither clear nor convict."""
-        self._probes = {id: own for id, own in self._probes.items() if self._evidence.is_queued(id)}
-        for change in map(planner.state.changes.__getitem__, chain.doubtful):
-            probes = self._probes.setdefault(change.id, [])
-            busy = any(build.live for build in probes)
-            charge = blame.strongest(change.id - self._evidence.offset)
-            if not (charge and charge.ripe):
-                continue
-            if busy or len(probes) >= MAX_PROBES or planner.room <= 0 or planner.spent:
-                continue
-            partners = charge.cause.partners & self._evidence.queued
-            subjects = [planner.state.changes[id] for id in self._evidence.ids(partners)[-MAX_MATES:]]
-            company = bool(charge.cause.partners or charge.cause.context)
-            pool = Pool([*subjects, change], company, "settles a doubt", apart=-1)
-            if build := self._start(planner, chain, pool, suspect=change):
-                probes.append(build)
 
-    def _start(
-        self, planner: Planner, chain: Chain, pool: Pool, suspect: Change | None = None
-    ) -> Build | None:
-        """Leaves out every suspect but the one named."""
-        state, evidence = planner.state, self._evidence
-        base, in_base = (chain.base, chain.base_members) if pool.company else (state.root, 0)
-        out = chain.out & ~evidence.bit(suspect.id) if suspect else chain.out
-        allowed = evidence.queued & ~in_base & ~out
-        shunned = pool.apart | sum(evidence.bit(id) for id, chance in chain.doubtful.items() if chance > 0.5)
-        wanted = 0
-        for change in pool.subjects:
-            wanted |= evidence.bit(change.id) & allowed
-            if pool.company and evidence.bit(change.id) & allowed:
-                for project in evidence.projects(change.id):
-                    mates = project & allowed & ~shunned
-                    crowd = mates.bit_count()
-                    wanted |= mates if crowd <= MAX_MATES else highest(mates, MAX_MATES**2 // crowd)
-        for change in map(state.changes.__getitem__, evidence.ids(wanted)):
-            if change.needs:
-                wanted |= sum(evidence.bit(each.id) for each in state.with_parents(change)) & allowed
-        members = sorted(map(state.changes.__getitem__, evidence.ids(wanted)), key=lambda each: each.place)
-        if base is not state.root:
-            members = [each for each in members if each.place > state.changes[base.change or 0].place]
-        candidate = base
-        for change in members:
-            if not (longer := planner.extend(candidate, change)).broken:
-                candidate = longer
-        if candidate is base:
-            return None
-        return planner.start(candidate, "scout", state.position(members[-1]), pool.why, fail_fast=False)
+def _stopped_shards(cause: Cause) -> Iterable[int]:
+    failure = cause.failures[0]
+    everywhere = is_test(failure.test) and sum(test == failure.test for test, _ in failure.trial.failures) > 1
+    if failure.stops and everywhere:
+        return range(len(failure.trial.reach))
+    return (cause.shard,) if failure.stops and cause.shard is not None else ()

@@ -3,13 +3,13 @@
 import math
 from dataclasses import dataclass, field
 
+from experiments.released_scouted.blame import Blame
+from experiments.released_scouted.evidence import Evidence, bits
+from experiments.released_scouted.exposure import Exposure
+from experiments.released_scouted.rates import Rates
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
-from tollgate.policy.scouted.blame import Blame
-from tollgate.policy.scouted.evidence import Evidence, bits
-from tollgate.policy.scouted.exposure import Exposure
-from tollgate.policy.scouted.rates import Rates
 
 # How likely it must be that no hidden defect is ahead for a change's own build to start: after scouts have
 # begun on it, and instead of them. Scouts are built on the longest prefix that is as likely as `SOLID`.

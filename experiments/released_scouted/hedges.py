@@ -1,6 +1,6 @@
 """Chooses the futures to build beside the chain while some changes are in doubt."""
 
-from tollgate.policy.scouted.chain import POSSIBLE, Chain, Outlook
+from experiments.released_scouted.chain import POSSIBLE, Chain, Outlook
 
 MAX_HEDGES = 3
 # The likeliest future leaves a change out from the first of these chances of failing, down to the second.

@@ -3,12 +3,12 @@
 import math
 from collections.abc import Container
 
+from experiments.released_scouted.blame import Blame
+from experiments.released_scouted.chain import Link
+from experiments.released_scouted.evidence import Evidence
+from experiments.released_scouted.rates import Rates
 from tollgate.core.model import Build
 from tollgate.core.planner import Planner
-from tollgate.policy.scouted.blame import Blame
-from tollgate.policy.scouted.chain import Link
-from tollgate.policy.scouted.evidence import Evidence
-from tollgate.policy.scouted.rates import Rates
 
 # The chance of guilt from which one failure of its own, with others elsewhere, fails a change.
 CONVICTED = 0.995

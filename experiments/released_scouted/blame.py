@@ -9,10 +9,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 
-from tollgate.policy.scouted.causes import MAIN, Cause, CauseFinder
-from tollgate.policy.scouted.evidence import Evidence, Failure, Symptom, bits
-from tollgate.policy.scouted.lattice import FLAKE, Lattice
-from tollgate.policy.scouted.rates import Rates
+from experiments.released_scouted.causes import MAIN, Cause, CauseFinder
+from experiments.released_scouted.evidence import Evidence, Failure, Symptom, bits
+from experiments.released_scouted.lattice import FLAKE, Lattice
+from experiments.released_scouted.rates import Rates
 
 # As shares of a run: how long a finding stands if it leaves no doubt, and if it does. Then how long after
 # a failure is ripe it is counted as a flake or not.

@@ -3,8 +3,8 @@
 from collections import deque
 from dataclasses import dataclass
 
-from tollgate.policy.scouted.evidence import Evidence, Trial, bits
-from tollgate.policy.scouted.rates import Hiding
+from experiments.released_scouted.evidence import Evidence, Trial, bits
+from experiments.released_scouted.rates import Hiding
 
 
 @dataclass(slots=True)

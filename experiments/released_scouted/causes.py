@@ -9,8 +9,8 @@ import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from tollgate.policy.scouted.evidence import Evidence, Failure, bits, highest, lowest
-from tollgate.policy.scouted.rates import Rates
+from experiments.released_scouted.evidence import Evidence, Failure, bits, highest, lowest
+from experiments.released_scouted.rates import Rates
 
 # Priors, as shares of the rate of broken changes: with a change in the same project, with any other that
 # was queued, and with several at once.

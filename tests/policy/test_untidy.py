@@ -1,0 +1,158 @@
+"""`scouted` on what real traffic and real jobs do."""
+
+import msgspec
+import pytest
+
+from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.config import Queue
+from tollgate.lab.workload import Defect, Fault, Withdraw
+from tollgate.policy.scouted import explain, infer
+from tollgate.policy.scouted.projects import projects_of
+from tollgate.policy.scouted.rates import Rates, Share
+
+BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 450, 37)}
+JOBS = {
+    "tidy": {},
+    "jitter": {"jitter": 0.3, "run_spread": 0.1},
+    "shuffled": {"order": "shuffled"},
+    "moving": {"sharding": "moving"},
+    "both": {"order": "shuffled", "sharding": "moving"},
+    "going": {"order": "shuffled", "keep_going": True},
+    "stragglers": {"stragglers": 0.02},
+}
+
+
+def runs(minutes: float) -> float:
+    return minutes * 60 / RUN
+
+
+def needs(at: float, other: int) -> Defect:
+    return Defect(test="needs", at=at, unless=(f"c{other}",))
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_the_slowest_wait_about_two_runs_however_tests_move(job):
+    play = Play(changes(450, 150, BROKEN), workers=2400, flake_rate=0.02, **JOBS[job])
+    report = play.to_the_end()
+    assert play.failed == list(BROKEN)
+    assert runs(report.wait_p99) < 2.5
+    assert report.runs_per_change < 2.5
+
+
+@pytest.mark.parametrize("keep_going", [True, False])
+def test_a_break_that_fails_dozens_of_tests_is_one_break(keep_going):
+    broad = {number: msgspec.structs.replace(each, tests=40) for number, each in BROKEN.items()}
+    play = Play(changes(450, 150, broad), workers=2400, order="shuffled", keep_going=keep_going)
+    report = play.to_the_end()
+    assert play.failed == list(BROKEN)
+    assert runs(report.wait_p99) < 3.5
+
+
+def test_manners_are_learnt_and_not_configured():
+    tidy, moving = (Play(changes(450, 150, BROKEN), workers=2400, **JOBS[job]) for job in ("tidy", "both"))
+    for play in (tidy, moving):
+        play.to_the_end()
+    assert tidy.policy.rates.shuffled.value < 0.1 > tidy.policy.rates.moving.value
+    assert moving.policy.rates.shuffled.value > 0.5 < moving.policy.rates.moving.value
+
+
+@pytest.mark.parametrize("at", [0.05, 0.5, 0.9])
+def test_a_change_that_needs_an_undeclared_one_ahead_lands_and_holds_nobody_up(at):
+    play = Play(changes(450, 150, BROKEN | {300: needs(at, 280)}), workers=2400)
+    report = play.to_the_end()
+    assert play.failed == list(BROKEN)
+    assert runs(report.wait_max) < 2.4
+
+
+def test_a_change_fails_if_the_one_that_it_needs_is_withdrawn():
+    play = Play([*changes(300, 150, {200: needs(0.5, 180)}), Withdraw(at=1.6 * RUN, id="c180")], workers=2400)
+    play.to_the_end()
+    assert play.failed == [200]
+
+
+def test_a_hang_costs_those_behind_it_less_than_one_more_run():
+    hang = Defect(test="stuck", at=0.5, kind="hang")
+    calm, play = (Play(changes(450, 150, BROKEN | extra), workers=2400) for extra in ({}, {300: hang}))
+    assert runs(play.to_the_end().wait_max - calm.to_the_end().wait_max) < 1
+    assert play.failed == sorted([*BROKEN, 300])
+
+
+@pytest.mark.parametrize("per_run", [3, 30, 150])
+def test_a_landed_test_that_fails_half_the_time_hardly_fails_anyone_else(per_run):
+    unsteady = Defect(test="unsteady", at=0.5, chance=0.5)
+    reports = [
+        Play(changes(240, per_run, {20: unsteady}), seed=seed, flake_rate=0.02).to_the_end()
+        for seed in (1, 2, 3)
+    ]
+    assert any(report.merged >= 239 and report.carried_share > 0.2 for report in reports)
+    assert all(runs(report.wait_p99) < 6 for report in reports)
+    # Its first few failures can look just like a break.
+    assert sum(report.wrongly_failed * 240 for report in reports) < 1.5
+
+
+@pytest.mark.parametrize(
+    ("count", "per_run", "partner", "culprit"), [(2, 5, 1, 2), (12, 20, 4, 9), (300, 150, 200, 230)]
+)
+def test_a_failed_change_names_the_partner_that_it_fails_with(count, per_run, partner, culprit):
+    play = Play(changes(count, per_run, {culprit: defect(0.2, partner)}))
+    play.until(culprit / per_run + 0.01)
+    change = play.state.changes[culprit]
+    play.to_the_end()
+    assert (change.state, change.because_of) == ("failed", (partner,))
+
+
+def test_a_change_that_fails_alone_names_nobody():
+    play = Play(changes(12, 20, {9: defect(0.2)})).until(0.5)
+    change = play.state.changes[9]
+    play.to_the_end()
+    assert (change.state, change.because_of) == ("failed", ())
+
+
+def test_a_thin_chain_costs_less_than_a_run_for_each_change():
+    play = Play(changes(600, 200, BROKEN), Queue(thin_chain=True), workers=3000, keep_going=True)
+    report = play.to_the_end()
+    assert play.failed == list(BROKEN)
+    assert report.runs_per_change < 1
+    assert runs(report.wait_p99) < 2.4
+
+
+def blind(*arguments):
+    return None
+
+
+def paranoid(failures, unexplained, seed, flake_rate, table, *others):
+    """Blames a build's last change for any failure in it."""
+    id = table.ids[seed.trial.holds.bit_length() - 1] if seed.trial.holds else 0
+    return id and explain.Cause(seed.name, {id: 0.9}, {id: 0.9}, id, failures=[seed])
+
+
+@pytest.mark.parametrize("blame", [blind, paranoid])
+def test_whatever_blame_believes_the_wait_stays_within_a_few_times_wides(monkeypatch, blame):
+    monkeypatch.setattr(infer, "explain", blame)
+    traffic = changes(200, 60, {number: each for number, each in BROKEN.items() if number <= 200})
+    play, wide = (Play(traffic, Queue(policy=name), flake_rate=0.02) for name in ("scouted", "wide"))
+    assert play.to_the_end().wait_max < 3.5 * wide.to_the_end().wait_max
+    assert play.failed == wide.failed
+
+
+def test_a_frozen_leader_goes_on_where_it_stopped():
+    freeze = Fault(at=1.5 * RUN, kind="pause", target="leader", seconds=RUN)
+    calm, play = (Play([*changes(450, 150, BROKEN), *faults], workers=2400) for faults in ([], [freeze]))
+    assert runs(play.to_the_end().wait_max - calm.to_the_end().wait_max) < 0.3
+    assert len(play.builds) < 1.2 * len(calm.builds)
+
+
+def test_no_share_exceeds_one():
+    share = Share(1, 2, 10)
+    share.add(50, 0)
+    assert share.value == 1
+
+
+def test_a_project_is_the_deepest_glob_or_else_a_directory_cut_short():
+    paths = ["libs/a/src/x.py", "libs/a/plugins/p/y.py", "web/ui/src/deep/z.ts", "README"]
+    settings = Queue(projects=("libs/*", "libs/*/plugins/*/"), project_depth=2)
+    assert projects_of(paths, settings) == {"libs/a", "libs/a/plugins/p", "web/ui", ""}
+
+
+def test_another_formats_memory_is_learnt_again():
+    assert Rates.recall({"format": 99, "window": "wide"}) == Rates()
