@@ -9,7 +9,7 @@ between any two calls. The worst mistake is to land a commit that nobody approve
 
 | Option | Outcome |
 | --- | --- |
-| Act on each webhook's contents | Not built. A review's webhook does not name the commit (from the design brief). A lost one needs a second code path anyway. |
+| Act on each webhook's contents | Not built. A review's webhook does not name the commit (reported, not tried here). A lost one needs a second code path anyway. |
 | Keep a table of pull requests in the store | Not built. It is a second record that must agree with the first, and with Gitea. |
 | Take a webhook as a hint, read the pull request, and make the queue agree | Chosen. The sync, the start of a term and a webhook all run the same function. |
 
