@@ -69,3 +69,13 @@ object", and approvals got 503 until the mirror had been checked. That happened 
 
 On real machines, every power loss made all three coordinators fetch the whole origin again. Git syncs packs by default and not refs, so
 the refs came back empty. They are synced now.
+
+## Stacks
+
+A stacked change used to go to git, as its base might be in a change ahead. The state already says which queued changes hold each commit,
+so the assembler now tells the merger which of a change's commits the future has. The walk stops at those as it does at main's. If it stops
+at several, git is asked once which contains the others, and that also covers a change that merged main into itself.
+
+I expected this to speed up a storm. It did not. `benchmarks/storm.py storm --workers 1260`, with a tenth of 300 changes stacked and a
+`.gitattributes`, on 32 cores at a load of 14-34: 693b42d was running again in 0.42 and 0.38 s, and this code in 0.42, 0.48 and 0.42 s.
+Thirty merges by git were never much. The gain is in load, when each change is merged 30 times: see [futures.md](futures.md).

@@ -173,7 +173,7 @@ def test_a_change_that_a_later_build_holds_is_shown_as_building(gate, project):
         list(pool.map(api.approve, commits))
 
     def carried():
-        return [each for each in api.get("/v1/changes")["changes"] if "holds it" in each["waiting_for"]]
+        return [each for each in api.get("/v1/changes")["changes"] if "tests it too" in each["waiting_for"]]
 
     change = until(carried)[0]
     build = api.get(f"/v1/builds/{change['current_build']}")
