@@ -1,5 +1,7 @@
 """Finds what would keep a gate from working, before any process of it starts."""
 
+import asyncio
+import functools
 import os
 import shutil
 import socket
@@ -24,6 +26,9 @@ from tollgate.store.guard.process import check_members, find_etcd
 from tollgate.tokens import Right, Tokens
 from tollgate.worker.runner import runner_named
 from tollgate.worker.sandbox import Isolation, Sandbox
+
+# A running gate shares the host's limit on pushes, so a check that meets it waits a minute and starts over.
+LIMIT_SECONDS, LIMIT_TRIES = 60, 3
 
 
 class Finding(Struct):
@@ -133,17 +138,20 @@ async def check_all(config: Config) -> list[Finding]:
     }
     if config.forge:
         checks["forge"] = check_forge
-    findings = [await _finding(name, check(config)) for name, check in checks.items()]
+    findings = [await _finding(name, functools.partial(check, config)) for name, check in checks.items()]
     if config.github:
         async with client_session() as session:
             trial = Trial(config, config.github, GitHubApi(config.github, config.security, session))
             async with trial.steps() as steps:
-                findings += [await _finding(f"GitHub: {name}", step()) for name, step in steps.items()]
+                findings += [await _finding(f"GitHub: {name}", step) for name, step in steps.items()]
     return findings
 
 
-async def _finding(name: str, check: Awaitable[str]) -> Finding:
+async def _finding(name: str, check: Callable[[], Awaitable[str]], tries: int = LIMIT_TRIES) -> Finding:
     try:
-        return Finding(name, True, await check)
+        return Finding(name, True, await check())
     except (TollgateError, OSError) as error:
-        return Finding(name, False, str(error))
+        if tries == 1 or "returned error: 429" not in str(error):
+            return Finding(name, False, str(error))
+    await asyncio.sleep(LIMIT_SECONDS)
+    return await _finding(name, check, tries - 1)
