@@ -1,9 +1,9 @@
-"""Variants of `scouted` that were measured and not adopted, and `scouted` with one part taken out.
+"""Variants of 693b42d's `scouted` that were measured and not adopted, and it with one part taken out.
 
     python -m experiments.variants --help
     python -m experiments.variants peak as-is wide-scouts --seeds 1-10
 
-Each patches the production policy for the length of one simulation. The figures are in
+Each patches the released policy for the length of one simulation. The figures are in
 journal/scouted-variants.md.
 """
 
@@ -16,13 +16,12 @@ from unittest.mock import patch
 
 import click
 
-from benchmarks.policies import Case, play, print_table, seed_range
+from benchmarks.plays import Case, Played, play, print_table, seed_range
 from experiments.released_scouted import builds, causes, chain, hedges, policy, scouts
 from experiments.released_scouted.pools import design
 from experiments.released_scouted.scouts import Pool, Scouts
 from tollgate.core import records as r
 from tollgate.core.planner import Planner
-from tollgate.lab.report import Report
 from tollgate.policy import front
 
 
@@ -133,7 +132,7 @@ VARIANTS: dict[str, Callable[[], list]] = {
 }
 
 
-def play_variant(job: tuple[str, Case]) -> Report:
+def play_variant(job: tuple[str, Case]) -> Played:
     with ExitStack() as patches:
         for each in VARIANTS[job[0]]():
             patches.enter_context(each)
@@ -150,9 +149,9 @@ def main(workload, variants, seeds, files, jobs) -> None:
     """Plays WORKLOAD under these variants, or under all."""
     variants = variants or list(VARIANTS)
     with ProcessPoolExecutor(jobs) as pool:
-        cases = [(name, Case(workload, seed, files=files)) for name in variants for seed in seeds]
-        reports = pool.map(play_variant, cases)
-        print_table((f"`{name}`", [next(reports) for _ in seeds]) for name in variants)
+        cases = [(name, Case(workload, seed, "released", files=files)) for name in variants for seed in seeds]
+        plays = pool.map(play_variant, cases)
+        print_table((f"`{name}`", [next(plays) for _ in seeds]) for name in variants)
 
 
 if __name__ == "__main__":
