@@ -96,9 +96,9 @@ def explain(
 ) -> Cause | None:
     """Searches at the time and shard of `seed`. None if flakes are by far the likeliest."""
     manners = Manners(seed, rates, table.run)
-    rows = _telling_rows(
-        table, [table.rows[each.trial] for each in failures if each in unexplained], seed, manners
-    )
+    # Short silences are left out, so failures as early must be too: else "at any time" would win unopposed.
+    timely = [each for each in failures if each in unexplained and each.seconds >= manners.earliest]
+    rows = _telling_rows(table, [table.rows[each.trial] for each in timely], seed, manners)
     places = dict(zip(rows.tolist(), range(len(rows)), strict=True))
     failures = [each for each in failures if table.rows[each.trial] in places]
     failed = np.array([places[table.rows[each.trial]] for each in failures])

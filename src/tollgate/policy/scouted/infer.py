@@ -21,6 +21,7 @@ FEW_FAILURES = 4
 BROAD, REVIEW_IF_BROAD = 4, 0.5
 # Failures that nothing explains raise their name's flake rate, up to this.
 HIGHEST_RECENT_RATE = 0.3
+MOST_FLAKES_A_NAME = 30
 UNLIKELY = 2e-5
 
 
@@ -82,7 +83,14 @@ class Blame:
             ]
             if due or news:
                 standing = standing or self._standing(table, doomed)
-                yield from self._review(name, news, due, table, standing, now)
+                guilty = standing.guilty | table.flags(self._guilty_apart_from(name))
+                yield from self._review(name, news, due, table, standing._replace(guilty=guilty), now)
+        if standing:
+            # Builds teach the flake rate only once they land, and in a storm that may be a long time.
+            flakes = (sum(each.flake or 0 for each in named) for named in failures.values())
+            self._rates.unexplained = sum(min(count, MOST_FLAKES_A_NAME) for count in flakes) / (
+                table.runs + 40
+            )
         self.by_change = {}
         broad = sum(map(self._evidence.bit, self._broad))
         found = itertools.chain.from_iterable(self._causes.values())
@@ -96,6 +104,12 @@ class Blame:
             if not any(_overlap(cause, other) > 0.5 for other in others):
                 for id in cause.chances:
                     self.by_change.setdefault(id, []).append(cause)
+
+    def _guilty_apart_from(self, name: str) -> int:
+        others = (cause for cause in self.causes() if cause.name != name)
+        return sum(
+            {self._evidence.bit(cause.culprit) for cause in others if cause.chances[cause.culprit] > SETTLED}
+        )
 
     def _is_due(self, cause: Cause, news: list[Failure], age: float) -> bool:
         if any(failure.name != cause.name for failure in cause.failures[:FEW_FAILURES]):
@@ -179,7 +193,7 @@ class Blame:
             if (change := self._state.changes.get(id)) is None:
                 guilty[column] = not landed[column]
             elif change.state == "queued":
-                queued[column], guilty[column] = id not in doomed, id in self._broad
+                queued[column] = id not in doomed
             else:
                 landed[column] = change.state == "merged"
                 guilty[column] = change.reason in ("tests", "timeout")

@@ -55,7 +55,7 @@ class PartnerSearch:
     def _start_round(
         self, planner: Planner, chain: list[Link], link: Link, cause: Cause, *, first: bool
     ) -> list[Build]:
-        """The change alone, and with each candidate in a pattern of its own if that is cheap or called for."""
+        """The change alone, and with each candidate in its own pattern if that is cheap or called for."""
         if sum(cause.partners.values()) < 1 - SETTLED or cause.partners.get(cause.partner, 0) >= SETTLED:
             return []
         ahead = {each.change.id: each for each in chain[: link.position] if not each.out}

@@ -44,6 +44,8 @@ class Rates(Struct):
     # Of whole runs: those that flake, and those that run long or are lost.
     flakes: Share = field(default_factory=lambda: Share(1, 40, 200))
     stragglers: Share = field(default_factory=lambda: Share(1, 40, 1000))
+    # The recent runs with a failure that blame can't explain.
+    unexplained: float = 0.0
     flaky_names: dict[str, float] = field(default_factory=dict)
     # By step of age: the changes that turn out to fail or are withdrawn.
     dropouts: list[Share] = field(default_factory=_hazard)
@@ -92,7 +94,11 @@ class Rates(Struct):
         """The chance that one run flakes under this name."""
         seen = self.flaky_names.get(name, 0) + (1.0 if name == SILENCE else 0.3)
         share = self.nameless if name == NAMELESS else seen / (sum(self.flaky_names.values()) + 10)
-        return max(self.flakes.value, 0.002) * share
+        return self._any_flake * share
+
+    @property
+    def _any_flake(self) -> float:
+        return max(self.flakes.value, min(self.unexplained, 0.25), 0.002)
 
     @property
     def nameless(self) -> float:
@@ -106,7 +112,7 @@ class Rates(Struct):
     @property
     def spoil_rate(self) -> float:
         """The chance that a build of a good tree does not pass on time."""
-        return min(0.9, self.flakes.value + self.stragglers.value)
+        return min(0.9, self._any_flake + self.stragglers.value)
 
     def still_hidden(self, ages: Floats) -> Floats:
         """For changes under test for so many runs, the chance of a dropout that has not shown."""

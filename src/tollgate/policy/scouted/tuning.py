@@ -39,7 +39,7 @@ class Tuning:
     # A build is cancelled once it rests on an outcome that is less likely than this.
     cancel_below: float = 0.045
     # A build that nothing can carry is copied until it is expected to hold up fewer changes than this.
-    held_up: float = 0.15
+    held_up: float = 0.5
     # The share of the pool that is kept free for scouts and for the builds that landing needs.
     reserve: float = 0.12
     # One failed build fails its change if blame is this sure.

@@ -7,6 +7,8 @@ from tollgate.policy.scouted.rates import Rates
 
 # Less waste than this share of the window's builds, or the pool's, is not worth any wait.
 LEAST_WASTE = 0.05
+# Beyond a place for each build that the pool can run, so that a small pool can carry changes.
+SPARE_PLACES = 64
 
 
 class Window:
@@ -21,7 +23,9 @@ class Window:
 
     @property
     def size(self) -> int:
-        return self._bounded(self._rates.window or self._settings.window_start or self._capacity)
+        return self._bounded(
+            self._rates.window or self._settings.window_start or self._capacity + SPARE_PLACES
+        )
 
     def _bounded(self, size: int) -> int:
         size = max(size, self._least, self._settings.window_floor)
