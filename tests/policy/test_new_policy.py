@@ -52,6 +52,8 @@ def test_a_promotion_loses_neither_suspects_nor_conflicts():
         play.sim.run(until=play.sim.now + RUN / 1000 + DELAYS.push)
     old = play.policy
     suspects = [id for id in play.state.queue if old.suspicion(play.state.changes[id])]
+    # A doubt may be settled either way meanwhile.
+    suspects = [id for id in suspects if not 0 < old.blame.chance(id) < 0.9]
     assert set(CONFLICTING[:4]) < set(suspects)
     play.sim.gate.requests.promote(play.sim.now, play.state.changes[590])
     play.until(2.2)

@@ -35,7 +35,8 @@ class Manners:
         shuffled, moving = (min(max(each.value, 0.02), 0.9) for each in (rates.shuffled, rates.moving))
         self.may_move = moving > 0.05
         # A build that has not run for this long says next to nothing.
-        self.earliest = seed.seconds * (0.3 if shuffled > 0.3 else math.exp(-2 * self._blur))
+        pooled = seed.name != seed.test
+        self.earliest = seed.seconds * (0.2 if shuffled > 0.3 or pooled else math.exp(-2 * self._blur))
         spans = (self._blurs * self._moments)[:, 0] / self._run * self._crowding
         spans[-1] *= 2 * LOOSE_SHARE
         times = np.append(spans * np.append(np.full(len(MOMENTS), 1 - shuffled), 1), shuffled)

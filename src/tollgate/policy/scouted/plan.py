@@ -180,10 +180,11 @@ class Outlook:
     def _known_outcome(self, candidate: Candidate, position: int) -> float | None:
         """What the builds on exactly this prefix show, without blame."""
         state = self.planner.state
-        states = {state.builds[id].state for id in candidate.builds if id in state.builds}
-        if "passed" in states and state.passed(candidate):
+        builds = state.chain_builds(candidate)
+        if any(build.state == "passed" for build in builds):
             return 0.0
-        if "failed" in states and any(build.reason != "tests" for build in self.planner.failures(candidate)):
+        # Nothing is worth building on a tree that has hung, or could not be built.
+        if any(build.reason not in (None, "tests") for build in builds):
             return 1.0
         return (
             1.0 if candidate.id in self._unexplained and self._fails_in_a_row(candidate, position) else None
