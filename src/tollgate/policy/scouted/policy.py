@@ -78,7 +78,7 @@ class Scouted:
 
     def plan(self, planner: Planner) -> float | None:
         state, now = self._state, planner.now
-        since = now - self._tuning.urgent_between[0] * self._learner.run
+        since = now - self._tuning.window_reaches * self._learner.run
         waiting_long = bisect_right(state.queue, since, key=lambda id: state.changes[id].approved_at)
         self._window.fit(planner.capacity, waiting_long)
         land_front(planner, self._learner.straggling)

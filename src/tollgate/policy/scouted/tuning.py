@@ -26,11 +26,11 @@ class Tuning:
     # A scout also holds this many of the latest changes to each project of its members.
     same_project: int = 8
     # A change whose own build starts on a prefix this likely needs no scout.
-    unscouted_above: float = 0.7
+    unscouted_above: float = 0.6
     resend: bool = True
 
     # A change is built once its prefix is this likely to be right.
-    build_at: float = 0.3
+    build_at: float = 0.2
     # Between these waits, the bar for the builds that landing can't do without falls to `urgent_at`.
     urgent_between: tuple[float, float] = (0.5, 0.9)
     urgent_at: float = 0.05
@@ -46,3 +46,5 @@ class Tuning:
     sure: float = 0.998
     # The window shrinks when more than this share of the chain's worker time is thrown away.
     wasteful: float = 0.4
+    # But it always reaches the changes that have waited this long.
+    window_reaches: float = 0.5
