@@ -327,7 +327,7 @@ class Gate:
         if state.health == "red":
             self._policy_is_stale = True
         elif self._policy_is_stale:
-            main_health.end_search(planner)
+            main_health.end_search(state, planner)
             self._note_records()
             self._unobserved.clear()
             with self._in_policy():
@@ -343,14 +343,14 @@ class Gate:
             self._archived = None
         if not self.brakes.may_build:
             return []
-        retest_at = main_health.watch_main(planner, self.brakes)
+        retest_at = main_health.watch_main(state, planner, self.brakes)
         if state.health == "red":
-            main_health.search_fix(planner)
+            main_health.search_fix(state, planner)
             return [retest_at]
         with self._in_policy():
             wake_at = self.policy.plan(planner)
         # The policy may have cancelled the build that was going to clear main.
-        return [wake_at, main_health.watch_main(planner, self.brakes)]
+        return [wake_at, main_health.watch_main(state, planner, self.brakes)]
 
     @contextlib.contextmanager
     def _in_policy(self) -> Iterator[None]:

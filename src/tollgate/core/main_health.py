@@ -13,12 +13,11 @@ NEXT_IN_LINE = 16
 SEARCH = "looks for a change that repairs main"
 
 
-def watch_main(planner: Planner, brakes: Brakes) -> float | None:
+def watch_main(state: State, planner: Planner, brakes: Brakes) -> float | None:
     """Keeps a build of bare main going exactly while a verdict may depend on it. Returns when to retest."""
-    state = planner.state
     builds = [build for build in state.builds_of(state.root) if build.kind == "main"]
     live = next((build for build in builds if build.live), None)
-    why = _doubt(planner, brakes)
+    why = _doubt(state, planner, brakes)
     if live and not why and live.priority == FIRST:
         planner.cancel(live, "main is no longer in doubt")
     if live or not why:
@@ -32,8 +31,7 @@ def watch_main(planner: Planner, brakes: Brakes) -> float | None:
     return None
 
 
-def _doubt(planner: Planner, brakes: Brakes) -> str | None:
-    state = planner.state
+def _doubt(state: State, planner: Planner, brakes: Brakes) -> str | None:
     if state.main_failures:
         return "main failed its last test"
     if not state.queue:
@@ -80,9 +78,8 @@ def likely_fix(state: State) -> Change | None:
     return None
 
 
-def search_fix(planner: Planner) -> None:
+def search_fix(state: State, planner: Planner) -> None:
     """Takes the policy's place while main is red: tries each change alone, and lands a head that passes."""
-    state = planner.state
     for build in state.live():
         if build.state == "waiting" and build.kind != "main" and build.why != SEARCH:
             planner.cancel(build, "main is red")
@@ -99,11 +96,10 @@ def search_fix(planner: Planner) -> None:
     for id in (*state.queue[:1], *reversed(state.queue)):
         if planner.spent or planner.room + (id == state.queue[0]) <= 0:
             break
-        _try_alone(planner, state.changes[id], main_fails)
+        _try_alone(state, planner, state.changes[id], main_fails)
 
 
-def _try_alone(planner: Planner, change: Change, main_fails: set[str | None]) -> None:
-    state = planner.state
+def _try_alone(state: State, planner: Planner, change: Change, main_fails: set[str | None]) -> None:
     candidate = state.root
     for member in state.with_parents(change):
         if (candidate := planner.extend(candidate, member)).broken:
@@ -115,8 +111,7 @@ def _try_alone(planner: Planner, change: Change, main_fails: set[str | None]) ->
         planner.start(candidate, "chain", FIRST + 1 if change is state.head else -change.id, SEARCH)
 
 
-def end_search(planner: Planner) -> None:
-    state = planner.state
+def end_search(state: State, planner: Planner) -> None:
     for build in state.live():
         if build.why == SEARCH and build.change not in state.queue[:1]:
             planner.cancel(build, "main passes again")

@@ -10,6 +10,7 @@ from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
+from tollgate.core.view import StateView
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
@@ -18,7 +19,8 @@ MAX_STEPS_PER_PUSH = 500
 
 class Planner:
     def __init__(self, config: Config, ledger: Ledger, brakes: Brakes) -> None:
-        self.state = ledger.state
+        self._state = ledger.state
+        self.state: StateView = ledger.state
         self.shards = config.shards
         # A squashed commit holds one change, so no pass can carry another.
         self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
@@ -28,7 +30,7 @@ class Planner:
         self._reading_main = False
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
-        self._pass_began, self._main_is_fresh = self.state.index, main_is_fresh
+        self._pass_began, self._main_is_fresh = self._state.index, main_is_fresh
         if main_is_fresh or self._brakes.origin_down:
             self._reading_main = False
 
@@ -39,7 +41,7 @@ class Planner:
     @property
     def spent(self) -> bool:
         """Stop planning: another pass follows at once."""
-        return self.state.index - self._pass_began >= RECORDS_PER_PASS
+        return self._state.index - self._pass_began >= RECORDS_PER_PASS
 
     @property
     def verdict_is_near(self) -> bool:
@@ -64,12 +66,12 @@ class Planner:
     @fatal_errors
     def failures(self, candidate: Candidate) -> list[Build]:
         """The failed builds that could reject the candidate's change, oldest first."""
-        return rules.failures(self.state, candidate, self._brakes.machines)
+        return rules.failures(self._state, candidate, self._brakes.machines)
 
     @fatal_errors
     def extend(self, parent: Candidate, change: Change) -> Candidate:
         """`parent` plus `change`: the one that exists, or a new one. Nothing is merged until it is needed."""
-        state = self.state
+        state = self._state
         rules.check_extension(state, parent, change)
         if candidate := state.child(parent, change.id):
             return candidate
@@ -97,7 +99,7 @@ class Planner:
 
         A scout may run `only` some shards. It holds that many workers, and its pass clears nothing else.
         """
-        state, id, only = self.state, self.state.next_build, tuple(sorted(set(only)))
+        state, id, only = self._state, self._state.next_build, tuple(sorted(set(only)))
         rules.check_start(state, candidate, kind, only, self.shards)
         if len(only) == self.shards:
             only = ()
@@ -133,15 +135,15 @@ class Planner:
     @fatal_errors
     def cancel_above(self, candidate: Candidate, why: str) -> None:
         """Cancels every chain build on top of `candidate`, but not its own."""
-        for above in self.state.subtree(candidate):
+        for above in self._state.subtree(candidate):
             if above is not candidate:
-                for build in self.state.chain_builds(above):
+                for build in self._state.chain_builds(above):
                     self.cancel(build, why)
 
     @fatal_errors
     def land(self, builds: Sequence[Build]) -> bool:
         """Begins to land these passes, each on top of the last. False: not now, so propose it again."""
-        state, brakes = self.state, self._brakes
+        state, brakes = self._state, self._brakes
         if state.landing is not None or self.now < brakes.retry_at:
             return False
         # After a refusal, go one by one to find the commit that the host objects to.
@@ -160,7 +162,7 @@ class Planner:
     @fatal_errors
     def reject(self, build: Build) -> bool:
         """Fails the head of the queue by this build. False: not now, so propose it again."""
-        state, brakes = self.state, self._brakes
+        state, brakes = self._state, self._brakes
         if state.landing is not None:
             return False
         rules.check_rejection(state, build, brakes.machines)
@@ -184,7 +186,7 @@ class Planner:
 
         It does nothing for a change that has merged, was withdrawn or is archived, or if nothing is new.
         """
-        if change.id in self.state.changes and change.state in ("queued", "failed"):
-            told = explanation(self.state, change, because_of, evidence)
+        if change.id in self._state.changes and change.state in ("queued", "failed"):
+            told = explanation(self._state, change, because_of, evidence)
             if told != (change.because_of, change.evidence):
                 self._ledger.write(r.Explained(self.now, change.id, *told))

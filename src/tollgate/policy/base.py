@@ -7,7 +7,7 @@ from tollgate.config import Config
 from tollgate.core.model import Change
 from tollgate.core.planner import Planner
 from tollgate.core.records import Record
-from tollgate.core.state import State
+from tollgate.core.view import StateView
 
 # Plain JSON, a few kilobytes at most.
 Memory = dict[str, Any]
@@ -37,4 +37,4 @@ class Policy(Protocol):
         """The evidence against a queued change, in sentences. Empty unless it is expected to fail."""
 
 
-MakePolicy = Callable[[Config, State, Memory], Policy]
+MakePolicy = Callable[[Config, StateView, Memory], Policy]

@@ -4,14 +4,14 @@ from tollgate.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
-from tollgate.core.state import State
+from tollgate.core.view import StateView
 from tollgate.policy.base import Memory
 
 WINDOW_START = 20
 
 
 class Classic:
-    def __init__(self, config: Config, state: State, memory: Memory) -> None:
+    def __init__(self, config: Config, state: StateView, memory: Memory) -> None:
         self._settings, self._state = config.queue, state
         self._failing: dict[int, Build] = {}
         self.window = 0

@@ -9,7 +9,7 @@ from tollgate.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
-from tollgate.core.state import State
+from tollgate.core.view import StateView
 from tollgate.policy.base import Memory
 from tollgate.policy.front import cancel_other_futures, land_front
 
@@ -19,7 +19,7 @@ _ROUTINE = (r.Planned, r.Started, r.ShardEnded, r.Extended, r.Assembled, r.Landi
 
 
 class Wide:
-    def __init__(self, config: Config, state: State, memory: Memory) -> None:
+    def __init__(self, config: Config, state: StateView, memory: Memory) -> None:
         self._settings, self._state = config.queue, state
         self.window = config.queue.window_floor
         self._failing: dict[int, Build] = {}

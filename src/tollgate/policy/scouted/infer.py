@@ -8,7 +8,7 @@ from collections.abc import Container, Iterator
 
 import numpy as np
 
-from tollgate.core.state import State
+from tollgate.core.view import StateView
 from tollgate.policy.scouted.explain import Cause, Standing, explain
 from tollgate.policy.scouted.observe import Evidence, Failure, Table, is_test
 from tollgate.policy.scouted.rates import Rates
@@ -26,7 +26,7 @@ UNLIKELY = 2e-5
 
 
 class Blame:
-    def __init__(self, state: State, evidence: Evidence, rates: Rates) -> None:
+    def __init__(self, state: StateView, evidence: Evidence, rates: Rates) -> None:
         self._state, self._evidence, self._rates = state, evidence, rates
         self._causes: dict[str, list[Cause]] = {}
         self._recent_rates: dict[str, float] = {}

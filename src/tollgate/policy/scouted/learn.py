@@ -7,7 +7,7 @@ import numpy as np
 
 from tollgate.core import records as r
 from tollgate.core.model import Build
-from tollgate.core.state import State
+from tollgate.core.view import StateView
 from tollgate.policy.scouted.infer import Blame
 from tollgate.policy.scouted.observe import NAMELESS, Evidence, Trial
 from tollgate.policy.scouted.rates import STEPS, STEPS_PER_RUN, Rates
@@ -20,7 +20,7 @@ SHORTEST_RUN_SECONDS = 0.05
 
 
 class Learner:
-    def __init__(self, state: State, evidence: Evidence, rates: Rates) -> None:
+    def __init__(self, state: StateView, evidence: Evidence, rates: Rates) -> None:
         self._state, self._evidence, self._rates = state, evidence, rates
         # In seconds: the usual length of a pass, and the length past which a build is a straggler.
         self.run, self.straggling = rates.run_lengths() or (SHORTEST_RUN_SECONDS, math.inf)

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from tollgate.config import Queue
 from tollgate.core import records as r
 from tollgate.core.model import MAX_SYMPTOMS, Build, Candidate
-from tollgate.core.state import RED_AFTER_FAILURES, State
+from tollgate.core.state import RED_AFTER_FAILURES
+from tollgate.core.view import StateView
 from tollgate.policy.scouted.projects import projects_of
 
 Flags = NDArray[np.bool_]
@@ -68,7 +69,7 @@ class Failure:
 class Evidence:
     """Reads builds from the state, so reading one twice is harmless, and a new leader just reads them all."""
 
-    def __init__(self, state: State, settings: Queue, flaky_names: Container[str]) -> None:
+    def __init__(self, state: StateView, settings: Queue, flaky_names: Container[str]) -> None:
         self._state, self._settings, self._flaky_names = state, settings, flaky_names
         self.trials: dict[int, Trial] = {}
         # By name.

@@ -13,7 +13,7 @@ from tollgate.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Change
 from tollgate.core.planner import Planner
-from tollgate.core.state import State
+from tollgate.core.view import StateView
 from tollgate.policy.base import Memory
 from tollgate.policy.front import land_front
 from tollgate.policy.scouted import verdicts
@@ -43,7 +43,9 @@ _NEWS = (r.Approved, r.BuildEnded, r.SymptomSeen, r.Landed, r.Rejected)
 
 
 class Scouted:
-    def __init__(self, config: Config, state: State, memory: Memory, tuning: Tuning | None = None) -> None:
+    def __init__(
+        self, config: Config, state: StateView, memory: Memory, tuning: Tuning | None = None
+    ) -> None:
         self._state = state
         self._tuning = tuning = tuning or Tuning(own_builds=not config.queue.thin_chain)
         self.rates = Rates.recall(memory)
