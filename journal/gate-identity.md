@@ -42,7 +42,13 @@ lost, when `up` restarted workers that had not been drained. The runbook's steps
 - A dry run that takes over has used the same ids as the gate that it replaces. Renumbering only the clashing pins put a child ahead of its parent.
 - `up` restarts a node only when its settings or the version differ, and the version had not been raised.
 
+## A gate that is taken over while it runs
+
+A pin has no lease, so the old gate could acknowledge an approval until its next poll, and the new gate lacked it. A test that holds the pin's
+push across a takeover showed it. Pushing the unchanged fence with the pin checks nothing, and moving the fence would make approvals and
+landings wait for each other. So the leader reads the fence after each batch of pins. If it is unmoved, whoever moves it later finds the pin.
+That costs one fetch a batch. The host was too busy to time it: a lone approval took 0.46 s before and 0.41 s after, at a load above 60.
+
 ## Still open
 
-- A pin has no lease. A gate that is taken over while it still runs can acknowledge an approval until its next poll, and the new gate won't have it.
 - Pins that are renumbered in such a clash go behind the others.

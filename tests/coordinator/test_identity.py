@@ -167,6 +167,27 @@ async def test_a_gate_that_is_taken_over_while_it_runs_stops_and_does_not_take_t
     await until_refused(site)
 
 
+@pytest.mark.parametrize("moment", ["before push pin", "after push pin"])
+async def test_a_gate_that_is_taken_over_acknowledges_nothing_that_the_new_one_lacks(site, other, moment):
+    site.configure("repo", poll_seconds=600)
+    old = await site.elect()
+    site.farm.held = other.farm.held = True
+    await site.approve(site.host.change("A"))
+    trap = old.trap(moment, alone=True)
+    request = ApprovalRequest(commit=site.host.change("B"), key="late")
+    answer = asyncio.create_task(old.desk.approve(request))
+    await until(lambda: trap.sprung)
+    await other.elect()
+    await until_refused(other)
+    await take_over(other)
+    await other.change(1)
+    trap.go_on.set()
+    with pytest.raises(Unavailable):
+        await answer
+    again, created = await other.ask(lambda desk: desk.approve(request))
+    assert (again.state, created) == ("queued", moment == "before push pin")
+
+
 @pytest.mark.parametrize("marked", [True, False])
 async def test_a_restored_copy_and_its_original_do_not_take_turns(site, other, marked):
     await site.elect()

@@ -63,6 +63,8 @@ class QueuePins:
         self._arriving = {pin_name(approval.id, mark.epoch) for approval in approvals}
         try:
             await self._origin.pin(mark.epoch, mark.index, approvals)
+            if approvals:
+                await self._origin.require_still_leading(mark)
         finally:
             self._arriving = set()
         self._unsaved.update(approval.id for approval in approvals)

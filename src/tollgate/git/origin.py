@@ -167,6 +167,11 @@ class Origin:
             self.pins.apply(edits)
         return [pin.name for pin in pins]
 
+    async def require_still_leading(self, mark: Mark) -> None:
+        """A pin has no lease. If the fence is unmoved after it, whoever moves that next will find the pin."""
+        await self._mirror.refresh(pins=False)
+        self._require_leading(mark, self._parse_fence())
+
     async def unpin(self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = ()) -> bool:
         """Also gathers pins that have spread over many refs. Pushes only if there is something to do.
 
