@@ -38,6 +38,8 @@ class ContentServer(ThreadingHTTPServer):
         # The status of every answer, while it is set.
         self.failing: int | None = None
         self.storage_url = self.url
+        # The headers that it names for each download.
+        self.link_headers: dict[str, str] = {}
 
     def upload(self, repository: str, content: bytes) -> str:
         self.objects[repository, hashlib.sha256(content).hexdigest()] = content
@@ -82,7 +84,7 @@ class _Handler(BaseHTTPRequestHandler):
         if (repository, asked["oid"]) not in self.server.objects:
             return asked | {"error": {"code": 404, "message": "Object does not exist"}}
         href = f"{self.server.storage_url}/{repository}/content/{asked['oid']}"
-        return asked | {"actions": {"download": {"href": href}}}
+        return asked | {"actions": {"download": {"href": href, "header": self.server.link_headers}}}
 
     def _serve_git(self, body: bytes) -> None:
         path, _, query = self.path.partition("?")

@@ -53,7 +53,7 @@ LISTED = (
     ("sources/addresses.py", SOURCES, "a stranger sees no login", "if self.trusted:", "if True:"),
     ("sources/addresses.py", SOURCES, "the gate's files stay out", "private_paths(), False", "(), False"),
     ("sources/addresses.py", SOURCES, "nor are they borrowed", " and not borrows", ""),
-    ("sources/lfs.py", SOURCES, "a login stays on its site", "if same_site else", "if True else"),
+    ("sources/lfs.py", SOURCES, "a login stays on its site", "if same_site and", "if"),
 )
 
 if __name__ == "__main__":

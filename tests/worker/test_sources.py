@@ -333,6 +333,30 @@ async def test_an_origin_over_ssh(machine, stranger, tmp_path, monkeypatch):
     assert stranger.shown == {"from ssh"}
 
 
+@pytest.mark.parametrize(
+    "answer", ["exit 127", "echo git-lfs-authenticate: not found >&2; exit 1", "echo {}"]
+)
+async def test_an_ssh_host_that_names_no_lfs_server_is_asked_on_the_web(
+    machine, stranger, tmp_path, monkeypatch, answer
+):
+    script = (
+        f'for last; do :; done; cd {tmp_path}; case $last in git-lfs*) {answer};; *) sh -c "$last";; esac'
+    )
+    (tmp_path / "ssh").write_text(script)
+    monkeypatch.setenv("GIT_SSH_COMMAND", f"sh {tmp_path / 'ssh'}")
+    stranger.logins = {"reader:read"}
+    (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://reader:read@"))
+    await machine.network.elect(url="git@127.0.0.1:origin.git")
+    await machine.build(with_lfs(machine.host, {"a.bin": stranger.upload("origin.git", b"a")}))
+    assert (machine.workdir / "a.bin").read_text() == "a"
+
+
+async def test_a_download_link_with_headers_but_no_login_gets_the_usual_one(machine, server):
+    server.link_headers = {"X-Secret": "for the link"}
+    await machine.build(with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")}))
+    assert (machine.workdir / "a.bin").read_text() == "a" and "for the link" in server.shown
+
+
 async def test_a_local_origin_with_a_submodule_beside_it(machine, tmp_path):
     oid = hashlib.sha256(MODEL).hexdigest()
     (stored := machine.host.path / "lfs/objects" / oid[:2] / oid[2:4]).mkdir(parents=True)

@@ -95,16 +95,17 @@ class Addresses:
             raise Unbuildable(f"the gate does not fetch from {redact(text)}: use an https or ssh URL")
         known = self._known(url)
         if url.scheme == "ssh":
-            if known:
-                return Address(text, url, trusted=True)
-            # The same repository, with no need of a key. A web port that the operator names is used.
-            web = [each for each in self._listed() if each.host == url.host and each.scheme[:4] == "http"]
-            site = web[0].origin() if web else URL.build(scheme="https", host=url.host or "")
-            return self.at(str(site.with_path(url.path)))
+            return Address(text, url, trusted=True) if known else self.over_the_web(url)
         if known and known.user:
             url = url.with_user(known.user).with_password(known.password)
         # Git gets the URL as it was read here, so the two can't disagree about its host.
         return Address(str(url), url, trusted=bool(known))
+
+    def over_the_web(self, url: URL) -> Address:
+        """The repository of an SSH URL, with no need of a key. A web port that the operator names is used."""
+        web = [each for each in self._listed() if each.host == url.host and each.scheme[:4] == "http"]
+        site = web[0].origin() if web else URL.build(scheme="https", host=url.host or "")
+        return self.at(str(site.with_path(url.path)))
 
     def _listed(self) -> list[URL]:
         """The operator's come first, so that they take the place of the origin's, which can push."""

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import os
+import re
 import shlex
 import urllib.request
 from collections.abc import AsyncIterator, Sequence
@@ -20,7 +21,7 @@ from tollgate.net import client_session
 from tollgate.packs.format import Damaged
 from tollgate.packs.ticket import Unbuildable
 from tollgate.packs.transfer import CHUNK_BYTES, chunks_of
-from tollgate.sources.addresses import Address, site_of
+from tollgate.sources.addresses import Address, Addresses, site_of
 from tollgate.sources.clone import denied
 from tollgate.sources.disk import LfsStore, WrongSize
 from tollgate.sources.questions import Pointer
@@ -32,7 +33,7 @@ _ABSENT = (404, 410, 422)
 
 
 class _Link(Struct):
-    href: str
+    href: str = ""
     header: dict[str, str] | None = None
 
 
@@ -43,6 +44,8 @@ class _Error(Struct):
 
 class _Object(Struct):
     oid: str
+    # Whether its link needs no further login.
+    authenticated: bool | None = None
     actions: dict[str, _Link] | None = None
     error: _Error | None = None
 
@@ -54,7 +57,10 @@ class _Batch(Struct):
 class LfsServer:
     """`address` is a repository's, or with `is_endpoint` the one that `.lfsconfig` gives."""
 
-    def __init__(self, address: Address, is_endpoint: bool, git_dir: Path, timeout_seconds: float) -> None:
+    def __init__(
+        self, addresses: Addresses, address: Address, is_endpoint: bool, git_dir: Path, timeout_seconds: float
+    ) -> None:
+        self._addresses = addresses
         self._address = address
         self._is_endpoint = is_endpoint
         self._git_dir = git_dir
@@ -86,7 +92,12 @@ class LfsServer:
 
     async def _endpoint(self, url: URL) -> _Link:
         if url.scheme == "ssh":
-            return await self._ask_over_ssh(url)
+            if (told := await self._ask_over_ssh(url)).href:
+                return told
+            address = self._addresses.over_the_web(url)
+            web = LfsServer(self._addresses, address, self._is_endpoint, self._git_dir, self._timeout_seconds)
+            guessed = await web._endpoint(URL(address.text))
+            return _Link(guessed.href, told.header or guessed.header)
         if url.scheme == "git":
             url = url.with_scheme("https")
         href = str(url.with_user(None)).rstrip("/")
@@ -101,13 +112,19 @@ class LfsServer:
         return _Link(href)
 
     async def _ask_over_ssh(self, url: URL) -> _Link:
+        """The link has no address if the host names none, or lacks the command."""
         path = url.path if "://" in self._address.text else self._address.text.rpartition(":")[2]
         port = ["-p", str(url.explicit_port)] if url.explicit_port else []
         host = f"{url.user}@{url.host}" if url.user else str(url.host)
         # As an alias, ssh runs with git's deadline, and as git would choose it.
         ssh = 'alias.ssh=!eval "${GIT_SSH_COMMAND:-$(git config core.sshCommand || echo "${GIT_SSH:-ssh}")}"'
         words = [*port, "--", host, shlex.join(["git-lfs-authenticate", path, "download"])]
-        return msgspec.json.decode(await self._git("-c", ssh, "ssh", shlex.join(words)), type=_Link)
+        try:
+            return msgspec.json.decode(await self._git("-c", ssh, "ssh", shlex.join(words)), type=_Link)
+        except GitFailed as error:
+            if error.exit_status == 127 or re.search(r"git-lfs-authenticate: .*not found", str(error)):
+                return _Link()
+            raise
 
     async def _git(self, *arguments: str, stdin: bytes = b"") -> bytes:
         env = self._address.environment()
@@ -122,8 +139,9 @@ class LfsServer:
             if not found or not (link := (found.actions or {}).get("download")):
                 raise Damaged(f"it gave no link for {pointer.oid}: {found and found.error}")
             same_site = site_of(URL(link.href)) == site_of(URL(endpoint.href))
-            headers = link.header or (endpoint.header if same_site else None)
-            async with slots, self._request(session, pointer, link.href, headers or {}) as body:
+            login = endpoint.header if same_site and not found.authenticated else None
+            headers = {name.title(): value for name, value in ((login or {}) | (link.header or {})).items()}
+            async with slots, self._request(session, pointer, link.href, headers) as body:
                 await store.put(pointer, body.iter_chunked(CHUNK_BYTES))
 
         async with client_session(os.environ.get("GIT_SSL_CAINFO")) as session:

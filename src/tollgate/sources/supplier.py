@@ -115,7 +115,7 @@ class Supplier:
             git_dir.touch()
             if missing := [pointer for pointer in question.pointers if fresh or not store.has(pointer)]:
                 server = LfsServer(
-                    address, bool(url), self._mirror.git_dir, self._mirror.repo.timeout_seconds
+                    addresses, address, bool(url), self._mirror.git_dir, self._mirror.repo.timeout_seconds
                 )
                 await server.download(missing, store)
         for pointer in question.pointers:
