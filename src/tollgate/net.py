@@ -87,10 +87,10 @@ async def _drop_stalled_bodies(request: web.Request, handler: Handler) -> web.St
 
     async def watch() -> None:
         while (transport := request.transport) and not body.is_eof():
-            needed = body.total_bytes + LEAST_BODY_BYTES
+            needed, was_reading = body.total_bytes + LEAST_BODY_BYTES, transport.is_reading()
             await asyncio.sleep(REQUEST_SECONDS)
-            # While reading is paused, the handler is the slow one.
-            if not body.is_eof() and body.total_bytes < needed and transport.is_reading():
+            # While reading is paused, the handler is the slow one. It may have resumed only just now.
+            if not body.is_eof() and body.total_bytes < needed and was_reading and transport.is_reading():
                 transport.abort()
 
     watching = asyncio.create_task(watch())
