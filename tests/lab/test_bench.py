@@ -96,7 +96,7 @@ def test_fake_jobs_keep_going_hang_and_suffer_on_a_sour_machine(tmp_path):
     two_tests = Defect(test="early", at=0.1), Defect(test="late", at=0.4)
     hang = (Defect(test="h", at=0.3, kind="hang"),)
     approvals = [approval(n, at=n / 2, defects={2: two_tests, 7: hang}.get(n, ())) for n in range(8)]
-    sour = Fault(at=0, kind="sour", target="machine", seconds=3)
+    sour = Fault(at=0, kind="sour", target="machine")
     workload = saved(tmp_path, sour, *approvals, keep_going=True, shards=1, run_minutes=2 / 60)
     report = figures(workload, "--speed=1", "--out", tmp_path / "run")
     assert (report["merged"], report["failed"], report["wrongly_failed"]) == (6, 2, 0)

@@ -58,6 +58,20 @@ def test_aborts_on_one_machine_do_not_fail_a_build_while_there_are_others(gate):
     gate.passes("A")
 
 
+def test_the_workers_wanted_follow_the_queue_and_not_the_pool(begin):
+    gate = begin(workers=4, shards=2, window_ceiling=5, window_start=3)
+    assert gate.world.gate.workers_wanted == 2
+    gate.approve(*"ABCD")
+    assert (gate.running, gate.world.gate.workers_wanted) == (["A", "AB"], 8)
+    gate.shard_ends(gate.run("A"), 0, "passed")
+    gate.fail_over()
+    assert gate.world.gate.workers_wanted == 7
+    gate.approve(*"EFG")
+    assert gate.world.gate.workers_wanted == 9
+    gate.play()
+    assert gate.world.gate.workers_wanted == 2
+
+
 def test_an_outage_that_ends_just_before_main_is_tried_fails_no_change(gate):
     gate.approve("A")
     for _ in range(3):
