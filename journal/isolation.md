@@ -25,12 +25,16 @@ was not measured.
 | A job renames a parent of the origin. The next job's mount then covers nothing. | Each parent is made a mount point, which can't be renamed. They are mounted deepest first, so that the top one covers the rest and hard links between them still work. |
 | When the machine replaces a file, the kernel drops the mount on it in every namespace. Git's `store` helper does that at each fetch. | That file's folder is rebuilt from its other entries. Everything else is hidden by its folder where it has one. |
 | A job creates `~/.gitconfig` with a `core.sshCommand`, and the coordinator runs it a second later. | The worker creates the empty file first, and hides it. |
+| A job writes `~/.local/bin/git`. On a running gate, that copy read the admin token within two seconds, as root and as an ordinary user. | The folders on `PATH`, Python, git's installation, `/usr` and `/etc` are read-only. Fixing each program's path at start would last only until the next restart. The price is that a job can't run `apt-get install`, and about 5 ms of CPU a start (25 to 30 ms, at a load of 75). |
 | `cluster.json` of another gate on the same repository | Each role lists its paths in a locked file, which every worker of the account reads. Unlocked lists are dropped: kept for good, they would add a mount for every gate that ever ran. |
 | Writing `cgroup.kill` or `cgroup.freeze` | Found by accident, when runc in a root job made control groups on the host. They are now read-only. |
 | bubblewrap fails with status 1, like a failed test | The job's shell first writes a byte to the reaper. Without that byte the build is lost, and nobody is blamed. |
 
 The second row bit the worker itself first. Each worker replaced one shared file of git settings at its start, and a neighbour that was
 mounting it refused to start. The folder is mounted now.
+
+Bubblewrap makes a mount point that is missing. So one gate's job could bring back another gate's files, empty, while they were being deleted,
+and `demo` ended with "Directory not empty". Every role under `up` now declares the gate's one folder, and not its files.
 
 Showing a read-only `~/.gitconfig` would break the common `git config --global user.email`. So git's variables point at a copy and
 at a private file. The price is that a test which sets its own `HOME` to get its own git settings must also unset `GIT_CONFIG_GLOBAL`.

@@ -29,6 +29,9 @@ def gate_paths(config_file: Path, config: Config) -> list[Path]:
         names += [config.cluster.sqlite_file + suffix for suffix in ("", "-wal", "-shm")]
     # A whole folder stays hidden while its files are replaced, but another's files must stay in sight.
     own = all(path.name.lstrip(".").startswith(_INIT_FILES) for path in folder.glob("*"))
+    # The folder of `up` is all the gate's. Named one by one, its files could come back while it is deleted,
+    # since bubblewrap makes each mount point that it finds missing.
+    own |= (folder / "cluster.json").exists()
     return [folder if own else config_file, *(Path(name) for name in names if name and name[0] == "/")]
 
 

@@ -11,8 +11,10 @@ import pytest
 import tollgate
 from tests.pool.rig import until
 from tests.worker.jobs import shell_runner, start
+from tollgate.config import load_config
 from tollgate.errors import TollgateError
-from tollgate.private import private_paths
+from tollgate.git.command import environment
+from tollgate.private import gate_paths, outermost, private_paths
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox import Isolation
 
@@ -85,6 +87,29 @@ async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
 
 async def test_the_gates_own_code_is_read_only(tmp_path):
     await output_of(tmp_path, f"test -r {tollgate.__file__} && ! test -w {tollgate.__file__}")
+
+
+@pytest.mark.parametrize("name", ["tools/git", "home/.local/bin/git", "modules/yarl.py", "home/.bashrc"])
+async def test_a_job_cannot_plant_what_the_gate_or_a_login_would_run(tmp_path, home, monkeypatch, name):
+    for existing in ("tools/other", "modules/other.py", "home/.bashrc"):
+        write(tmp_path / existing, "")
+    monkeypatch.setenv("PATH", f"{tmp_path}/tools:{home}/.local/bin:{home}:{os.environ['PATH']}")
+    monkeypatch.syspath_prepend(tmp_path / "modules")
+    path = tmp_path / name
+    plant = f"mv {path} ~/old; mv {path.parent} ~/old; mkdir -p {path.parent}; echo planted >> {path}"
+    await output_of(tmp_path, f"{plant}; touch ~/cache")
+    assert not (path.exists() and path.read_text())
+    await output_of(tmp_path, f"echo > {path}", isolation=Isolation(show=(path.parent, path)))
+
+
+async def test_not_even_a_job_of_root_can_change_python_git_or_the_systems_settings(tmp_path):
+    paths = f"{os.__file__} $(command -v git sh) $(git --exec-path) /etc /usr/local"
+    assert await output_of(tmp_path, f"for path in {paths}; do test -w $path && echo $path; done; true") == ""
+
+
+def test_the_gates_git_finds_no_program_in_a_checkout(monkeypatch):
+    monkeypatch.setenv("PATH", ":.:node_modules/.bin:/usr/bin:")
+    assert environment()["PATH"] == "/usr/bin"
 
 
 async def test_a_job_can_neither_unmount_what_hides_a_secret_nor_change_control_groups(tmp_path):
@@ -163,6 +188,14 @@ async def test_another_gates_files_are_hidden_while_it_runs(tmp_path):
         await output_of(tmp_path, f"! test -e {other}")
         gate.communicate(b"\n")
     await until(lambda: other.parent not in private_paths())
+
+
+def test_each_role_of_a_local_gate_declares_its_one_folder(tmp_path):
+    """A job that starts while they are deleted makes the declared paths again, and so blocks the deletion."""
+    file = write(tmp_path / "gate/tollgate.toml", '[repo]\nurl = "origin.git"\n[[jobs]]\ncommand = "x"\n')
+    for name in ("cluster.json", "origin.git/HEAD", "tokens/admin", "logs/cell-1.log"):
+        write(file.parent / name)
+    assert outermost(gate_paths(file, load_config(file))) == {file.parent}
 
 
 def break_bubblewrap(folder, monkeypatch):

@@ -50,6 +50,8 @@ def environment(settings: Mapping[str, str] | None = None, *, remote: bool = Fal
         if not name.startswith("GIT_") or name.startswith(_TRANSPORT)
     }
     variables |= {"LC_ALL": "C", "GIT_TERMINAL_PROMPT": "0", "GIT_NO_REPLACE_OBJECTS": "1"}
+    # Git's filters run inside a checkout, where a relative entry would find a change's own programs.
+    variables["PATH"] = os.pathsep.join(name for name in os.get_exec_path() if name.startswith("/"))
     # Without this, glibc gives zlib's buffers back to the kernel after every object.
     variables["MALLOC_TRIM_THRESHOLD_"] = str(2**26)
     if not remote:

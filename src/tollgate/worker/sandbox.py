@@ -1,7 +1,8 @@
 """Isolates a job with bubblewrap, in mount and process namespaces of its own.
 
-The gate's files and processes, other checkouts, and the account's credentials are out of the job's reach. The
-rest of the machine, and its network, stay as they are, since jobs keep their tools and caches there.
+The gate's files and processes, other checkouts, and the account's credentials are out of the job's reach, and
+the programs that the gate runs are read-only. The rest of the machine, and its network, stay as they are,
+since jobs keep their tools and caches there.
 """
 
 import contextlib
@@ -11,7 +12,6 @@ import re
 import shutil
 import stat
 import subprocess
-import sys
 import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -19,13 +19,13 @@ from urllib.parse import urlsplit
 
 from msgspec import Struct
 
-import tollgate
 from tollgate.config import CONFIG_FILE, Config, load_config
 from tollgate.errors import TollgateError
 from tollgate.private import declare_private, gate_paths, private_paths
 from tollgate.tokens import Tokens
 from tollgate.worker.credentials import WITHHELD_VARIABLES, Credentials
 from tollgate.worker.mounts import Access, Mounts
+from tollgate.worker.programs import account_programs, own_programs
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
 ROOT_CAPABILITIES = (
@@ -71,6 +71,7 @@ class Sandbox:
         self._bwrap = _find_bubblewrap()
         self._credentials = Credentials()
         self._credentials.reserve_names()
+        self._programs = own_programs(self._bwrap) | (set() if self.user else account_programs())
         self._disks = list(_open_disks())
         self._git_settings, self._scratch = dir / ".sandbox/gitconfig", dir / ".sandbox/scratch"
         self._scratch.mkdir(parents=True, exist_ok=True)
@@ -136,7 +137,7 @@ class Sandbox:
             # Through the control groups, a job could freeze or kill the gate's processes.
             mounts.allow(Access.READ, [self._git_settings.parent, Path("/sys/fs/cgroup")])
             mounts.allow(Access.SCRATCH, [self._scratch, *_session_folder()])
-        mounts.allow(Access.READ, _programs(self._bwrap))
+        mounts.allow(Access.READ, self._programs)
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
         mounts.allow(Access.WRITE, self._isolation.show)
         mounts.allow(Access.READ, shared)
@@ -166,15 +167,6 @@ def _find_bubblewrap() -> str:
         f"can't isolate jobs without bubblewrap: install it, as with `apt-get install bubblewrap`."
         f" {WITHOUT_ISOLATION}"
     )
-
-
-def _programs(bwrap: str) -> list[Path]:
-    """The gate's own code, which runs outside the sandbox."""
-    paths = [str(Path(tollgate.__file__).parents[1])]
-    paths += [sys.prefix] if sys.prefix != sys.base_prefix else []
-    # Each mount slows a job's start, and only root can write the system's own programs.
-    paths += [] if bwrap.startswith("/usr/") else [bwrap]
-    return list(map(Path, paths))
 
 
 def _open_disks() -> Iterator[Path]:
