@@ -33,7 +33,10 @@ was not measured.
 The second row bit the worker itself first. Each worker replaced one shared file of git settings at its start, and a neighbour that was
 mounting it refused to start. The folder is mounted now.
 
-Bubblewrap makes a mount point that is missing. So one gate's job could bring back another gate's files, empty, while they were being deleted,
+Bubblewrap makes the missing parents of a bind with mode 0700. So under `--job-user` a job could use its checkout only by relative paths, and
+`git status` failed. No test had run git as that account. Those parents are now made with `--dir`.
+
+Bubblewrap also makes a mount point that is missing. So one gate's job could bring back another gate's files, empty, while they were being deleted,
 and `demo` ended with "Directory not empty". Every role under `up` now declares the gate's one folder, and not its files.
 
 Showing a read-only `~/.gitconfig` would break the common `git config --global user.email`. So git's variables point at a copy and

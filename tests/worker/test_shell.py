@@ -185,3 +185,15 @@ async def test_a_job_user_cannot_read_the_workers_files(isolation):
         )
         assert await job == Verdict(True)
         assert output == b"nobody\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+async def test_a_job_user_reaches_its_checkout_and_the_cache_by_their_full_paths():
+    """Git does, and they lie deep in a hidden folder."""
+    with tempfile.TemporaryDirectory() as name:
+        gate = Path(name)
+        gate.chmod(0o755)
+        (gate / "nodes/worker/cache").mkdir(parents=True)
+        command = f'ls "$PWD" {gate}/nodes/worker/cache'
+        job, output = start(gate / "nodes", command, Isolation(user="nobody", hide=(gate,)))
+        assert await job == Verdict(True), output

@@ -58,6 +58,10 @@ class Mounts:
         sealed = []
         for path, access in sorted(mounted.items()):
             name = str(path)
+            # Bubblewrap would make these for their owner alone, and the job may run as another account.
+            for parent in reversed(path.parents):
+                if self._inherited(parent) == Access.HIDDEN and parent not in mounted:
+                    yield from ("--dir", str(parent))
             if access in (Access.READ, Access.WRITE):
                 yield from ("--ro-bind" if access == Access.READ else "--dev-bind", name, name)
             elif not path.is_dir():
