@@ -1,6 +1,6 @@
 """Replays the merges of `tenfold`'s first half hour on its real repository, in three ways.
 
-python -m experiments.merges [SEED]
+python -m experiments.merges [SEED [WORKLOAD]]
 """
 
 import asyncio
@@ -50,7 +50,8 @@ async def replay(folder: Path, origin: Path, simulation: Simulation, commits: di
 
 
 def main() -> None:
-    workload = load_workload("tenfold", int(sys.argv[1]) if sys.argv[1:] else 1)
+    seed = int(sys.argv[1]) if sys.argv[1:] else 1
+    workload = load_workload(sys.argv[2] if sys.argv[2:] else "tenfold", seed)
     simulation = Simulation(workload, sim_config(workload))
     with mock.patch.object(simulation.gate, "archived"):
         simulation.run(until=1800)
