@@ -100,13 +100,24 @@ def test_a_child_that_fails_with_its_parent_shrinks_the_window_again_as_in_zuul(
     assert gate.window == 2
 
 
+def test_the_window_shrinks_once_and_before_the_rebuild_while_a_verdict_waits_for_main(begin):
+    gate = begin(window_start=6, window_floor=1)
+    gate.approve(*"ABCDEF")
+    gate.fails("A")
+    gate.fail_over()
+    assert (gate.window, gate.running) == (3, ["", "B", "BC"])
+    gate.passes("")
+    gate.expect(failed="A", queued="BCDEF")
+    assert (gate.window, gate.running) == (3, ["B", "BC", "BCD"])
+    gate.play()
+
+
 def test_a_build_that_a_shrunken_window_left_outside_survives_a_restart(begin):
     gate = begin(window_start=4, window_floor=1, window_divisor=3)
     gate.approve(*"ABCD")
-    gate.passes("A")
-    assert gate.window == 5
     gate.fails("AB")
-    gate.passes("")
+    assert gate.window == 4
+    gate.passes("A", "")
     gate.fail_over()
     assert (gate.window, gate.running) == (1, ["AC", "ACD"])
     gate.passes("AC", "ACD")

@@ -15,11 +15,13 @@ class Classic:
         self._settings, self._state = config.queue, state
         self._failing: dict[int, Build] = {}
         self.window = 0
+        # The last change whose failure at the head shrank the window.
+        self._shrunk_for: int = memory.get("shrunk_for", 0)
         self._resize(memory.get("window", config.queue.window_start or WINDOW_START))
 
     @property
     def memory(self) -> Memory:
-        return {"window": self.window}
+        return {"window": self.window, "shrunk_for": self._shrunk_for}
 
     def _resize(self, window: int) -> None:
         self.window = max(self._settings.window_floor, min(window, self._settings.window_ceiling or window))
@@ -27,8 +29,6 @@ class Classic:
     def observe(self, record: r.Record) -> None:
         if isinstance(record, r.Landed):
             self._resize(self.window + self._settings.window_increase * len(record.commits))
-        elif isinstance(record, r.Rejected):
-            self._resize(self.window // self._settings.window_divisor)
 
     def plan(self, planner: Planner) -> None:
         state = self._state
@@ -54,6 +54,10 @@ class Classic:
                 self._failing[id] = failures[0]
                 planner.cancel_above(candidate, f"change {id} failed in build {failures[0].id}")
                 # Zuul reports the head, and so halves its window, before it rebuilds what is behind.
+                # Here the verdict may wait a run for main to be cleared, so the window can't wait for it.
+                if position == 0 and self._shrunk_for != id:
+                    self._shrunk_for = id
+                    self._resize(self.window // self._settings.window_divisor)
                 if position == 0 and (planner.reject(failures[0]) or planner.verdict_is_near):
                     return
             elif not candidate.broken:
