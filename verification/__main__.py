@@ -1,19 +1,12 @@
 """The command line. See README.md."""
 
 import argparse
-import shlex
 import sys
 import tempfile
 from pathlib import Path
 
-from verification import checks, evidence, origin
+from verification import checks, evidence, faults, origin, trial
 from verification.recorder import Recorder
-
-
-def job(options) -> None:
-    script = Path(__file__).with_name("job.sh").read_text()
-    times = f"RUN_MS={round(options.job_seconds * 1000)} HANGS={int(options.hangs)}"
-    print(f"RECORDER={shlex.quote(options.recorder)} {times}\n{script}")
 
 
 def check(options) -> None:
@@ -29,39 +22,64 @@ def check(options) -> None:
     sys.exit(any(breaches.values()))
 
 
+def try_and_check(options) -> None:
+    trial.run(options)
+    check(options)
+
+
 def parser() -> argparse.ArgumentParser:
     top = argparse.ArgumentParser(prog="python3 -m verification")
     commands = top.add_subparsers(required=True)
 
-    def command(name: str, action, summary: str) -> argparse.ArgumentParser:
-        sub = commands.add_parser(name, help=summary, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    def command(name: str, action, summary: str, *parents) -> argparse.ArgumentParser:
+        style = argparse.ArgumentDefaultsHelpFormatter
+        sub = commands.add_parser(name, help=summary, parents=parents, formatter_class=style)
         sub.set_defaults(action=action)
         return sub
+
+    job = argparse.ArgumentParser(add_help=False)
+    job.add_argument("--branch", choices=("main", "release"), default="main", help="the gate's")
+    job.add_argument("--job-seconds", type=float, default=30, help="how long a passing job takes")
+    job.add_argument("--hangs", action="store_true", help="one shard in 2,000 hangs")
+
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--merge-method", choices=("merge", "squash"), default="merge", help="the gate's")
+    load.add_argument("--shards", type=int, default=4, help="the gate's")
+    load.add_argument("--min-workers", type=int, help="the gate's, if it is set")
+    load.add_argument("--job-timeout", type=float, default=0, help="the gate's, if it is set")
+    load.add_argument("--seed", type=int, default=1, help="chooses the stories and their times")
+    load.add_argument("--rate", type=float, default=6, help="new changes a second")
+    load.add_argument("--duration", type=float, default=300, help="seconds of new changes")
+    load.add_argument("--drain", type=float, default=600, help="the most seconds to wait after that")
+    load.add_argument("--without", nargs="+", default=[], metavar="STORY", help="stories to leave out")
+
+    sub = command("trial", try_and_check, "start a gate here, load it, break it and check it", job, load)
+    sub.add_argument("folder", type=Path, help="a new one, for the gate and the evidence")
+    sub.add_argument("--faults", nargs="+", choices=faults.FAULTS, default=[], help="in their order")
+    sub.add_argument("--origin", type=Path, help="one that `origin` made, to share with another trial")
+    sub.add_argument("--tollgate", default="tollgate", help="the command")
+    sub.add_argument("--upgrade-from", metavar="COMMAND", help="start with this one, and upgrade under load")
+    sub.add_argument("--store", choices=("etcd", "sqlite"), default="etcd", help="the gate's")
+    sub.add_argument("--coordinators", type=int, default=3, help="the gate's")
+    sub.add_argument("--workers", type=int, default=96, help="the gate's")
+    sub.add_argument("--named-tests", action="store_true", help="give the gate a `test_pattern`")
 
     sub = command("origin", lambda options: origin.create(options.folder), "make a new bare repository")
     sub.add_argument("folder", type=Path)
 
-    sub = command("job", job, "print the command for the gate's job")
+    sub = command("job", lambda options: print(trial.job(options)), "print the gate's job", job)
     sub.add_argument("--recorder", required=True, help="the URL at which workers reach the recorder")
-    sub.add_argument("--job-seconds", type=float, default=30, help="how long a passing job takes")
-    sub.add_argument("--hangs", action="store_true", help="one shard in 2,000 hangs until its timeout")
+    sub.add_argument("--hidden", nargs="+", default=[], metavar="FILE", help="files that no job may see")
 
-    sub = command("record", lambda options: Recorder(options).run(), "load a new gate, and record it")
+    sub = command(
+        "record", lambda options: Recorder(options).run(), "load a new gate, and record it", job, load
+    )
     sub.add_argument("--api", required=True, help="the coordinators' URLs, with commas between")
     sub.add_argument("--tokens-dir", type=Path, required=True, help="the gate's")
     sub.add_argument("--ca", help="a CA file for TLS")
     sub.add_argument("--origin", type=Path, required=True, help="the bare repository")
     sub.add_argument("--listen", required=True, help="HOST:PORT for the jobs' reports")
     sub.add_argument("--out", type=Path, required=True, help="a folder for the evidence")
-    sub.add_argument("--merge-method", choices=("merge", "squash"), default="merge", help="the gate's")
-    sub.add_argument("--shards", type=int, default=4, help="the gate's")
-    sub.add_argument("--min-workers", type=int, help="the gate's, if it is set")
-    sub.add_argument("--job-timeout", type=float, default=0, help="the gate's; if given, one change hangs")
-    sub.add_argument("--job-seconds", type=float, default=30, help="as given to `job`")
-    sub.add_argument("--seed", type=int, default=1, help="chooses the stories and their times")
-    sub.add_argument("--rate", type=float, default=6, help="new changes a second")
-    sub.add_argument("--duration", type=float, default=300, help="seconds of new changes")
-    sub.add_argument("--drain", type=float, default=600, help="the most seconds to wait after that")
 
     sub = command("check", check, "check the evidence, and exit 1 on a breach")
     sub.add_argument("folder", type=Path)

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from verification import library
-from verification.library import Files
+from verification.library import Files, Gitlink
 from verification.origin import Origin
 from verification.tape import now
 from verification.wire import Gate
@@ -21,8 +21,10 @@ class Client:
     def __init__(self, name: str, gate: Gate, origin: Origin, acknowledged: set[int], options) -> None:
         self.name, self.gate, self.origin, self.acknowledged = name, gate, origin, acknowledged
         self.run, self.job_timeout = options.job_seconds, options.job_timeout
+        self.rate = options.rate
         self.random = random.Random(f"{options.seed}/{name}")
-        self.project = f"p{self.random.randrange(PROJECTS)}"
+        # A few projects get most of the changes.
+        self.project = f"p{int(PROJECTS * self.random.random() ** 3)}"
         self.shard = self.random.randrange(options.shards)
         self.branches: list[str] = []
 
@@ -109,8 +111,43 @@ def fix_up(client: Client) -> None:
 
 
 def hanging(client: Client) -> None:
-    if client.job_timeout:
-        client.approve(client.commit(client.marker("hang")))
+    client.approve(client.commit(client.marker("hang")))
+
+
+def slow(client: Client) -> None:
+    """Its job outlasts any learnt limit, and prints all the while."""
+    if not client.job_timeout:
+        client.approve(client.commit(client.marker("slow")))
+
+
+def wave(client: Client) -> None:
+    """A bot sends a run's worth of changes at once."""
+    commits = [client.commit() for _ in range(round(client.rate * client.run))]
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(client.approve, commits))
+
+
+def long_name(client: Client) -> None:
+    client.approve(client.commit({f"{client.project}/{'n' * 256}": "too long"}), expect=(400,))
+
+
+def submodule(client: Client) -> None:
+    client.approve(client.commit({"vendor/good": Gitlink(client.origin.root)}))
+
+
+def missing_submodule(client: Client) -> None:
+    client.approve(client.commit({"vendor/missing": Gitlink(f"{client.random.getrandbits(160):040x}")}))
+
+
+def lfs(client: Client) -> None:
+    client.approve(
+        client.commit({f"{client.project}/{client.name}.lfs": client.origin.store_lfs(client.name)})
+    )
+
+
+def missing_lfs(client: Client) -> None:
+    _, pointer = library.pointer(client.name)
+    client.approve(client.commit({f"{client.project}/missing-{client.name}.lfs": pointer}))
 
 
 def stack(client: Client) -> None:
@@ -233,15 +270,24 @@ EVERYDAY = [
     (repeats, 6, 1),
     (withdrawal, 2, 1.3),
     (bad_requests, 1, 1),
+    (long_name, 0.5, 0),
 ]
 # Each of these holds up or rebuilds the chain, so it happens once: (story, the share of the run before it).
 RARE = [
     (refusal, 0.02),
     (drain, 0.1),
+    (missing_lfs, 0.15),
+    (wave, 0.2),
     (promotion, 0.25),
+    (lfs, 0.3),
     (outside_push, 0.4),
     (hanging, 0.45),
     (freeze, 0.55),
+    (missing_submodule, 0.65),
+    (slow, 0.7),
     (outside_merge, 0.8),
+    (submodule, 0.9),
     (red_main, 0.97),
 ]
+# 0.1.0 promised nothing that these need, so they wait for the end of an upgrade.
+SINCE_0_2 = {rework, hanging, slow, long_name, submodule, missing_submodule, lfs, missing_lfs}

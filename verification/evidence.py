@@ -14,6 +14,7 @@ from pathlib import Path
 
 from verification import history
 from verification.history import Commit, Merge, Tree
+from verification.library import Gitlink
 from verification.tape import FORMAT
 from verification.wire import UNSETTLED
 
@@ -28,7 +29,7 @@ def load(folder: Path, scratch: Path) -> "Run":
     outages = folder / "outages.jsonl"
     if outages.exists():
         record += [{"kind": "outage"} | json.loads(line) for line in outages.read_text().splitlines()]
-    main = history.History(folder / "main.bundle", scratch)
+    main = history.History(folder / "main.bundle", scratch, record[0]["branch"])
     return Run(record, main.line, main.merge)
 
 
@@ -52,8 +53,14 @@ class Run:
             self.entries["call"], lambda c: (c["method"], re.sub(r"/\d+", "/ID", c["path"]))
         )
         self.commits = {entry["commit"]: entry for entry in self.entries["commit"]}
+        for entry in self.commits.values():
+            entry["files"] |= {path: Gitlink(entry["files"][path]) for path in entry["links"]}
         self.outside = {entry["commit"]: entry for entry in self.entries["outside"]}
-        self.reports = grouped(self.entries["job"], lambda report: report["build"])
+        # A job whose own git failed knows nothing of its tree, and may justify nothing.
+        self.jobs = [report for report in self.entries["job"] if report["outcome"] != "error"]
+        self.reports = grouped(self.jobs, lambda report: report["build"])
+        # Until an upgrade has ended, only what the old release promised is asked for.
+        self.upgraded_at = max((outage["to"] for outage in self.outages("upgrade")), default=0)
 
         self.approvals = self.calls("POST", "/v1/changes")
         self._asked = grouped(self.approvals, lambda call: (call["body"]["commit"], call["body"]["key"]))
@@ -87,6 +94,12 @@ class Run:
 
     def outages(self, of: str) -> list[Entry]:
         return [outage for outage in self.entries["outage"] if outage["of"] == of]
+
+    def forgotten(self, call: Entry) -> bool:
+        """A restore loses the promotes, pauses and drains since its backup."""
+        return any(
+            each["backup"] < call["at"] and call["sent"] < each["to"] for each in self.outages("store")
+        )
 
     def ended(self, state: str, *reasons: str) -> list[Entry]:
         changes = [change for change in self.changes.values() if change["state"] == state]

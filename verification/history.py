@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import unquote
 
-from verification.library import Files
+from verification.library import ATTRIBUTES, Files, Gitlink
 from verification.origin import git
 
 # Blob ids by path. In a difference, None is a deleted file.
@@ -24,6 +24,8 @@ class Commit:
     changes: list[tuple[int, str, str]]
     build: int | None
     difference: Tree
+    # As git parses them.
+    sign_offs: str = ""
 
 
 @dataclass
@@ -34,11 +36,15 @@ class Merge:
 
 
 class History:
-    def __init__(self, bundle: Path, scratch: Path) -> None:
-        git(Path(), "clone", "--bare", "--branch=main", str(bundle), str(scratch))
+    def __init__(self, bundle: Path, scratch: Path, branch: str = "main") -> None:
+        git(Path(), "clone", "--bare", f"--branch={branch}", str(bundle), str(scratch))
+        # A bare repository reads no attributes from its trees. No client changes them.
+        (scratch / "info").mkdir(exist_ok=True)
+        (scratch / "info/attributes").write_text(ATTRIBUTES)
         self._repo = scratch
         options = ["--first-parent", "--reverse", "--raw", "--no-abbrev", "--no-renames"]
-        log = git(scratch, "log", *options, "--format=%x00%H%n%T%n%P%n%an%n%B%x01", "main")
+        fields = "%x00%H%n%T%n%P%n%an%n%(trailers:key=Signed-off-by,separator=%x2C)%n%B%x01"
+        log = git(scratch, "log", *options, f"--format={fields}", branch, "--")
         self.line = [_commit(entry) for entry in log.split("\0")[1:]]
         # Each commit of the line, or after a squash a stand-in that has all landed commits as ancestors.
         self._tips = [self.line[0].id]
@@ -67,7 +73,7 @@ class History:
 
 def _commit(entry: str) -> Commit:
     header, raw = entry.split("\1")
-    commit, tree, parents, author, message = header.split("\n", 4)
+    commit, tree, parents, author, sign_offs, message = header.split("\n", 5)
     trailers = re.findall(r"^Tollgate-Change: (\d+) (\w+) (\S+)$", message, re.M)
     build = re.search(r"^Tollgate-Build: (\d+)$", message, re.M)
     files = re.findall(r"^:\d+ \d+ \w+ (\w+) (\w)\t(.*)$", raw, re.M)
@@ -79,20 +85,29 @@ def _commit(entry: str) -> Commit:
         [(int(change), approved, unquote(key)) for change, approved, key in trailers],
         int(build[1]) if build else None,
         {path: None if status == "D" else blob for blob, status, path in files},
+        sign_offs,
     )
 
 
-def _blob_id(content: bytes) -> str:
+def _blob_id(text: str) -> str:
+    if isinstance(text, Gitlink):
+        return text
+    content = text.encode()
     return hashlib.sha1(f"blob {len(content)}\0".encode() + content).hexdigest()
 
 
 def blobs(files: Files) -> Tree:
-    return {path: None if text is None else _blob_id(text.encode()) for path, text in files.items()}
+    return {path: None if text is None else _blob_id(text) for path, text in files.items()}
+
+
+def is_unbuildable(tree: Tree) -> bool:
+    """It names a submodule's commit, or LFS content, that does not exist."""
+    return any("/missing" in path for path, blob in tree.items() if blob)
 
 
 def is_broken(tree: Tree) -> bool:
     """The rule of job.sh, without its flakes."""
-    return any(
+    return is_unbuildable(tree) or any(
         "/broken-" in path
         or "/hang-" in path
         or ("/left-" in path and tree.get(path.replace("/left-", "/right-")))

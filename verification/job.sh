@@ -1,22 +1,47 @@
-# The job under test. `python3 -m verification job` puts RECORDER, RUN_MS and HANGS in front of it.
+# The job under test. `python3 -m verification job` puts RECORDER, BRANCH, HIDDEN, RUN_MS and HANGS in front of it.
 read -r boot </proc/sys/kernel/random/boot_id
 read -r run </proc/sys/kernel/random/uuid
 read -r host </proc/sys/kernel/hostname
-# Workers that share an object cache are one machine.
 read -r cache <.git/objects/info/alternates
+# Workers that share a folder are one machine.
+machine=${PWD%/*/*}
+outcome=pass
 
-# The tree of the files that are really here, whatever the checkout's index and HEAD say.
-tree=$(export GIT_INDEX_FILE=.git/verification-index; git add --all --force && git write-tree)
-head=$(git rev-parse 'HEAD^{tree}')
+# The tree of the files that are really here, whatever the checkout's index and HEAD say. An LFS file is hashed
+# as the pointer to its content, so one that is still a pointer gives another tree.
+pointer='printf "version https://git-lfs.github.com/spec/v1\noid sha256:%%.64s\nsize %%d\n" "$(sha256sum <%f)" "$(wc -c <%f)"'
+tree=$(
+    export GIT_INDEX_FILE=.git/verification-index
+    git -c filter.lfs.process= -c filter.lfs.clean="$pointer" add --all --force --no-warn-embedded-repo && git write-tree
+) || outcome=error
+# Like any job that reads a damaged cache, this one then fails.
+facts=$(git log -1 --format='head=%T&commit=%H&date=%ct' HEAD) || outcome=error
+if [ "$TOLLGATE_BASE" ]; then
+    facts="$facts&base=$TOLLGATE_BASE&fork=$(git merge-base "origin/$BRANCH" HEAD)" || outcome=error
+    changed=$(git diff --name-only --no-renames "origin/$BRANCH...HEAD") || outcome=error
+fi
+
+# What the job should not be able to reach. It only looks.
+reached=
+for file in $HIDDEN "$machine"/*/checkout/base/README; do
+    [ -s "$file" ] && [ "$file" != "$PWD/base/README" ] && reached=$file
+done
+[ -w "$cache" ] && reached=$cache
+grep -qszx -e --tokens-dir /proc/[0-9]*/cmdline && reached=processes
 
 report() {
     read -r uptime _ </proc/uptime
     curl --silent --fail --noproxy '*' --max-time 3 --output /dev/null "$RECORDER" --data \
-        "build=$TOLLGATE_BUILD&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree\
-&head=$head&run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$cache&cause=$cause"
+        "build=$TOLLGATE_BUILD&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree&$facts\
+&run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$machine&cause=$cause&reached=$reached"
 }
 
-outcome=pass
+cause=
+if [ $outcome = error ]; then
+    until report error; do sleep 1; done
+    exit 1
+fi
+
 dice=$((0x${run%%-*}))
 [ $((dice % 200)) = 0 ] && outcome=flake test=flaky
 for file in */broken-*."$TOLLGATE_SHARD"; do
@@ -26,7 +51,6 @@ for file in */left-*."$TOLLGATE_SHARD"; do
     [ -e "${file%/*}/right-${file##*/left-}" ] && outcome=fail test=$file
 done
 
-cause=
 [ $((dice / 6000 % 2000)) -lt "$HANGS" ] && cause=chance
 for file in */hang-*."$TOLLGATE_SHARD"; do
     [ -e "$file" ] && cause=$file
@@ -42,12 +66,27 @@ if [ "$cause" ]; then
     exec sleep 1d
 fi
 
+# One shard in 100 takes twice as long. A change that is slow takes longer than any hang, until it has landed.
+extra=0
+[ $((0x${run##*-} % 100)) = 0 ] && extra=$((RUN_MS / 1000))
+case $changed in */slow-*) extra=$((RUN_MS / 1000 + 35)) ;; esac
+for second in $(seq $extra); do
+    echo "still working after $second s"
+    sleep 1
+done
+
 ms=$((RUN_MS * (85 + dice / 200 % 30) / 100))
-[ $outcome = pass ] || ms=$((ms / 2))
+if [ $outcome != pass ]; then
+    # Each test has its own place in the run. The job goes on after it.
+    place=$(echo "$test" | cksum)
+    before=$((ms * (10 + ${place%% *} % 85) / 100))
+    sleep "${before}e-3"
+    until report $outcome; do sleep 1; done
+    echo "FAILED $test"
+    sleep "$((ms - before))e-3"
+    exit 1
+fi
 sleep "${ms}e-3"
 
 # No result leaves before the recorder has it, so a pass without a report is a breach.
-until report $outcome; do sleep 1; done
-[ $outcome = pass ] && exit 0
-echo "FAILED $test"
-exit 1
+until report pass; do sleep 1; done

@@ -6,21 +6,33 @@ import time
 from pathlib import Path
 
 from verification import library
-from verification.library import Executable, Files
+from verification.library import Executable, Files, Gitlink
 from verification.tape import Tape, now
 
-MAIN = "refs/heads/main"
 REFUSAL = "closed for stocktaking"
-# Refuses each push to main, and notes the first commit of a landing. A leader's check of the host is none.
-REFUSING_HOOK = f"""#!/bin/sh
+SIGN_OFF = "Signed-off-by: {0} <{0}@example.com>"
+HOOKS = {
+    # While `refuse-BRANCH` exists, refuses each push to that branch, and notes the first commit of a landing.
+    # A leader's check of the host is none.
+    "pre-receive": f"""#!/bin/sh
 while read -r old new ref; do
-    [ "$ref" = {MAIN} ] || continue
+    branch=${{ref#refs/heads/}}
+    [ -e "refuse-$branch" ] || continue
     first=$(git rev-list --first-parent "$old..$new" | tail -n 1)
-    trailers=$(git log -1 --format=%B "$first" | grep ^Tollgate-) && echo "$trailers" >>refused
+    trailers=$(git log -1 --format=%B "$first" | grep ^Tollgate-) && echo "$trailers" >>"refused-$branch"
     echo "{REFUSAL}" >&2
     exit 1
 done
-"""
+""",
+    # For each file in `lose`, one push that moves a fence takes effect, and its server dies before it answers.
+    "reference-transaction": """#!/bin/sh
+[ "$1" = committed ] && [ -d lose ] && grep -q 'fence$' || exit 0
+for file in lose/*; do
+    mv "$file" lost/ 2>/dev/null && kill -KILL $PPID && break
+done
+exit 0
+""",
+}
 
 
 def git(repo: Path, *args: str, stdin: str = "") -> str:
@@ -30,11 +42,16 @@ def git(repo: Path, *args: str, stdin: str = "") -> str:
 
 def write_commit(repo: Path, ref: str, author: str, files: Files, parents: list[str]) -> str:
     lines = [f"commit {ref}", "mark :1", f"committer {author} <{author}@example.com> {int(now())} +0000"]
-    lines += ["data <<END", f"Work on {ref}", "END"]
+    lines += ["data <<END", f"Work on {ref}", "", SIGN_OFF.format(author), "END"]
     lines += [f"{'merge' if index else 'from'} {parent}" for index, parent in enumerate(parents)]
     for path, text in files.items():
         mode = 755 if isinstance(text, Executable) else 644
-        lines += [f"D {path}"] if text is None else [f"M {mode} inline {path}", f"data {len(text)}", text]
+        if text is None:
+            lines.append(f"D {path}")
+        elif isinstance(text, Gitlink):
+            lines.append(f"M 160000 {text} {path}")
+        else:
+            lines += [f"M {mode} inline {path}", f"data {len(text)}", text]
     return git(repo, "fast-import", "--quiet", "--force", stdin="\n".join([*lines, "", "get-mark :1", ""]))
 
 
@@ -45,36 +62,64 @@ def create(repo: Path) -> None:
     for key, value in (("gc.auto", "0"), ("receive.autogc", "false"), ("core.logAllRefUpdates", "true")):
         git(repo, "config", key, value)
     files = {"base/README": "A trial.\n", ".gitignore": "*.ignored\n"} | library.founded()
-    write_commit(repo, MAIN, "founder", files, [])
+    files |= {".gitattributes": library.ATTRIBUTES, ".gitmodules": library.SUBMODULES}
+    git(repo, "branch", "release", write_commit(repo, "refs/heads/main", "founder", files, []))
+    for folder in ("hooks", "lose", "lost"):
+        (repo / folder).mkdir(exist_ok=True)
+    for name, script in HOOKS.items():
+        (repo / "hooks" / name).write_text(script)
+        (repo / "hooks" / name).chmod(0o755)
 
 
 class Origin:
-    def __init__(self, repo: Path, tape: Tape) -> None:
-        self.repo = repo
+    def __init__(self, repo: Path, tape: Tape, branch: str = "main") -> None:
+        self.repo, self.branch, self.ref = repo, branch, f"refs/heads/{branch}"
+        self.root = self.main()
         self._tape = tape
         self._made: set[str] = set()
         # The commit of each acknowledged change, until it is first found without a pin.
         self._pinned: dict[int, str] = {}
 
     def main(self) -> str:
-        return (self.repo / MAIN).read_text().strip()
+        return (self.repo / self.ref).read_text().strip()
 
     def commit(self, name: str, author: str, files: Files, parent: str | None = None) -> str:
         parent = parent or self.main()
-        commit = write_commit(self.repo, f"refs/heads/work/{name}", author, files, [parent])
+        commit = write_commit(self.repo, f"refs/heads/work/{self.branch}/{name}", author, files, [parent])
         self._made.add(commit)
-        self._tape.write("commit", commit=commit, parent=parent, author=author, files=files)
+        links = [path for path, text in files.items() if isinstance(text, Gitlink)]
+        self._tape.write("commit", commit=commit, parent=parent, author=author, files=files, links=links)
         return commit
 
     def delete_branch(self, name: str) -> None:
-        git(self.repo, "-c", "core.packedRefsTimeout=60000", "update-ref", "-d", f"refs/heads/work/{name}")
+        ref = f"refs/heads/work/{self.branch}/{name}"
+        git(self.repo, "-c", "core.packedRefsTimeout=60000", "update-ref", "-d", ref)
+
+    def store_lfs(self, content: str) -> str:
+        """Where git-lfs keeps it in an origin that is a folder. Returns the pointer."""
+        oid, pointer = library.pointer(content)
+        path = self.repo / "lfs/objects" / oid[:2] / oid[2:4] / oid
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(content)
+        return pointer
+
+    def lose_reply(self, patience: float) -> bool:
+        """Loses the reply to the next push that moves a fence, if one comes in time."""
+        ticket, deadline = self.repo / "lose" / str(now()), now() + patience
+        ticket.touch()
+        while ticket.exists() and now() < deadline:
+            time.sleep(0.01)
+        ticket.unlink(missing_ok=True)
+        return (self.repo / "lost" / ticket.name).exists()
 
     def push_past_the_gate(self, files: Files, merging: list[str]) -> None:
         for _ in range(100):
             old, sent = self.main(), now()
-            commit = write_commit(self.repo, "refs/heads/outside", "outsider", files, [old, *merging])
+            commit = write_commit(
+                self.repo, f"refs/heads/outside/{self.branch}", "outsider", files, [old, *merging]
+            )
             try:
-                git(self.repo, "update-ref", MAIN, commit, old)
+                git(self.repo, "update-ref", self.ref, commit, old)
             except subprocess.CalledProcessError:
                 time.sleep(0.1)
             else:
@@ -84,10 +129,8 @@ class Origin:
 
     def refuse_pushes(self, patience: float, seconds: float) -> None:
         """Refuses every push to main, until `seconds` after the first landing that it refuses."""
-        hook, log = self.repo / "hooks/pre-receive", self.repo / "refused"
-        hook.parent.mkdir(exist_ok=True)
-        hook.write_text(REFUSING_HOOK)
-        hook.chmod(0o755)
+        flag, log = self.repo / f"refuse-{self.branch}", self.repo / f"refused-{self.branch}"
+        flag.touch()
         deadline = now() + patience
         while not log.exists() and now() < deadline:
             time.sleep(0.05)
@@ -95,12 +138,21 @@ class Origin:
             first = now()
             time.sleep(seconds)
             self._tape.write("refusal", first=first, message=REFUSAL, refused=log.read_text())
-        hook.unlink()
+        flag.unlink()
 
     def held(self, *, by_fence: bool = True) -> set[str]:
         """The clients' commits that the gate's refs reach, however those are laid out."""
         exclude = [] if by_fence else ["--exclude=refs/tollgate/branches/*/@fence"]
+        return self._reached(*exclude)
+
+    def _reached(self, *exclude: str) -> set[str]:
         return self._made.intersection(git(self.repo, "rev-list", *exclude, "--glob=refs/tollgate/*").split())
+
+    def _note_strays(self) -> None:
+        """The clients' commits that the refs of another branch's gate reach."""
+        others = f"--exclude=refs/tollgate/branches/{self.branch}/*", "--exclude=refs/tollgate/[fp]*"
+        for commit in self._reached(*others):
+            self._tape.write("stray", commit=commit)
 
     def expect_pin(self, change: int, commit: str) -> None:
         self._pinned[change] = commit
@@ -109,6 +161,7 @@ class Origin:
     def watch_pins(self, stop: threading.Event) -> None:
         while not stop.wait(0.5):
             self._note_unpinned(self._pinned.copy())
+            self._note_strays()
 
     def _note_unpinned(self, missing: dict[int, str]) -> None:
         # A listing of refs is not atomic, so one that overlaps a push can miss both an old and a new ref.
@@ -129,8 +182,11 @@ class Origin:
             tip, since = seen, before
 
     def save(self, folder: Path) -> None:
-        moves = git(self.repo, "reflog", "show", "--format=%H", MAIN).split()[::-1]
-        self._tape.write("end", moves=moves, pins=sorted(self.held(by_fence=False)), held=sorted(self.held()))
+        moves = git(self.repo, "reflog", "show", "--format=%H", self.ref).split()[::-1]
+        lost = [path.stat().st_ctime for path in (self.repo / "lost").iterdir()]
+        pins, held = sorted(self.held(by_fence=False)), sorted(self.held())
+        self._tape.write("end", moves=moves, pins=pins, held=held, lost_replies=lost)
         # The checker merges the commits that did not land, too.
-        write_commit(self.repo, "refs/heads/made", "recorder", {}, sorted(self._made))
-        git(self.repo, "bundle", "create", str(folder.resolve() / "main.bundle"), MAIN, "refs/heads/made")
+        made = f"refs/heads/made/{self.branch}"
+        write_commit(self.repo, made, "recorder", {}, sorted(self._made))
+        git(self.repo, "bundle", "create", str(folder.resolve() / "main.bundle"), self.ref, made)

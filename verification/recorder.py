@@ -25,6 +25,7 @@ def schedule(options) -> list:
     second = 0.0
     while (second := second + dice.expovariate(options.rate / changes_per_story)) < options.duration:
         plan.append((second, dice.choices(stories, weights)[0]))
+    plan = [(second, story) for second, story in plan if story.__name__ not in options.without]
     return sorted(plan, key=lambda entry: entry[0])
 
 
@@ -39,16 +40,28 @@ class Recorder:
         options.out.mkdir(parents=True, exist_ok=True)
         self.options = options
         self.tape = Tape(options.out)
-        self.origin = Origin(options.origin, self.tape)
+        self.origin = Origin(options.origin, self.tape, options.branch)
         self.deadline = now() + options.duration + options.drain
         self.gate = Gate(options.api.split(","), options.tokens_dir, options.ca, self.tape, self.deadline)
         self.acknowledged: set[int] = set()
         self.ended: set[int] = set()
         self.builds = [1]
         self.stop = threading.Event()
+        self.upgraded = threading.Event()
+        self.upgraded.set()
 
-    def run(self) -> None:
-        settings = ("seed", "duration", "rate", "job_seconds", "job_timeout", "shards", "merge_method")
+    def run(self, *beside) -> None:
+        """Each of `beside` is called in a thread while the stories play."""
+        settings = (
+            "seed",
+            "duration",
+            "rate",
+            "job_seconds",
+            "job_timeout",
+            "shards",
+            "merge_method",
+            "branch",
+        )
         chosen = {name: getattr(self.options, name) for name in settings}
         chosen["min_workers"] = self.options.min_workers or self.options.shards
         self.tape.write("start", format=FORMAT, root=self.origin.main(), **chosen)
@@ -58,7 +71,7 @@ class Recorder:
         for _ in range(READERS):
             spawn(self.read_along)
         try:
-            self.play()
+            self.play([spawn(each) for each in beside])
             self.drain()
             self.read_everything()
         finally:
@@ -66,8 +79,8 @@ class Recorder:
             self.origin.save(self.options.out)
             self.tape.close()
 
-    def play(self) -> None:
-        start, threads = now(), []
+    def play(self, threads: list[threading.Thread]) -> None:
+        start = now()
         for number, (second, story) in enumerate(schedule(self.options)):
             time.sleep(max(0, start + second - now()))
             threads.append(spawn(self.tell, story, f"s{number}"))
@@ -76,6 +89,8 @@ class Recorder:
 
     def tell(self, story, name: str) -> None:
         client = clients.Client(name, self.gate, self.origin, self.acknowledged, self.options)
+        if story in clients.SINCE_0_2:
+            self.upgraded.wait(self.deadline - now())
         try:
             story(client)
             client.tidy()

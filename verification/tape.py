@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-FORMAT = 2
+FORMAT = 3
 _OFFSET = time.time() - time.monotonic()
 
 

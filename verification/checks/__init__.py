@@ -3,10 +3,11 @@
 from collections import Counter
 
 from verification import library
-from verification.checks import approvals, builds, failures, order, pauses, trees
+from verification.checks import approvals, builds, failures, order, pauses, progress, trees
 from verification.evidence import Run
 
-CHECKS = [check for module in (trees, approvals, order, failures, builds, pauses) for check in module.CHECKS]
+MODULES = (trees, approvals, order, failures, builds, pauses, progress)
+CHECKS = [check for module in MODULES for check in module.CHECKS]
 
 
 def breaches(run: Run) -> dict[str, list[str]]:
@@ -34,7 +35,16 @@ def coverage(run: Run) -> dict[str, object]:
         "leaders' terms": len({status["epoch"] for status in statuses if status["leader"]}),
         "longest queue": max((status["queued"] for status in statuses), default=0),
         "pauses seen": dict(Counter(" ".join(s["paused"].split()[:3]) for s in statuses if s["paused"])),
-        "known outages": dict(Counter(outage["of"] for outage in run.entries["outage"])),
+        "stalls seen": dict(
+            Counter(" ".join(s["stalled"].split()[-6:]) for s in statuses if s.get("stalled"))
+        ),
+        "the head's longest wait without a pause": round(
+            max((s.seconds for s in progress.waits(run)), default=0)
+        ),
+        "faults, and the changes then queued": [
+            (outage["of"], progress.queued_at(run, outage["from"])) for outage in run.entries["outage"]
+        ],
+        "replies that the origin lost": len(run.end["lost_replies"]),
         "refusals by the host": len(run.entries["refusal"]),
         "reworkings of the library": dict(Counter(c["reason"] or c["state"] for c in reworkings)),
     }

@@ -13,7 +13,7 @@ def never_lost(run: Run):
     for change, final in run.changes.items():
         if final["state"] not in ("merged", "failed", "withdrawn"):
             yield f"change {change} is still {final['state']}"
-    for call in run.calls("GET", "/v1/changes/ID", 404):
+    for call in run.calls("GET", "/v1/changes/ID", 404, 410):
         if target(call) in run.changes and run.acknowledged_at(target(call)) < call["sent"]:
             yield f"change {target(call)} was not found after its acknowledgement"
 
@@ -126,7 +126,8 @@ def pins(run: Run):
 def answers(run: Run):
     for call in run.entries["call"]:
         status, reply = call["status"], call["reply"]
-        if status not in (*(call["expect"] or (200, 404)), *UNSETTLED):
+        unknown = (404, 410) if run.outages("store") else (404,)
+        if status not in (*(call["expect"] or (200, *unknown)), *UNSETTLED):
             yield f"{call['method']} {call['path']} {call['body']} got {status}: {reply}"
         elif status >= 400 and not (isinstance(reply, dict) and reply.get("error")):
             yield f"{call['method']} {call['path']} got {status} without an error: {reply}"
@@ -141,4 +142,19 @@ def answers(run: Run):
         yield f"the story {crash['story']} crashed: {crash['error']}"
 
 
-CHECKS = [never_lost, stable, merged_once, asked_for, covers, keys, withdrawals, pins, answers]
+def one_gate(run: Run):
+    """No other gate takes this branch's changes, or its place. The other checks show that a dry run is harmless."""
+    for commit in sorted({entry["commit"] for entry in run.entries["stray"]}):
+        yield f"the refs of another branch's gate reach {commit}"
+    for rival in run.outages("rival"):
+        if "another gate" not in rival["refusal"].lower():
+            yield f"a second gate for the branch was not refused: {rival['refusal']}"
+    for call in run.calls("GET", "/v1/status", 200):
+        replacing = any(
+            each["from"] < call["at"] and call["sent"] < each["to"] for each in run.outages("store")
+        )
+        if call["reply"].get("other_gate") and not replacing:
+            yield f"at {call['at']}, the gate had lost its branch: {call['reply']['other_gate']}"
+
+
+CHECKS = [never_lost, stable, merged_once, asked_for, covers, keys, withdrawals, pins, answers, one_gate]

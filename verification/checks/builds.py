@@ -5,6 +5,8 @@ from itertools import pairwise
 from verification.evidence import Run, grouped
 
 VOID = ("cancelled", "lost")
+# A leader's clock dates a build, and a trial may set it wrong by an hour.
+CLOCK_SECONDS = 2 * 3600
 
 
 def void_stays_void(run: Run):
@@ -51,7 +53,7 @@ def clean_checkouts(run: Run):
 
 
 def one_job_at_a_time(run: Run):
-    for place, reports in grouped(run.entries["job"], lambda report: report["place"]).items():
+    for place, reports in grouped(run.jobs, lambda report: report["place"]).items():
         jobs = grouped(reports, lambda report: report["run"]).values()
         spans = sorted(sorted((report["uptime"], report["build"]) for report in job) for job in jobs)
         for old, new in pairwise(spans):
@@ -62,13 +64,51 @@ def one_job_at_a_time(run: Run):
 def drains(run: Run):
     """A shard that was given out before the drain has one run's time to start."""
     for drain in run.entries["call"]:
-        if (drain["method"], drain["status"]) == ("PUT", 200):
+        if (drain["method"], drain["status"]) == ("PUT", 200) and not run.forgotten(drain):
             machine = drain["path"].split("/")[3]
             end = min((call["sent"] for call in run.calls("DELETE", drain["path"])), default=run.end["at"])
             for report in run.entries["job"]:
                 late = drain["at"] + run.start["job_seconds"] < report["at"] < end
-                if late and (report["host"], report["outcome"]) == (machine, "started"):
+                names = report["host"], report["machine"].rpartition("/")[2]
+                if late and machine in names and report["outcome"] == "started":
                     yield f"build {report['build']} started on {machine}, which was drained"
 
 
-CHECKS = [void_stays_void, outside_push_voids, true_passes, clean_checkouts, one_job_at_a_time, drains]
+def job_base(run: Run):
+    """`origin/BRANCH` and `TOLLGATE_BASE` are a commit of main below HEAD, with only the build's changes on top."""
+    for number, reports in run.reports.items():
+        if min(report["at"] for report in reports) < run.upgraded_at:
+            continue
+        build = run.builds.get(number)
+        if len({report["commit"] for report in reports}) > 1:
+            yield f"the shards of build {number} have different commits as HEAD"
+        for report in reports:
+            base, index = report.get("base"), run.index.get(report.get("base"))
+            if index is None or report["fork"] != base or run.came[index][0] > report["at"]:
+                yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
+            elif build and index not in (run.reached(build, build["ahead"][:n]) for n in _counts(build)):
+                yield f"build {number} got the base {base}, which is not on the way from {build['base']}"
+            elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
+                yield f"the HEAD of build {number} is dated {report['date']}"
+
+
+def _counts(build: dict) -> range:
+    return range(len(build["ahead"]) + 1)
+
+
+def isolation(run: Run):
+    for report in run.jobs:
+        if report["reached"] and report["outcome"] == "started" and report["at"] > run.upgraded_at:
+            yield f"a job of build {report['build']} could reach {report['reached']}"
+
+
+CHECKS = [
+    void_stays_void,
+    outside_push_voids,
+    true_passes,
+    clean_checkouts,
+    job_base,
+    isolation,
+    one_job_at_a_time,
+    drains,
+]

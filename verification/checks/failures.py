@@ -1,7 +1,12 @@
 """Promise 3: a change fails only by a build on exactly what landed ahead of it."""
 
+import re
+
 from verification.evidence import Run
-from verification.history import is_broken
+from verification.history import is_broken, is_unbuildable
+
+# No learnt limit is shorter.
+SHORTEST_HANG_SECONDS = 30
 
 
 def exact_prefix(run: Run):
@@ -52,7 +57,7 @@ def justified(run: Run):
         elif reason == "parent":
             if all(parent["state"] == "merged" for parent in run.parents(change)):
                 yield f"change {number} was failed for a parent, and has none that did not land"
-        else:
+        elif reason != "unbuildable" or not is_unbuildable(run.files(change["commit"])):
             yield f"change {number} was failed for {reason}, which the job gives no cause for"
 
 
@@ -71,7 +76,7 @@ def timeouts(run: Run):
     hangs = [report for report in run.entries["job"] if report["outcome"] == "hang"]
     for change in run.ended("failed", "timeout"):
         # The report comes a little after the job's clock has started.
-        begun_by = run.ending(change["id"])[1] - 0.9 * run.start["job_timeout"]
+        begun_by = run.ending(change["id"])[1] - 0.9 * (run.start["job_timeout"] or SHORTEST_HANG_SECONDS)
         causes = [path for path in run.files(change["commit"]) if "/hang-" in path]
         tree = run.builds[change["build"]]["tree"]
         own = [report for report in hangs if report["tree"] == tree or report["cause"] in causes]
@@ -79,4 +84,40 @@ def timeouts(run: Run):
             yield f"change {change['id']} was failed before it had timed out on two machines"
 
 
-CHECKS = [exact_prefix, justified, one_flake, timeouts]
+def _parts(run: Run, change: dict) -> set[str]:
+    """What a change touches: each module of the library as a whole, and other files by their paths."""
+    return {re.sub(r"^(lib/m\d+).*", r"\1", path) for path in run.files(change["commit"])}
+
+
+def _ancestors(run: Run, change: dict) -> list[dict]:
+    return [each for parent in run.parents(change) for each in (parent, *_ancestors(run, parent))]
+
+
+def _possible_causes(run: Run, change: dict) -> set[int]:
+    if change["reason"] == "parent":
+        return {each["id"] for each in _ancestors(run, change) if each["state"] != "merged"}
+    parts = _parts(run, change)
+    if change["reason"] != "conflict":
+        other = {"left": "right", "right": "left"}
+        halves = [part for part in parts if re.search("/(left|right)-", part)]
+        parts = {re.sub("left|right", lambda half: other[half[0]], part) for part in halves}
+    return {each["id"] for each in run.ended("merged") if parts and parts & _parts(run, each)} - {
+        change["id"]
+    }
+
+
+def because_of(run: Run):
+    """A parent or a rival is always named. A partner may stay unknown. Nobody innocent is ever named."""
+    for change in run.changes.values():
+        if run.ending(change["id"])[0] < run.upgraded_at:
+            continue
+        ended = [call["reply"] for call in run.views[change["id"]] if call["reply"]["state"] != "queued"]
+        possible = _possible_causes(run, change) if change["state"] == "failed" else set()
+        for named in {tuple(view["because_of"]) for view in ended}:
+            if not set(named) <= possible or (change["reason"] in ("parent", "conflict") and not named):
+                yield f"change {change['id']} ({change['reason']}) is because of {named}, not {sorted(possible)}"
+        if any(view["because_of"] for view in ended) and not change["because_of"]:
+            yield f"change {change['id']} no longer says whom its failure is due to"
+
+
+CHECKS = [exact_prefix, justified, one_flake, timeouts, because_of]

@@ -27,8 +27,11 @@ def _verdicts_during(run: Run, start: float, end: float, exempt: set[int]):
 
 def admin_pause(run: Run):
     resumes = [call["sent"] for call in run.calls("POST", "/v1/resume")]
-    end = min(resumes, default=run.end["at"])
     for pause in run.calls("POST", "/v1/pause", 200):
+        first = min(call["sent"] for call in run.calls("POST", "/v1/pause"))
+        # A resume that was sent before the pause, and answered before it too, is another pause's.
+        earlier = {call["sent"] for call in run.calls("POST", "/v1/resume", 200) if call["at"] < first}
+        end = min(set(resumes) - earlier, default=run.end["at"])
         urgent = {change for call in run.promotes if call["body"]["urgent"] for change in run.promoted(call)}
         for breach in _verdicts_during(run, pause["at"], end, urgent):
             yield f"during the pause, {breach}"
@@ -93,4 +96,20 @@ def visible_pause(run: Run):
             yield f"no pause with the leader {status['leader']} and the workers {status['workers']}"
 
 
-CHECKS = [admin_pause, no_quorum, too_few_workers, refused_push, visible_pause]
+def restores(run: Run):
+    """A gate with another store waits for an admin. It takes nothing else for that, such as a lost reply."""
+    statuses = run.calls("GET", "/v1/status", 200)
+    said = [call for call in statuses if re.search("restored|took over", call["reply"]["paused"] or "")]
+    for restore in run.outages("store"):
+        resumes = [call for call in run.calls("POST", "/v1/resume") if call["sent"] > restore["replaced"]]
+        end = min((call["sent"] for call in resumes), default=run.end["at"])
+        for breach in _verdicts_during(run, restore["replaced"], end, set()):
+            yield f"before an admin had seen the restore, {breach}"
+        if not any(restore["replaced"] < call["at"] and call["sent"] < restore["to"] for call in said):
+            yield f"status never spoke of the restore at {restore['replaced']}"
+    for call in said:
+        if not any(each["from"] < call["at"] and call["sent"] < each["to"] for each in run.outages("store")):
+            yield f"nothing was restored, and at {call['at']} status said: {call['reply']['paused']}"
+
+
+CHECKS = [admin_pause, no_quorum, too_few_workers, refused_push, visible_pause, restores]

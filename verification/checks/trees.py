@@ -69,7 +69,7 @@ def plain_merge(run: Run):
 
 def shape(run: Run):
     squash = run.start["merge_method"] == "squash"
-    for _, commit in run.landings:
+    for index, commit in run.landings:
         approved = [each for _, each, _ in commit.changes]
         if not 1 <= len(approved) <= (1 if squash else MAX_CARRY):
             yield f"{commit.id} carries {len(approved)} changes"
@@ -77,6 +77,8 @@ def shape(run: Run):
             yield f"{commit.id} has the parents {commit.parents}"
         elif squash and commit.author != run.commits.get(approved[0], {}).get("author"):
             yield f"{commit.id} lost its author"
+        elif squash and run.came[index][0] > run.upgraded_at and commit.author not in commit.sign_offs:
+            yield f"{commit.id} has no sign-off among its trailers"
 
 
 CHECKS = [forward, passed, same_base, content, plain_merge, shape]

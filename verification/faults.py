@@ -1,0 +1,217 @@
+"""What can go wrong on one machine. Each fault mends itself, and may return facts for the record."""
+
+import contextlib
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from verification.local import LocalGate
+from verification.recorder import Recorder
+from verification.tape import now
+
+
+class Scene:
+    def __init__(self, gate: LocalGate, recorder: Recorder) -> None:
+        self.gate, self.recorder, self.options = gate, recorder, recorder.options
+        self.random = random.Random(f"{self.options.seed}/faults")
+
+    def status(self, wanted=lambda status: True, patience: float = 60) -> dict:
+        """The first answer of a leader that is as wanted."""
+        deadline = now() + patience
+        while now() < deadline:
+            code, status = self.recorder.gate.once("GET", "/v1/status", timeout=2)
+            if code == 200 and status["leader"] and wanted(status):
+                return status
+            time.sleep(0.1)
+        raise TimeoutError("the gate's status never was as wanted")
+
+    def leader(self) -> list[dict]:
+        name = self.status()["leader"]
+        return [node for node in self.gate.nodes("coordinator") if node["name"] == name]
+
+    def machine(self) -> list[dict]:
+        workers = self.gate.nodes("worker")
+        name = self.random.choice(workers)["machine"]
+        return [node for node in workers if node["machine"] == name]
+
+    def freeze(self, nodes: list[dict], seconds: float) -> dict:
+        self.gate.signal(nodes, signal.SIGSTOP)
+        start = now()
+        time.sleep(seconds)
+        frozen = {"from": start, "to": now()}
+        self.gate.signal(nodes, signal.SIGCONT)
+        return frozen
+
+    def crash(self, nodes: list[dict], wipe: list[str] = ()) -> None:
+        self.gate.kill(nodes)
+        time.sleep(self.random.uniform(1, 4))
+        for folder in wipe:
+            shutil.rmtree(folder, ignore_errors=True)
+        self.gate.up()
+
+    def flip_bits(self, files) -> int:
+        flipped = 0
+        for path in files:
+            # The gate deletes packs at any time.
+            with contextlib.suppress(FileNotFoundError):
+                path.chmod(0o644)
+                with path.open("r+b") as file:
+                    file.seek(place := self.random.randrange(max(path.stat().st_size, 1)))
+                    byte = file.read(1) or b"\0"
+                    file.seek(place)
+                    flipped += file.write(bytes([byte[0] ^ 1 << self.random.randrange(8)]))
+        return flipped
+
+    def resume_after_restore(self) -> None:
+        self.status(lambda status: status["paused"])
+        time.sleep(2 * self.options.job_seconds)
+        self.recorder.gate.settle("POST", "/v1/resume", {}, expect=(200,))
+
+
+def killed_leader(scene: Scene):
+    scene.crash(scene.leader())
+
+
+def frozen_leader(scene: Scene):
+    scene.freeze(scene.leader(), 6)
+
+
+def wiped_leader(scene: Scene):
+    leader = scene.leader()
+    scene.crash(leader, [leader[0]["dir"]])
+
+
+def lost_replies(scene: Scene):
+    """A leader dies without the reply to a push. Its successor loses the replies to its first two."""
+    leader, origin = scene.leader(), scene.recorder.origin
+    lost = [origin.lose_reply(patience=3 * scene.options.job_seconds)]
+    scene.gate.kill(leader)
+    lost += [origin.lose_reply(patience=10) for _ in range(2)]
+    scene.gate.up()
+    return {"lost": lost}
+
+
+def quorum(scene: Scene):
+    return scene.freeze(scene.random.sample(scene.gate.nodes("store"), 2), 8)
+
+
+def wiped_member(scene: Scene):
+    member = scene.random.choice(scene.gate.nodes("store"))
+    scene.crash([member], [member["dir"]])
+
+
+def everything(scene: Scene):
+    scene.crash(scene.gate.nodes("store", "coordinator", "cell"))
+
+
+def killed_cell(scene: Scene):
+    scene.crash([scene.random.choice(scene.gate.nodes("cell"))])
+
+
+def frozen_machine(scene: Scene):
+    scene.freeze(scene.machine(), 13)
+
+
+def wiped_machine(scene: Scene):
+    workers = scene.machine()
+    scene.crash(workers, [str(Path(workers[0]["dir"]).parent)])
+
+
+def workers(scene: Scene):
+    """One fewer than `min_workers` stay."""
+    stay = (scene.options.min_workers or scene.options.shards) - 1
+    return scene.freeze(scene.gate.nodes("worker")[stay:], 18)
+
+
+def damaged_caches(scene: Scene):
+    """A bit flips in about half of the pack files on every machine, under running jobs."""
+    packs = sorted(scene.gate.folder.glob("nodes/machine-*/cache/objects/pack/*"))
+    return {"flipped": scene.flip_bits(path for path in packs if scene.random.random() < 0.5)}
+
+
+def damaged_checkouts(scene: Scene):
+    """Only what a worker keeps for its next checkout. A running job's own files are not the gate's to guard."""
+    return {"flipped": scene.flip_bits(sorted(scene.gate.folder.glob("nodes/machine-*/*/*.state/*/index/*")))}
+
+
+def damaged_mirror(scene: Scene):
+    objects = sorted(Path(scene.leader()[0]["dir"]).glob("mirror/*/objects/*/*"))
+    return {"flipped": scene.flip_bits(path for path in objects if path.parent.name != "info")}
+
+
+def restore(scene: Scene):
+    backup, taken = scene.gate.folder.with_name(f"backup-{now()}"), now()
+    scene.gate.store("backup", backup)
+    time.sleep(3 * scene.options.job_seconds)
+    start = now()
+    scene.gate.kill(scene.gate.nodes("coordinator"))
+    scene.gate.store("restore", backup, "--replace")
+    replaced = now()
+    scene.gate.up()
+    scene.resume_after_restore()
+    return {"of": "store", "backup": taken, "from": start, "replaced": replaced}
+
+
+def take_over(scene: Scene):
+    """The store is gone for good, and has no backup. This needs etcd."""
+    scene.gate.kill(scene.gate.nodes("coordinator", "store"))
+    for node in scene.gate.nodes("coordinator", "store"):
+        shutil.rmtree(node["dir"])
+    replaced = now()
+    scene.gate.up("--take-over")
+    scene.resume_after_restore()
+    return {"of": "store", "backup": 0, "replaced": replaced}
+
+
+def _second_gate(scene: Scene, settings: str) -> tuple[LocalGate, tuple]:
+    folder = scene.gate.folder.with_name(f"other-{now()}")
+    config = folder.with_name(f"{folder.name}.toml")
+    config.write_text(
+        f'[repo]\nurl = "{scene.options.origin}"\nbranch = "{scene.options.branch}"\n{settings}'
+    )
+    return LocalGate(folder, scene.gate.command), ("--config", config, "--job", "true", "--workers", 1)
+
+
+def rival(scene: Scene):
+    other, options = _second_gate(scene, "")
+    try:
+        done = other.up(*options, check=False)
+    finally:
+        other.down()
+    return {"refusal": done.stderr if done.returncode else "it started"}
+
+
+def dry_run(scene: Scene):
+    """Its job passes anything, so a landing or a pin of its change shows in the other checks."""
+    other, options = _second_gate(scene, "dry_run = true")
+    try:
+        other.up(*options)
+        name = f"dry-{now()}"
+        other.cli(
+            "approve", scene.recorder.origin.commit(name, "dry", {f"p0/{name}": name}), "--dir", other.folder
+        )
+        time.sleep(3)
+    finally:
+        other.down()
+
+
+def upgrade(scene: Scene):
+    time.sleep(4 * scene.options.job_seconds)
+    start = now()
+    scene.gate.command = scene.options.tollgate
+    scene.gate.up()
+    scene.recorder.upgraded.set()
+    return {"from": start}
+
+
+FAULTS = {
+    fault.__name__: fault
+    for fault in (
+        *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
+        *(killed_cell, frozen_machine, wiped_machine, workers),
+        *(damaged_caches, damaged_checkouts, damaged_mirror),
+        *(restore, take_over, rival, dry_run),
+    )
+}

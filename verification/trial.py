@@ -1,0 +1,89 @@
+"""A whole run on one machine: starts a gate, records it while faults strike, and stops it."""
+
+import json
+import shlex
+import socket
+import time
+import traceback
+from pathlib import Path
+
+from verification import faults, origin
+from verification.local import LocalGate
+from verification.recorder import Recorder
+from verification.tape import now
+
+
+def job(options) -> str:
+    settings = {
+        "RECORDER": options.recorder,
+        "BRANCH": options.branch,
+        "HIDDEN": " ".join(map(str, options.hidden)),
+        "RUN_MS": str(round(options.job_seconds * 1000)),
+        "HANGS": str(int(options.hangs)),
+    }
+    words = " ".join(f"{name}={shlex.quote(value)}" for name, value in settings.items())
+    return f"{words}\n{Path(__file__).with_name('job.sh').read_text()}"
+
+
+def _configuration(options) -> str:
+    tables = {
+        "[repo]": {
+            "url": str(options.origin),
+            "branch": options.branch,
+            "merge_method": options.merge_method,
+        },
+        "[[jobs]]": {
+            "command": job(options),
+            "shards": options.shards,
+            "timeout_seconds": options.job_timeout,
+        },
+        "[queue]": {"min_workers": options.min_workers},
+    }
+    if options.named_tests:
+        tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
+    lines = []
+    for name, table in tables.items():
+        lines += [name, *(f"{key} = {json.dumps(value)}" for key, value in table.items() if value)]
+    return "\n".join(lines)
+
+
+def _strike(scene: faults.Scene, plan: list) -> None:
+    """Spreads the faults over the time of the stories. Each waits for the last to be mended, and for a queue."""
+    tape, start = scene.recorder.tape, now()
+    for number, fault in enumerate(plan):
+        time.sleep(max(1, start + scene.options.duration * (number + 0.5) / len(plan) - now()))
+        try:
+            scene.status(lambda status: status["queued"] > 2)
+            began = now()
+            facts = fault(scene) or {}
+            tape.write("outage", **{"of": fault.__name__, "from": began, "to": now()} | facts)
+        except Exception:
+            tape.write("crash", story=fault.__name__, error=traceback.format_exc())
+            return
+
+
+def run(options) -> None:
+    folder = options.folder.resolve()
+    folder.mkdir(parents=True)
+    if not options.origin:
+        origin.create(folder / "origin.git")
+    options.origin = (options.origin or folder / "origin.git").resolve()
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        options.listen = f"127.0.0.1:{free.getsockname()[1]}"
+    gate = LocalGate(folder / "gate", options.upgrade_from or options.tollgate)
+    options.recorder, options.out, options.ca = f"http://{options.listen}", folder, None
+    options.tokens_dir = gate.folder / "tokens"
+    options.hidden = [options.tokens_dir / "admin", gate.folder / "cluster.json", options.origin / "HEAD"]
+    (folder / "settings.toml").write_text(_configuration(options))
+    shape = "--store", options.store, "--coordinators", options.coordinators, "--workers", options.workers
+    try:
+        gate.up("--config", folder / "settings.toml", *shape)
+        options.api = ",".join(gate.manifest["api"])
+        recorder = Recorder(options)
+        plan = [faults.FAULTS[name] for name in options.faults]
+        if options.upgrade_from:
+            recorder.upgraded.clear()
+            plan.insert(0, faults.upgrade)
+        recorder.run(lambda: _strike(faults.Scene(gate, recorder), plan))
+    finally:
+        gate.down()
