@@ -12,7 +12,7 @@ outcome=pass
 pointer='printf "version https://git-lfs.github.com/spec/v1\noid sha256:%%.64s\nsize %%d\n" "$(sha256sum <%f)" "$(wc -c <%f)"'
 tree=$(
     export GIT_INDEX_FILE=.git/verification-index
-    git -c filter.lfs.process= -c filter.lfs.clean="$pointer" add --all --force --no-warn-embedded-repo && git write-tree
+    git -c filter.lfs.clean="$pointer" add --all --force --no-warn-embedded-repo && git write-tree
 ) || outcome=error
 # Like any job that reads a damaged cache, this one then fails.
 facts=$(git log -1 --format='head=%T&commit=%H&date=%ct' HEAD) || outcome=error

@@ -77,7 +77,7 @@ def drains(run: Run):
 def job_base(run: Run):
     """`origin/BRANCH` and `TOLLGATE_BASE` are a commit of main below HEAD, with only the build's changes on top."""
     for number, reports in run.reports.items():
-        if min(report["at"] for report in reports) < run.upgraded_at:
+        if any(report["at"] < run.upgraded_at for report in reports):
             continue
         build = run.builds.get(number)
         if len({report["commit"] for report in reports}) > 1:
