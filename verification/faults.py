@@ -132,7 +132,7 @@ def damaged_caches(scene: Scene):
 
 
 def damaged_checkouts(scene: Scene):
-    """Only what a worker keeps for its next checkout. A running job's own files are not the gate's to guard."""
+    """Only what a worker keeps for its next checkout, and not a running job's own files."""
     return {"flipped": scene.flip_bits(sorted(scene.gate.folder.glob("nodes/machine-*/*/*.state/*/index/*")))}
 
 

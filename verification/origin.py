@@ -12,7 +12,7 @@ from verification.tape import Tape, now
 REFUSAL = "closed for stocktaking"
 SIGN_OFF = "Signed-off-by: {0} <{0}@example.com>"
 HOOKS = {
-    # While `refuse-BRANCH` exists, refuses each push to that branch, and notes the first commit of a landing.
+    # While `refuse-BRANCH` exists, refuses each push to that branch, and notes a landing's first commit.
     # A leader's check of the host is none.
     "pre-receive": f"""#!/bin/sh
 while read -r old new ref; do
@@ -24,7 +24,7 @@ while read -r old new ref; do
     exit 1
 done
 """,
-    # For each file in `lose`, one push that moves a fence takes effect, and its server dies before it answers.
+    # For each file in `lose`, one push of a fence takes effect, and its server dies before it answers.
     "reference-transaction": """#!/bin/sh
 [ "$1" = committed ] && [ -d lose ] && grep -q 'fence$' || exit 0
 for file in lose/*; do

@@ -48,7 +48,7 @@ def _configuration(options) -> str:
 
 
 def _strike(scene: faults.Scene, plan: list) -> None:
-    """Spreads the faults over the time of the stories. Each waits for the last to be mended, and for a queue."""
+    """Spreads the faults over the stories' time. Each waits for the last to be mended, and for a queue."""
     tape, start = scene.recorder.tape, now()
     for number, fault in enumerate(plan):
         time.sleep(max(1, start + scene.options.duration * (number + 0.5) / len(plan) - now()))

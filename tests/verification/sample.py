@@ -1,8 +1,8 @@
 """A short, honest run, written out in full so that a test can falsify one fact of it.
 
 1 lands. 2 is broken. 3 conflicts with 1. 4 is withdrawn, and 5 comes `after` it. Someone pushes to
-main. 7 is promoted over 6, and both land. The host refuses 6 at first. Then come a pause, a loss of
-quorum, a lack of workers and a drain, all quiet.
+main. 7 is promoted over 6, and both land. The host refuses 6 at first. Then 8 waits through a pause, a loss
+of quorum, a lack of workers, a drain, a second gate and a restore, until it is withdrawn.
 """
 
 from verification.evidence import Run
@@ -14,7 +14,7 @@ FILES = {
     1: {"p/shared": "ours"},
     2: {"p/broken-2.0": "broken"},
     3: {"p/shared": "theirs"},
-    **{number: {f"p/{number}": "good"} for number in (4, 5, 6, 7)},
+    **{number: {f"p/{number}": "good"} for number in (4, 5, 6, 7, 8)},
 }
 
 
@@ -31,10 +31,10 @@ class Sample:
         self.builds, self.verdicts = {}, {}
         self.land(10, 1)
         self.fail(20, 2, "tests")
-        self.fail(24, 3, "conflict")
+        self.fail(24, 3, "conflict", 1)
         self.withdrawal = self.call(26, "DELETE", "/v1/changes/4", {})
         self.verdict(27, 4, state="withdrawn")
-        self.fail(30, 5, "parent")
+        self.fail(30, 5, "parent", 4)
         self.push = self.note("outside", 35, commit="pushed", sent=34.9, merging=[])
         self.move(35, "pushed", {})
         self.promote = self.call(36, "POST", "/v1/changes/7/promote", {}, {"urgent": False})
@@ -47,10 +47,18 @@ class Sample:
         self.call(70, "POST", "/v1/resume", {})
         self.outage = self.note("outage", 80, of="quorum", **{"from": 80, "to": 90})
         self.shortage = self.note("outage", 70, of="workers", **{"from": 70, "to": 90})
-        self.drain = self.call(91, "PUT", "/v1/machines/host-0/drain", {})
+        self.machine = {"name": "host-0", "busy": 0}
+        self.drain = self.call(91, "PUT", "/v1/machines/host-0/drain", {"machines": [self.machine]})
         self.status = self.call(95, "GET", "/v1/status", dict(STATUS))
+        self.rival = self.note("outage", 96, of="rival", refusal="another gate holds main", **{"from": 96})
+        times = {"backup": 96, "from": 97, "replaced": 97.1, "to": 98}
+        self.restore = self.note("outage", 98, of="store", **times)
+        self.restored = self.call(97.5, "GET", "/v1/status", STATUS | {"paused": "the store was restored"})
+        self.resume = self.call(97.8, "POST", "/v1/resume", {})
+        self.call(300, "DELETE", "/v1/changes/8", {})
+        self.verdict(301, 8, state="withdrawn")
         moves = [commit.id for commit in self.line]
-        self.end = self.note("end", 100, moves=moves, pins=[], held=["work-1"])
+        self.end = self.note("end", 400, moves=moves, pins=[], held=["work-1"])
         self.note("unpinned", 10.5, change=1)
 
     def run(self) -> Run:
@@ -71,7 +79,14 @@ class Sample:
         self.verdicts[2].update(reason="timeout")
         first = self.find("job", build=2, outcome="fail")[0]
         first.update(outcome="hang", cause="chance", at=17)
-        self.record.append(first | {"build": 20, "place": "other", "machine": second_machine, "at": at})
+        self.record.append(first | {"build": 20, "place": "other", "at": at})
+        self.record[-1]["machine"] = f"machine-{second_machine}"
+
+    def stand_still(self, seconds: int, **status) -> None:
+        """Change 8 is first all that time."""
+        for second in range(100, 100 + seconds):
+            self.read(second, 8, position=1)
+            self.call(second + 0.5, "GET", "/v1/status", STATUS | status)
 
     def note(self, kind: str, at: float, **fields) -> dict:
         self.record.append({"kind": kind, "at": at, **fields})
@@ -86,9 +101,16 @@ class Sample:
 
     def approve(self, number: int) -> dict:
         commit = f"work-{number}"
-        self.note("commit", 0, commit=commit, parent="root", author="ann", files=FILES[number])
+        self.note("commit", 0, commit=commit, parent="root", author="ann", files=FILES[number], links=[])
         body = {"commit": commit, "key": f"key-{number}", "after": 4 if number == 5 else None}
-        change = {"id": number, "seq": number, "covers": [commit], "state": "queued", **body}
+        change = {
+            "id": number,
+            "seq": number,
+            "covers": [commit],
+            "state": "queued",
+            "because_of": [],
+            **body,
+        }
         change |= dict.fromkeys(("build", "reason", "merged_as"))
         self.call(5, "GET", f"/v1/changes/{number}", dict(change))
         return self.call(number / 2, "POST", "/v1/changes", change, body, 201)
@@ -104,7 +126,9 @@ class Sample:
         tree = tree_id(self.tree | blobs(FILES[number]))
         for shard, result in enumerate(outcomes):
             job = {"build": number, "shard": shard, "shards": 2, "run": f"{number}/{shard}", "place": shard}
-            job |= {"host": f"host-{shard}", "machine": shard}
+            job |= {"host": f"host-{shard}", "machine": f"machine-{shard}", "reached": ""}
+            job |= {"commit": f"head-{number}", "date": at - 4}
+            job |= dict.fromkeys(("base", "fork"), self.line[-1].id)
             for outcome, when in (("started", at - 3), (result, at - 1)):
                 self.note("job", when, **job, tree=tree, head=tree, told=tree, uptime=when, outcome=outcome)
         build = {"kind": "chain", "base": self.line[-1].id, "ahead": [], "change": number, "tree": tree}
@@ -120,9 +144,9 @@ class Sample:
         self.move(at, f"main-{number}", FILES[number], [(number, f"work-{number}", f"key-{number}")], number)
         self.verdict(at + 1, number, state="merged", build=number, merged_as=f"main-{number}")
 
-    def fail(self, at: float, number: int, reason: str) -> None:
+    def fail(self, at: float, number: int, reason: str, *causes: int) -> None:
         self.build(at, number, "failed", ("fail",) if reason == "tests" else ())
-        self.verdict(at + 1, number, state="failed", build=number, reason=reason)
+        self.verdict(at + 1, number, state="failed", build=number, reason=reason, because_of=[*causes])
 
     def read(self, at: float, number: int, **fields) -> None:
         """One more read, which shows the change as it was approved."""

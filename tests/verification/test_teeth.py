@@ -1,12 +1,15 @@
 """Every check of the independent verifier is quiet on an honest record, and fails on a doctored one."""
 
 import ast
+import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 import verification
+from tests.cluster.harness import until
 from tests.verification.sample import Sample
 from verification import checks, history, library, origin
 from verification.tape import Tape
@@ -19,11 +22,17 @@ def again(s: Sample, number: int, reply: dict, status: int, **body) -> None:
 
 
 def fix_up(s: Sample, number: int, covers: list[str]) -> None:
-    s.note("commit", 96, commit="work-8", parent=f"work-{number}", author="ann", files={})
-    body = {"commit": "work-8", "key": "key-8", "after": None}
+    s.note("commit", 96, commit="work-9", parent=f"work-{number}", author="ann", files={}, links=[])
+    body = {"commit": "work-9", "key": "key-9", "after": None}
     s.call(
-        96, *APPROVE, s.approved[number]["reply"] | body | {"id": 8, "seq": 8, "covers": covers}, body, 201
+        96, *APPROVE, s.approved[number]["reply"] | body | {"id": 9, "seq": 9, "covers": covers}, body, 201
     )
+
+
+def squash(s: Sample, sign_offs: str) -> None:
+    s.edit("start", {}, merge_method="squash")
+    for commit in s.line:
+        commit.parents, commit.sign_offs = commit.parents[:1], sign_offs
 
 
 # By check and lie.
@@ -55,11 +64,11 @@ LIES = {
     "covers: a hidden commit": lambda s: s.read(6, 1, covers=[]),
     "covers: another's commit": lambda s: s.read(6, 1, covers=["work-1", "work-6"]),
     "covers: a commit of main, just after it came": lambda s: s.read(1, 1, covers=["work-1", "root"]),
-    "covers: a parent that had landed": lambda s: fix_up(s, 1, ["work-8", "work-1"]),
-    "covers: a parent that had failed is hidden": lambda s: fix_up(s, 2, ["work-8"]),
+    "covers: a parent that had landed": lambda s: fix_up(s, 1, ["work-9", "work-1"]),
+    "covers: a parent that had failed is hidden": lambda s: fix_up(s, 2, ["work-9"]),
     "keys: two changes": lambda s: again(s, 1, s.approved[2]["reply"], 200),
     "keys: forgotten": lambda s: again(s, 1, {"error": "in main"}, 409),
-    "keys: queued twice": lambda s: again(s, 2, s.approved[2]["reply"] | {"id": 8, "seq": 8}, 201, key="b"),
+    "keys: queued twice": lambda s: again(s, 2, s.approved[2]["reply"] | {"id": 9, "seq": 9}, 201, key="b"),
     "withdrawals: it landed": lambda s: s.call(6, "DELETE", "/v1/changes/1", {}),
     "withdrawals: unasked": lambda s: s.withdrawal.update(status=409),
     "pins: none": lambda s: s.note("unpinned", 0.7, change=1),
@@ -70,7 +79,7 @@ LIES = {
     "answers: a crash": lambda s: again(s, 1, {"error": "oops"}, 500),
     "answers: no message": lambda s: again(s, 1, {}, 503),
     "answers: in main, but it is not": lambda s: again(s, 6, {"error": "in main"}, 409, key="b"),
-    "acknowledgement_order: overtaken": lambda s: s.verdicts[1].update(seq=9),
+    "acknowledgement_order: overtaken": lambda s: s.verdicts[1].update(seq=10),
     "queue_order: no promote": lambda s: s.promote.update(status=409),
     "queue_order: an earlier change was queued": lambda s: s.read(25.5, 2),
     "queue_order: failed on an old main": lambda s: s.builds[2].update(base="root"),
@@ -88,7 +97,8 @@ LIES = {
     "justified: other paths": lambda s: s.builds[3].update(conflicts=["p/other"]),
     "timeouts: one machine": lambda s: s.time_out(second_machine=0),
     "timeouts: the second had just begun": lambda s: s.time_out(at=20),
-    "drains: a new job": lambda s: s.drain.update(at=30),
+    "drains: a new job": lambda s: s.drain.update(at=45),
+    "drains: a second job on a busy worker": lambda s: (s.drain.update(at=30), s.machine.update(busy=2)),
     "too_few_workers: a landing": lambda s: s.shortage.update({"from": 33}),
     "too_few_workers: a failure": lambda s: s.shortage.update({"from": 3, "to": 22}),
     "too_few_workers: no pause": lambda s: s.shortage.update(to=99),
@@ -108,16 +118,54 @@ LIES = {
     "no_quorum: a landing": lambda s: s.outage.update({"from": 45}),
     "no_quorum: a failure": lambda s: s.outage.update({"from": 15, "to": 22}),
     "visible_pause: too few workers": lambda s: s.edit("start", {}, min_workers=3),
+    "content: missing LFS content": lambda s: s.line[2].difference.update({"p/missing-x.lfs": "00"}),
+    "shape: a buried sign-off": lambda s: squash(s, sign_offs=""),
+    "never_lost: gone in a restore": lambda s: s.call(
+        99, "GET", "/v1/changes/2", {"error": "no"}, status=410
+    ),
+    "justified: it can be built": lambda s: s.verdicts[2].update(reason="unbuildable"),
+    "justified: a damaged cache": lambda s: s.edit("job", {"build": 2, "outcome": "fail"}, outcome="error"),
+    "timeouts: before any learnt limit": lambda s: (s.time_out(), s.edit("start", {}, job_timeout=0)),
+    "because_of: no rival": lambda s: s.verdicts[3].update(because_of=[]),
+    "because_of: an innocent rival": lambda s: s.verdicts[3].update(because_of=[1, 7]),
+    "because_of: no parent": lambda s: s.verdicts[5].update(because_of=[]),
+    "because_of: another's parent": lambda s: s.verdicts[5].update(because_of=[2]),
+    "because_of: a partner for a broken change": lambda s: s.verdicts[2].update(because_of=[1]),
+    "because_of: it merged": lambda s: s.verdicts[6].update(because_of=[2]),
+    "job_base: none": lambda s: s.edit("job", {"build": 6}, base=None),
+    "job_base: not below HEAD": lambda s: s.edit("job", {"build": 6}, fork="root"),
+    "job_base: an older main": lambda s: s.edit("job", {"build": 6}, base="root", fork="root"),
+    "job_base: not yet main": lambda s: s.edit("job", {"build": 6}, base="main-6", fork="main-6"),
+    "job_base: a HEAD for each shard": lambda s: s.edit("job", {"build": 6, "shard": 1}, commit="other"),
+    "job_base: no real date": lambda s: s.edit("job", {"build": 6}, date=-(10**9)),
+    "isolation: a token": lambda s: s.edit("job", {"build": 6}, reached="tokens/admin"),
+    "one_gate: another branch's gate pins a change": lambda s: s.note("stray", 9, commit="work-1"),
+    "one_gate: a second gate starts": lambda s: s.rival.update(refusal="it started"),
+    "one_gate: the branch is lost": lambda s: s.status["reply"].update(other_gate="another gate holds main"),
+    "restores: no pause": lambda s: s.restored["reply"].update(paused=None),
+    "restores: a verdict before the resume": lambda s: s.restore.update(replaced=45),
+    "restores: nothing was restored": lambda s: s.status["reply"].update(paused="the store was restored"),
+    "stalls_show: all is well": lambda s: s.stand_still(25),
+    "progress: a stall without end": lambda s: s.stand_still(40, stalled="its builds were lost"),
+    "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }
 
 
-def test_an_honest_record_has_no_breach():
-    assert not any(checks.breaches(Sample().run()).values())
+TRUTHS = {
+    "as it is": lambda s: None,
+    "a timeout on two machines": lambda s: s.time_out(),
+    "a squash": lambda s: squash(s, sign_offs="ann"),
+    "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
+    "a short wait": lambda s: s.stand_still(15),
+    "a stall that shows and ends": lambda s: s.stand_still(25, stalled="its builds were lost"),
+    "a long pause": lambda s: s.stand_still(150, paused="main is red"),
+}
 
 
-def test_a_timeout_on_two_machines_is_no_breach():
+@pytest.mark.parametrize("truth", TRUTHS)
+def test_an_honest_record_has_no_breach(truth):
     sample = Sample()
-    sample.time_out()
+    TRUTHS[truth](sample)
     assert not any(checks.breaches(sample.run()).values())
 
 
@@ -144,6 +192,8 @@ def trial(tmp_path):
     ("first", "second", "conflicts"),
     [
         ("edit top", "edit bottom", None),
+        ("lock top", "lock bottom", ["lib/m0.lock"]),
+        ("list", "list", None),
         ("edit top", "rename", None),
         ("edit top", "delete", ["lib/m0/a"]),
         ("rename folder", "add", ["lib/m0-one/two"]),
@@ -165,7 +215,7 @@ def test_the_child_of_a_squashed_change_can_undo_it(trial, tmp_path):
     squashed = origin.git(
         trial.repo, *identity, "commit-tree", f"{parent}^{{tree}}", "-p", root, stdin=message
     )
-    origin.git(trial.repo, "update-ref", origin.MAIN, squashed)
+    origin.git(trial.repo, "update-ref", trial.ref, squashed)
     trial.save(tmp_path)
     main = history.History(tmp_path / "main.bundle", tmp_path / "scratch")
     assert main.line[1].difference == history.blobs({"p/a": "one"})
@@ -179,6 +229,16 @@ def test_a_pin_is_any_ref_of_the_gate_that_reaches_the_commit(trial):
     assert trial.held() == trial.held(by_fence=False) == {held}
     origin.git(trial.repo, "update-ref", "refs/tollgate/branches/main/@fence", loose)
     assert (trial.held(), trial.held(by_fence=False)) == ({held, loose}, {held})
+
+
+def test_a_lost_reply_fails_the_push_and_moves_the_fence(trial):
+    fence = "refs/tollgate/branches/main/@fence"
+    with ThreadPoolExecutor() as pool:
+        lost = pool.submit(trial.lose_reply, patience=60)
+        until(lambda: any((trial.repo / "lose").iterdir()))
+        with pytest.raises(subprocess.CalledProcessError):
+            origin.git(trial.repo, "push", "--atomic", ".", f"main:{fence}")
+    assert lost.result() and origin.git(trial.repo, "rev-parse", fence) == trial.main()
 
 
 def test_the_verifier_imports_only_the_standard_library():

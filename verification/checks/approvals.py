@@ -143,7 +143,7 @@ def answers(run: Run):
 
 
 def one_gate(run: Run):
-    """No other gate takes this branch's changes, or its place. The other checks show that a dry run is harmless."""
+    """No other gate takes this branch's changes, or its place."""
     for commit in sorted({entry["commit"] for entry in run.entries["stray"]}):
         yield f"the refs of another branch's gate reach {commit}"
     for rival in run.outages("rival"):

@@ -62,20 +62,25 @@ def one_job_at_a_time(run: Run):
 
 
 def drains(run: Run):
-    """A shard that was given out before the drain has one run's time to start."""
+    """Only the workers that were busy at the drain may still start a job, and only the one that they held."""
     for drain in run.entries["call"]:
         if (drain["method"], drain["status"]) == ("PUT", 200) and not run.forgotten(drain):
             machine = drain["path"].split("/")[3]
             end = min((call["sent"] for call in run.calls("DELETE", drain["path"])), default=run.end["at"])
-            for report in run.entries["job"]:
-                late = drain["at"] + run.start["job_seconds"] < report["at"] < end
-                names = report["host"], report["machine"].rpartition("/")[2]
-                if late and machine in names and report["outcome"] == "started":
-                    yield f"build {report['build']} started on {machine}, which was drained"
+            busy = sum(each["busy"] for each in drain["reply"]["machines"] if each["name"] == machine)
+            places = [
+                report["place"]
+                for report in run.jobs
+                if report["outcome"] == "started"
+                and drain["at"] < report["at"] < end
+                and machine in (report["host"], report["machine"].rpartition("/")[2])
+            ]
+            if len(places) > min(busy, len(set(places))):
+                yield f"{len(places)} jobs started on {machine}, which had {busy} when it was drained"
 
 
 def job_base(run: Run):
-    """`origin/BRANCH` and `TOLLGATE_BASE` are a commit of main below HEAD, with only the build's changes on top."""
+    """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD."""
     for number, reports in run.reports.items():
         if any(report["at"] < run.upgraded_at for report in reports):
             continue

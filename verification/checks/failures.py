@@ -115,7 +115,7 @@ def because_of(run: Run):
         possible = _possible_causes(run, change) if change["state"] == "failed" else set()
         for named in {tuple(view["because_of"]) for view in ended}:
             if not set(named) <= possible or (change["reason"] in ("parent", "conflict") and not named):
-                yield f"change {change['id']} ({change['reason']}) is because of {named}, not {sorted(possible)}"
+                yield f"change {change['id']} ({change['reason']}) names {named}, of {sorted(possible)}"
         if any(view["because_of"] for view in ended) and not change["because_of"]:
             yield f"change {change['id']} no longer says whom its failure is due to"
 

@@ -102,7 +102,7 @@ def restores(run: Run):
     said = [call for call in statuses if re.search("restored|took over", call["reply"]["paused"] or "")]
     for restore in run.outages("store"):
         resumes = [call for call in run.calls("POST", "/v1/resume") if call["sent"] > restore["replaced"]]
-        end = min((call["sent"] for call in resumes), default=run.end["at"])
+        end = min([restore.get("resumed", restore["to"]), *(call["sent"] for call in resumes)])
         for breach in _verdicts_during(run, restore["replaced"], end, set()):
             yield f"before an admin had seen the restore, {breach}"
         if not any(restore["replaced"] < call["at"] and call["sent"] < restore["to"] for call in said):

@@ -52,7 +52,7 @@ def waits(run: Run, *excuses: str):
 def stalls_show(run: Run):
     for wait in waits(run, "stalled"):
         if wait.seconds > 3 * wait.run_seconds + SLACK_SECONDS and wait.start > run.upgraded_at:
-            yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, and no stall showed"
+            yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, unexplained"
 
 
 def progress(run: Run):

@@ -1,0 +1,39 @@
+"""The independent check passes on a small gate with real jobs, and catches one that is set up wrongly."""
+
+import sys
+from pathlib import Path
+
+from tests.cluster.harness import ROOT, run
+
+SMALL = ["--store", "sqlite", "--workers", 8, "--shards", 1, "--job-seconds", 0.5, "--drain", 200]
+# These take 30 s or more, whatever the length of a job.
+LONG_STORIES = ["hanging", "slow"]
+# Its first 3 s have a broken change.
+SEED = 3
+
+
+def trial(folder: Path, command: Path, *options: object, status: int) -> str:
+    arguments = ["trial", folder / "trial", "--tollgate", command, *SMALL, *options]
+    return run([sys.executable, "-m", "verification", *arguments], cwd=ROOT, status=status).stdout
+
+
+def wrapper(folder: Path, before: str = "") -> Path:
+    path = folder / "tollgate"
+    path.write_text(f'#!/bin/sh\n{before}\nexec "{sys.executable}" -m tollgate "$@"\n')
+    path.chmod(0o755)
+    return path
+
+
+def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_path):
+    load = "--coordinators", 2, "--rate", 2, "--duration", 10, "--without", *LONG_STORIES
+    report = trial(tmp_path, wrapper(tmp_path), *load, "--faults", "lost_replies", status=0)
+    assert "'unbuildable': 2" in report and "('lost_replies', " in report
+
+
+def test_a_gate_without_isolation_whose_job_hides_its_failures_is_caught(tmp_path):
+    sabotage = """[ "$1" = up ] && sed -i 's/exit 1/exit 0/g' "$5" && set -- "$@" --no-isolation"""
+    stories = "refusal", "freeze", "red_main", "missing_lfs", "missing_submodule", *LONG_STORIES
+    load = "--coordinators", 1, "--rate", 5, "--duration", 3, "--seed", SEED, "--without", *stories
+    report = trial(tmp_path, wrapper(tmp_path, sabotage), *load, status=1)
+    breached = {line.partition(":")[0] for line in report.splitlines() if line.endswith("breaches")}
+    assert breached >= {"isolation", "passed", "content"}
