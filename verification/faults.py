@@ -155,12 +155,15 @@ def restore(scene: Scene):
 
 
 def take_over(scene: Scene):
-    """The store is gone for good, and has no backup. This needs etcd."""
-    scene.gate.kill(scene.gate.nodes("coordinator", "store"))
-    for node in scene.gate.nodes("coordinator", "store"):
-        shutil.rmtree(node["dir"])
+    """The whole gate is gone for good, and has no backup. A new one gets its tokens."""
+    gate = scene.gate
+    gate.kill(gate.nodes("coordinator"))
+    gate.down()
+    gone = gate.folder.rename(gate.folder.with_name(f"gone-{now()}"))
+    shutil.copytree(gone / "tokens", gate.folder / "tokens")
     replaced = now()
-    scene.gate.up("--take-over")
+    gate.up(*scene.options.first_up, "--take-over")
+    scene.recorder.gate.urls = gate.manifest["api"]
     scene.resume_after_restore()
     return {"of": "store", "backup": 0, "replaced": replaced}
 

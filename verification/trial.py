@@ -76,8 +76,9 @@ def run(options) -> None:
     options.hidden = [options.tokens_dir / "admin", gate.folder / "cluster.json", options.origin / "HEAD"]
     (folder / "settings.toml").write_text(_configuration(options))
     shape = "--store", options.store, "--coordinators", options.coordinators, "--workers", options.workers
+    options.first_up = "--config", folder / "settings.toml", *shape
     try:
-        gate.up("--config", folder / "settings.toml", *shape)
+        gate.up(*options.first_up)
         options.api = ",".join(gate.manifest["api"])
         recorder = Recorder(options)
         plan = [faults.FAULTS[name] for name in options.faults]

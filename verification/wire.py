@@ -18,7 +18,7 @@ RIGHTS = ("viewer", "approver", "admin", "worker")
 
 class Gate:
     def __init__(self, urls: list[str], tokens: Path, ca: str | None, tape: Tape, deadline: float) -> None:
-        self._urls, self._tape, self._deadline = urls, tape, deadline
+        self.urls, self._tape, self._deadline = urls, tape, deadline
         self._tokens = {right: (tokens / right).read_text().split()[0] for right in RIGHTS} | {
             "none": "wrong"
         }
@@ -26,7 +26,7 @@ class Gate:
 
     def once(self, method: str, path: str, body=None, *, expect=None, right="admin", timeout=8.0):
         """Asks any coordinator. `expect` lists the right statuses, for the checker."""
-        url = random.choice(self._urls)
+        url = random.choice(self.urls)
         address = urlsplit(url)
         if address.scheme == "https":
             connection = http.client.HTTPSConnection(address.netloc, timeout=timeout, context=self._tls)
