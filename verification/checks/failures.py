@@ -113,10 +113,10 @@ def because_of(run: Run):
             continue
         ended = [call["reply"] for call in run.views[change["id"]] if call["reply"]["state"] != "queued"]
         possible = _possible_causes(run, change) if change["state"] == "failed" else set()
-        for named in {tuple(view["because_of"]) for view in ended}:
+        for named in {tuple(view.get("because_of", ())) for view in ended}:
             if not set(named) <= possible or (change["reason"] in ("parent", "conflict") and not named):
                 yield f"change {change['id']} ({change['reason']}) names {named}, of {sorted(possible)}"
-        if any(view["because_of"] for view in ended) and not change["because_of"]:
+        if any(view.get("because_of") for view in ended) and not change["because_of"]:
             yield f"change {change['id']} no longer says whom its failure is due to"
 
 
