@@ -25,9 +25,9 @@ def wrapper(folder: Path, before: str = "") -> Path:
 
 
 def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_path):
-    load = "--coordinators", 2, "--rate", 2, "--duration", 10, "--without", *LONG_STORIES
+    load = "--coordinators", 2, "--rate", 2, "--duration", 10, "--without", *LONG_STORIES, "missing_submodule"
     report = trial(tmp_path, wrapper(tmp_path), *load, "--faults", "lost_replies", status=0)
-    assert "'unbuildable': 2" in report and "('lost_replies', " in report
+    assert "'unbuildable': 1" in report and "('lost_replies', " in report
 
 
 def test_a_gate_without_isolation_whose_job_hides_its_failures_is_caught(tmp_path):

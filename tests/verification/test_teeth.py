@@ -145,7 +145,7 @@ LIES = {
     "restores: no pause": lambda s: s.restored["reply"].update(paused=None),
     "restores: a verdict before the resume": lambda s: s.restore.update(replaced=45),
     "restores: nothing was restored": lambda s: s.status["reply"].update(paused="the store was restored"),
-    "stalls_show: all is well": lambda s: s.stand_still(25),
+    "stalls_show: all is well": lambda s: s.stand_still(36),
     "progress: a stall without end": lambda s: s.stand_still(40, stalled="its builds were lost"),
     "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }
@@ -157,7 +157,7 @@ TRUTHS = {
     "a squash": lambda s: squash(s, sign_offs="ann"),
     "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
     "a short wait": lambda s: s.stand_still(15),
-    "a stall that shows and ends": lambda s: s.stand_still(25, stalled="its builds were lost"),
+    "a stall that shows and ends": lambda s: s.stand_still(34, stalled="its builds were lost"),
     "a long pause": lambda s: s.stand_still(150, paused="main is red"),
 }
 

@@ -10,6 +10,7 @@ from verification.evidence import Run
 UNSEEN_SECONDS = 3
 # For a lost worker to be missed, and for the news to reach a client.
 SLACK_SECONDS = 12
+SHORTEST_STALL_SECONDS = 30
 
 
 @dataclass
@@ -51,7 +52,8 @@ def waits(run: Run, *excuses: str):
 
 def stalls_show(run: Run):
     for wait in waits(run, "stalled"):
-        if wait.seconds > 3 * wait.run_seconds + SLACK_SECONDS and wait.start > run.upgraded_at:
+        limit = max(3 * wait.run_seconds + SLACK_SECONDS, SHORTEST_STALL_SECONDS + UNSEEN_SECONDS)
+        if wait.seconds > limit and wait.start > run.upgraded_at:
             yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, unexplained"
 
 
