@@ -367,6 +367,18 @@ async def test_a_local_origin_with_a_submodule_beside_it(machine, tmp_path):
         assert (machine.workdir / "lib/README").exists() and (machine.workdir / "a.bin").read_bytes() == MODEL
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a repository to another account")
+async def test_a_local_repository_of_another_account_is_read_if_git_is_told_to(
+    machine, tmp_path, monkeypatch
+):
+    lib = Host(tmp_path / "lib.git")
+    os.chown(lib.path, 65534, -1)
+    (tmp_path / "gitconfig").write_text(f"[safe]\ndirectory = {lib.path}\n")
+    monkeypatch.setenv("GIT_CONFIG_GLOBAL", str(tmp_path / "gitconfig"))
+    await machine.build(with_submodule(machine.host, "../lib.git", lib.first))
+    assert (machine.workdir / "lib/README").exists()
+
+
 async def test_a_change_can_not_bring_in_the_gates_own_files(machine, tmp_path):
     host, mirror = machine.host, machine.network.leader.mirror.upkeep.fetched
     declare_private([machine.network.leader.folder])

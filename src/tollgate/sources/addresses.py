@@ -50,7 +50,8 @@ class Address(Struct, frozen=True):
         settings = {**_SETTINGS, f"remote.{REMOTE}.url": access.url, **access.settings}
         env = environment(settings, remote=True) | access.variables
         env["GIT_ALLOW_PROTOCOL"] = ":".join(_SCHEMES) if self.url else "file"
-        if self.trusted:
+        # A local repository is shown no login, and may need the account's `safe.directory`.
+        if self.trusted or not self.url:
             return env
         anonymous = {"HOME": os.devnull, "GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1"}
         return {name: value for name, value in env.items() if name not in _IDENTITY} | anonymous
