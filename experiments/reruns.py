@@ -42,6 +42,8 @@ class Variant(NamedTuple):
     cuts: int = 16
     # How many scouts a batch is dealt into. None: the policy's own overlapping pools.
     pools: int | None = 1
+    # Whether a failure that a known culprit explains is rerun without it, in case it hides another.
+    confirms: bool = False
     settings: tuple = ()
 
 
@@ -51,12 +53,12 @@ def _scouting(gather: float, age: float) -> tuple:
 
 VARIANTS = {
     "off": Variant(cuts=0, pools=None),
-    "beside-pools": Variant(pools=None),
+    "beside-pools": Variant(pools=None, confirms=True),
     "one-scout": Variant(),
     "one-scout-no-reruns": Variant(cuts=0),
     "whole-queue": Variant(settings=_scouting(0.07, 0.0)),
-    "often": Variant(settings=_scouting(0.03, 0.15)),
-    "often-whole-queue": Variant(settings=_scouting(0.03, 0.0)),
+    "confirmed": Variant(confirms=True, settings=_scouting(0.07, 0.0)),
+    "confirmed-often": Variant(confirms=True, settings=_scouting(0.04, 0.0)),
 }
 
 
@@ -71,11 +73,12 @@ class Round:
 class Rerunning(Scouted):
     """A rerun is a scout on one worker. `asked` stands for the names that its order would carry."""
 
-    def __init__(self, config, state, memory, *, tuning, cuts: int, asked: dict[int, str]) -> None:
+    def __init__(self, config, state, memory, *, tuning, variant: Variant, asked: dict[int, str]) -> None:
         super().__init__(config, state, memory, tuning)
-        self._cuts, self._asked = cuts, asked
+        self._variant, self._asked = variant, asked
         self._rounds: dict[str, Round] = {}
         self._tried: set[tuple[str, int]] = set()
+        self._confirmed: set[Failure] = set()
         # By test: the reruns in which it passed.
         self.cleared: dict[str, list[Trial]] = {}
         read = self.evidence.read
@@ -96,6 +99,16 @@ class Rerunning(Scouted):
             for prompt in cause.failures[:1] if in_doubt else ():
                 if is_test(prompt.test) and prompt.test not in self._rounds:
                     self._start_round(planner, prompt, self._prefixes(cause, links))
+        if self._variant.confirms:
+            self._confirm(planner, [link for link in links.values() if not link.out][-1:])
+
+    def _confirm(self, planner: Planner, tip: list[Link]) -> None:
+        for cause in self.blame.causes():
+            news = (each for each in cause.failures if each not in self._confirmed)
+            for prompt in (each for each in news if each.trial.build.id not in self._asked):
+                if is_test(prompt.test) and prompt.test not in self._rounds:
+                    self._confirmed.update(each for each in cause.failures if each.test == prompt.test)
+                    self._start_round(planner, prompt, tip)
 
     def _prefixes(self, cause: Cause, links: dict[int, Link]) -> list[Link]:
         """They split the suspects into stretches that are about equally likely."""
@@ -103,7 +116,7 @@ class Rerunning(Scouted):
         if not suspects:
             return []
         shares = np.cumsum([cause.chances[link.change.id] + 1e-9 for link in suspects])
-        marks = shares[-1] * np.linspace(0.005, 0.995, self._cuts)
+        marks = shares[-1] * np.linspace(0.005, 0.995, self._variant.cuts)
         chosen = [suspects[n] for n in np.unique(np.searchsorted(shares, marks))]
         prefixes = {each for link in chosen for each in (link.ahead, link) if each}
         return sorted(prefixes, key=lambda link: link.position)
@@ -175,7 +188,7 @@ def answer_reruns(simulation: Simulation, asked: dict[int, str]) -> None:
 def play_variant(job: tuple[Variant, Case]) -> Played:
     variant, case = job[0], job[1]._replace(settings=job[0].settings)
     asked: dict[int, str] = {}
-    policy = partial(Rerunning, tuning=case.tuning, cuts=variant.cuts, asked=asked)
+    policy = partial(Rerunning, tuning=case.tuning, variant=variant, asked=asked)
     simulation = simulation_of(case, policy if variant.cuts else None)
     with ExitStack() as patches:
         if variant.cuts:
