@@ -156,6 +156,42 @@ async def test_a_lock_left_by_a_killed_fetch_is_cleared(host, leader):
     assert (await leader.origin.read_main()).commit == host.main
 
 
+def _leave_a_ref_to_prune(host, leader):
+    stale = f"{leader.mirror.pins_folder}gone"
+    run_git(leader.folder / "fetched.git", "update-ref", stale, host.main)
+    run_git(leader.folder / "fetched.git", "pack-refs", "--all")
+    return stale
+
+
+async def test_what_a_fetch_killed_while_pruning_leaves_is_cleared(host, leader):
+    stale, generation = _leave_a_ref_to_prune(host, leader), leader.mirror.generation
+    for name in ("packed-refs.new", "packed-refs.lock"):
+        (leader.folder / "fetched.git" / name).touch()
+    await leader.mirror.refresh()
+    assert not leader.mirror.ref(stale) and leader.mirror.generation == generation
+
+
+async def test_a_mirror_that_keeps_failing_a_fetch_fails_its_probe_and_is_rebuilt(host, leader, monkeypatch):
+    # This stands for a leftover that the gate does not know of.
+    monkeypatch.setattr("tollgate.git.mirror.lock_files", lambda _: [])
+    stale = _leave_a_ref_to_prune(host, leader)
+    (leader.folder / "fetched.git/packed-refs.new").touch()
+    for fetch in (leader.mirror.refresh, leader.mirror.probe):
+        with pytest.raises(OriginDown, match="mirror is at fault"):
+            await fetch()
+        await leader.mirror.refresh(pins=False)
+    assert (await leader.mirror.refresh()).commit == host.main and not leader.mirror.ref(stale)
+
+
+async def test_an_outage_of_the_origin_costs_no_mirror(host, leader):
+    generation = leader.mirror.generation
+    host.path.rename(host.path.with_name("away"))
+    for _ in range(5):
+        with pytest.raises(OriginDown, match=r"^can't fetch from the origin"):
+            await leader.mirror.refresh()
+    assert leader.mirror.generation == generation
+
+
 def _damage_packs(folder):
     for pack in folder.glob("fetched.git/objects/pack/*.pack"):
         damage(pack)

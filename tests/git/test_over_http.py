@@ -146,11 +146,13 @@ async def test_a_silent_origin_is_given_up_on(leaders):
 
 async def test_the_server_clears_locks_that_a_power_loss_left(host, leaders):
     (host.path / "refs/heads/main.lock").touch()
+    (host.path / "packed-refs.new").touch()
     (host.path / "reftable").mkdir(exist_ok=True)
     (host.path / "reftable/tables.list.lock").touch()
     async with serving(host) as url:
         main = await (await leaders.next(url=url)).land(host.change("a"))
     assert host.main == main.commit and not list(host.path.rglob("*.lock"))
+    assert not (host.path / "packed-refs.new").exists()
 
 
 async def test_the_server_refuses_a_folder_that_is_no_repository(tmp_path):

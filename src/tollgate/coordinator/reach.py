@@ -31,7 +31,7 @@ async def reaches_everything(premises: Premises) -> bool:
 async def _reads_origin(premises: Premises) -> bool:
     """A fetch and not a peek, so that a leader whose disk is full makes way too."""
     try:
-        await asyncio.wait_for(premises.mirror.refresh(pins=False), PROBE_SECONDS)
+        await asyncio.wait_for(premises.mirror.probe(), PROBE_SECONDS)
     except (Unavailable, TimeoutError):
         return False
     return True

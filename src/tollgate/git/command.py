@@ -23,6 +23,8 @@ _TRANSPORT = ("GIT_SSH", "GIT_SSL", "GIT_ASKPASS", "GIT_PROXY", "GIT_EXEC_PATH",
 _PROGRESS = re.compile(
     r"(remote: )?(\w+ (objects|deltas|connectivity):|Total \d|Delta compression|From |To )"
 )
+_REF_TROUBLE = re.compile(r"(cannot lock|cannot update|could not delete|unable to update local) ref")
+_DISK_FULL = re.compile(r"No space left|quota exceeded|File too large")
 # Not the loop's own few threads: a silent origin would hold them all, and the store needs them.
 _waiters = ThreadPoolExecutor(64, "git")
 
@@ -171,6 +173,13 @@ def write_loose(git_dir: Path, kind: str, text: str | bytes) -> str:
 
 
 def lock_files(git_dir: Path) -> list[Path]:
-    """The locks that a killed git may leave behind."""
-    places = ("", "refs/**/", "reftable/", "objects/info/**/")
-    return [lock for place in places for lock in git_dir.glob(f"{place}*.lock")]
+    """The files that a killed git may leave behind, and that a later one refuses to overwrite."""
+    places = ("", "refs/**/", "logs/**/", "reftable/", "objects/", "objects/pack/", "objects/info/**/")
+    patterns = ("packed-refs.new", *(f"{place}*.lock" for place in places))
+    return [lock for pattern in patterns for lock in git_dir.glob(pattern)]
+
+
+def is_local_fault(error: Exception, git_dir: Path) -> bool:
+    """Whether a fetch failed over something in `git_dir`, so that it may succeed in a new repository."""
+    own = "; ".join(part for part in str(error).split("; ") if not part.startswith("remote:"))
+    return (f"{git_dir}/" in own or bool(_REF_TROUBLE.search(own))) and not _DISK_FULL.search(own)

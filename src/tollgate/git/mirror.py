@@ -6,6 +6,7 @@ approved. `work` borrows those objects, and adds the gate's own merges.
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
@@ -15,7 +16,7 @@ from msgspec import Struct
 from tollgate.config import Repo
 from tollgate.errors import TollgateError
 from tollgate.git import history
-from tollgate.git.command import GitFailed, environment, git, lock_files
+from tollgate.git.command import GitFailed, environment, git, is_local_fault, lock_files
 from tollgate.git.inspection import Inspected, Span, covered, describe, spans
 from tollgate.git.intake import Intake
 from tollgate.git.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
@@ -24,6 +25,8 @@ from tollgate.git.upkeep import Upkeep
 # Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
 FENCE = "refs/tollgate/branches/{}/@fence"
 PINS = "refs/tollgate/branches/{}/@pins/"
+# After this many failures of one fetch that are the mirror's own fault, it is rebuilt.
+LOCAL_FAULTS_TO_REBUILD = 3
 
 
 class Main(Struct, frozen=True):
@@ -51,6 +54,9 @@ class Mirror:
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
         upkeep.in_use["pushed"] = self._pushed.values
+        # By refspecs, since the last success: one fetch may keep failing while a narrower one works.
+        self._local_faults: Counter[tuple[str, ...]] = Counter()
+        self._pins_are_stale = False
         self._main: tuple[tuple[object, ...], Main] | None = None
 
     @property
@@ -62,7 +68,7 @@ class Mirror:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
         # A pattern may match nothing, where a plain name must exist.
         patterns = [self.branch, f"{self.fence_ref}*", *([f"{self.pins_folder}*"] if pins else []), *also]
-        refspecs = [f"+{pattern}:{pattern}" for pattern in patterns]
+        refspecs = tuple(f"+{pattern}:{pattern}" for pattern in patterns)
         async with self._refs_turn:
             if self.objects.suspect or self._from_origin.suspect:
                 await self.repair()
@@ -78,10 +84,16 @@ class Mirror:
             try:
                 await self._fetch_refs(refspecs)
             except OriginDown:
+                self._pins_are_stale |= pins
                 if generation == self.generation:
                     raise
                 await self._fetch_refs(refspecs)
+            self._pins_are_stale &= not pins
             return await self._current_main()
+
+    async def probe(self) -> None:
+        """The least `refresh` that shows the mirror to work. It has the pins if their last fetch failed."""
+        await self.refresh(pins=self._pins_are_stale)
 
     async def peek_main(self) -> str | None:
         """The origin's main right now. It fetches nothing and waits for nothing."""
@@ -157,7 +169,7 @@ class Mirror:
             await self.repair()
             raise
 
-    async def _fetch_refs(self, refspecs: Sequence[str]) -> None:
+    async def _fetch_refs(self, refspecs: tuple[str, ...]) -> None:
         generation = self.generation
         try:
             await self._remote.fetch(self._fetched, "--prune", *refspecs)
@@ -168,7 +180,14 @@ class Mirror:
                 raise OriginDown(missing) from None
             if "mismatched algorithms" in str(error):
                 raise OriginDown("the origin is a SHA-256 repository, and the gate needs SHA-1 ids") from None
-            raise
+            if not is_local_fault(error, self._fetched):
+                raise
+            self._local_faults[refspecs] += 1
+            # Only once: if a new mirror fails too, the leader makes way.
+            if self._local_faults[refspecs] == LOCAL_FAULTS_TO_REBUILD:
+                await self.upkeep.rebuild(error)
+            raise OriginDown(f"this coordinator's mirror is at fault, so it {error}") from None
+        del self._local_faults[refspecs]
         # Git leaves out a ref whose history is cut short, and reports success.
         if generation == self.generation and not self.ref(self.branch):
             raise OriginDown("the origin is a shallow clone: run `git fetch --unshallow` in it")

@@ -86,11 +86,19 @@ class Upkeep:
             except GitFailed as error:
                 if error.exit_status is None:
                     raise
-                log.warning("rebuilding a damaged mirror", found=str(error)[:300])
-                with contextlib.suppress(OSError):
-                    await self._start_over(self.git_dir, self.fetched)
+                await self._discard(error)
             self._sound_at = time.monotonic()
             self.objects.suspect = self.from_origin.suspect = ""
+
+    async def rebuild(self, why: Exception) -> None:
+        """For a fault that git's own check does not find."""
+        async with self._tidy_turn:
+            await self._discard(why)
+
+    async def _discard(self, why: Exception) -> None:
+        log.warning("rebuilding a damaged mirror", found=str(why)[:300])
+        with contextlib.suppress(OSError):
+            await self._start_over(self.git_dir, self.fetched)
 
     async def _start_over(self, *git_dirs: Path) -> None:
         """Empties them in one step, so that nothing reads a repository that is half deleted."""

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from tollgate.errors import Unavailable
-from tollgate.git.command import GitFailed, git, init_bare, lock_files
+from tollgate.git.command import GitFailed, git, init_bare, is_local_fault, lock_files
 from tollgate.packs.packer import Packer
 from tollgate.packs.ticket import Unbuildable
 from tollgate.sources.addresses import CREDENTIALS_FILE, REMOTE, Address
@@ -45,9 +45,12 @@ class Clone:
         try:
             return await git(self._git_dir, *arguments, stdin=stdin)
         except GitFailed:
-            shutil.rmtree(self._git_dir, ignore_errors=True)
-            self._tags_fetched_at = 0.0
+            self._discard()
             raise
+
+    def _discard(self) -> None:
+        shutil.rmtree(self._git_dir, ignore_errors=True)
+        self._tags_fetched_at = 0.0
 
     async def require(self, address: Address, commit: str) -> None:
         """Raises Unbuildable if the server says that it lacks the commit, and Unavailable if it is down."""
@@ -92,6 +95,8 @@ class Clone:
         except GitFailed as error:
             if _DENIED.search(str(error)):
                 raise denied(address) from None
+            if is_local_fault(error, self._git_dir):
+                self._discard()
             with contextlib.suppress(GitFailed):
                 await self.git("fsck", "--connectivity-only", "--no-dangling", "--no-progress")
             raise Unavailable(f"can't fetch from {address}: {error}") from None
