@@ -24,7 +24,7 @@ PAIR, NEED = 0.2, 0.08
 # That a test begins to fail now and then for everyone, and in how many builds it then does.
 ONSET, UNSTEADY_RATES = 3e-5, (0.08, 0.5)
 # Bounds on the work of one search.
-NEAR_ROWS, FAR_ROWS, MOST_PAIRED, PAIRED_MANNERS = 300, 200, 12, 3
+NEAR_ROWS, FAR_ROWS, FAR_SCOUTS, MOST_PAIRED, PAIRED_MANNERS = 150, 80, 700, 12, 3
 NEGLIGIBLE = 0.002
 
 
@@ -82,7 +82,6 @@ class _Scores(NamedTuple):
     needs: Floats
     manners: Indexes
     paired: Indexes
-    nobody: float
 
 
 def explain(
@@ -126,29 +125,49 @@ def explain(
     pairs, needs = _with_and_without(evidence[tried], holds, paired, failed)
     base = priors[np.ix_(tried, paired)][:, :, None] + others
     since = table.started[rows] >= table.started[rows[failed]].min()
+
+    def nobody(own: list[int]) -> float:
+        if is_test(seed.name):
+            return _nobody(ratios, since, manners.log_prior, flake_rate, ONSET + flake_rate**2)
+        # Many causes share this name. Flakes would beat each of them by explaining the others' failures too.
+        rivals = ratios.copy()
+        rivals[:, np.setdiff1d(failed, failed[own])] = 1
+        return _nobody(rivals, since, manners.log_prior, flake_rate, ONSET)
+
     scores = _Scores(
         evidence @ holds + priors + unlanded,
         pairs + base + unlanded[paired, None] + math.log(PAIR),
         needs + base + math.log(NEED),
         tried,
         paired,
-        _nobody(ratios, since, manners.log_prior, flake_rate),
     )
     return _cause(
-        scores, manners, seed, failures, holds[failed] > 0, table.ids[columns], standing.expected[columns]
+        scores,
+        nobody,
+        manners,
+        seed,
+        failures,
+        holds[failed] > 0,
+        table.ids[columns],
+        standing.expected[columns],
     )
 
 
 def _telling_rows(table: Table, failed: list[int], seed: Failure, manners: Manners) -> Indexes:
-    """The builds that ran long enough to fail so: all near the first failures, and some of the rest."""
+    """The builds that ran long enough to fail so: all that are near the failures, and some of the rest."""
     reach = table.reach.max(axis=1) if manners.may_move else table.reach[:, seed.shard]
     long = reach >= manners.earliest
     long[failed] = True
-    rows = np.flatnonzero(long)
-    distance = np.abs(table.started[rows] - np.sort(table.started[failed])[len(failed) // 8])
-    distance[table.is_probe[rows] | (rows == table.rows[seed.trial])] = -1
-    near, far = np.split(rows[np.argsort(distance, kind="stable")], [NEAR_ROWS])
-    return np.sort(np.append(near, far[:: len(far) // FAR_ROWS + 1]))
+    chosen = [np.flatnonzero(long & table.is_probe), np.array([table.rows[seed.trial]])]
+    # Scouts that were sent together tell their members apart. So do neighbours in the chain.
+    kinds = (table.is_scout, table.started, FAR_SCOUTS), (~table.is_scout, table.tips, FAR_ROWS)
+    for kind, place, most_far in kinds:
+        rows, own = np.flatnonzero(long & kind), np.sort(place[failed][kind[failed]])
+        centres = [place[table.rows[seed.trial]], *own[: len(own) // 8 + 1][-1:]]
+        distance = np.abs(place[rows, None] - centres).min(axis=1)
+        near, far = np.split(rows[np.argsort(distance, kind="stable")], [NEAR_ROWS])
+        chosen += [near, far[:: len(far) // most_far + 1]]
+    return np.unique(np.concatenate(chosen))
 
 
 def _shortlist(evidence: Floats, holds: Floats, seed: int, priors: Floats) -> tuple[Indexes, Indexes]:
@@ -196,17 +215,17 @@ def _with_and_without(
     )
 
 
-def _nobody(ratios: Floats, since: Flags, log_prior: Floats, flake_rate: float) -> float:
+def _nobody(ratios: Floats, since: Flags, log_prior: Floats, flake_rate: float, onset: float) -> float:
     """The log weight of: these are flakes, or the test has begun to fail now and then for everyone."""
     scores = [np.zeros(1), np.log1p(flake_rate * (ratios - 1)).sum(axis=1) + log_prior]
     for rate in UNSTEADY_RATES:
-        onset = math.log(ONSET + flake_rate**2)
-        scores.append(np.log1p(rate * (ratios[:, since] - 1)).sum(axis=1) + log_prior + onset)
+        scores.append(np.log1p(rate * (ratios[:, since] - 1)).sum(axis=1) + log_prior + math.log(onset))
     return float(np.logaddexp.reduce(np.concatenate(scores)))
 
 
 def _cause(
     scores: _Scores,
+    nobody: Callable[[list[int]], float],
     manners: Manners,
     seed: Failure,
     failures: list[Failure],
@@ -214,7 +233,9 @@ def _cause(
     ids: list[int],
     expected: Flags,
 ) -> Cause | None:
-    paired, top = scores.paired, np.float32(max(scores.nobody, *(each.max() for each in scores[:3])))
+    paired, top = scores.paired, np.float32(max(each.max() for each in scores[:3]))
+    if np.isinf(top):
+        return None
     alone, pairs, needs = (np.exp(np.maximum(each - top, -60)) for each in scores[:3])
     by_manner = alone.copy()
     by_manner[np.ix_(scores.manners, paired)] += (pairs + needs).sum(axis=2)
@@ -234,11 +255,13 @@ def _cause(
     own = [n for n, failure in enumerate(failures) if has_it[n] and cause.fits(failure)]
     # The culprits of other failures are no rivals: each cause gets a search of its own.
     weights *= in_failures[own].any(axis=0)
-    total = float(weights.sum()) + math.exp(scores.nobody - top)
+    total = float(weights.sum()) + math.exp(min(nobody(own) - float(top), 60))
     if not own or weights[best] < NEGLIGIBLE * total:
         return None
     alone[paired] += pairs @ expected + needs @ ~expected
     for n in np.flatnonzero(weights >= NEGLIGIBLE / 4 * total):
         cause.culprits[ids[n]], cause.chances[ids[n]] = float(weights[n]) / total, float(alone[n]) / total
+    # A weak guess must not keep the failures of other shards from their own search.
+    cause.shard = seed.shard if cause.real < 0.5 and not is_test(seed.name) else cause.shard
     cause.failures = [failures[n] for n in own]
     return cause

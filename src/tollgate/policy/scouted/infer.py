@@ -14,7 +14,7 @@ from tollgate.policy.scouted.observe import Evidence, Failure, Table, is_test
 from tollgate.policy.scouted.rates import Rates
 
 # Without news, a cause is weighed again after these shares of a run: if its culprit is settled, and if not.
-SETTLED, REVIEW, REVIEW_IN_DOUBT = 0.95, 0.12, 0.015
+SETTLED, REVIEW, REVIEW_IN_DOUBT = 0.95, 0.2, 0.03
 # So many failures of a test are searched one by one. If one of more has no cause, the rest have none either.
 FEW_FAILURES = 4
 # One break can fail hundreds of tests. Past so many, its further causes are seldom weighed again.
@@ -37,7 +37,7 @@ class Blame:
     @property
     def is_trusted(self) -> bool:
         """While it is mostly wrong it has no say, and the chain is a plain one. It still keeps score."""
-        return self._rates.mistakes.value < 0.5
+        return self._rates.mistakes.value < 0.6
 
     @property
     def unlikely_in_a_row(self) -> int:
@@ -64,7 +64,11 @@ class Blame:
 
     def proven_flake_rate(self, name: str) -> float:
         """Recent failures count only once the name has failed in a tree that landed."""
-        return self.flake_rate(name) if name in self._rates.flaky_names else self._rates.flake_rate(name)
+        return (
+            self.flake_rate(name)
+            if is_test(name) and name in self._rates.flaky_names
+            else self._rates.landed_flake_rate(name)
+        )
 
     def update(self, table: Table, doomed: Container[int], now: float) -> Iterator[int]:
         """Yields the size of each search, so that the caller can bound the work of one step."""
@@ -87,7 +91,9 @@ class Blame:
                 yield from self._review(name, news, due, table, standing._replace(guilty=guilty), now)
         if standing:
             # Builds teach the flake rate only once they land, and in a storm that may be a long time.
-            flakes = (sum(each.flake or 0 for each in named) for named in failures.values())
+            flakes = (
+                sum(each.flake or 0 for each in named) for name, named in failures.items() if is_test(name)
+            )
             self._rates.unexplained = sum(min(count, MOST_FLAKES_A_NAME) for count in flakes) / (
                 table.runs + 40
             )
@@ -137,7 +143,7 @@ class Blame:
         """Fits each due cause again, given the others. Then adds causes for what is still unexplained."""
         failures, causes = self._evidence.failures[name], self._causes[name]
         recent = sum(failure.flake or 0 for failure in failures) - 1
-        self._recent_rates[name] = min(HIGHEST_RECENT_RATE, recent / (table.runs + 10))
+        self._recent_rates[name] = is_test(name) * min(HIGHEST_RECENT_RATE, recent / (table.runs + 10))
         for cause in causes:
             cause.covered.update(self._covered(cause, news))
 

@@ -16,6 +16,7 @@ from tollgate.policy.scouted.rates import STEPS, STEPS_PER_RUN, Rates
 TAUGHT_AT, FAILURES_FOR_MANNER = 0.9, 4
 # After a break of this share of a run between passes, results may still be on their way for as long again.
 BREAK = 0.08
+ACCUSED_AT = 0.85
 SHORTEST_RUN_SECONDS = 0.05
 
 
@@ -31,6 +32,7 @@ class Learner:
         self._landed_depth = state.root.depth if state.main else 0
         self._good_builds: list[Build] = []
         self._dropouts: set[int] = set()
+        self._acquitted: set[int] = set()
         self._manners: set[tuple[int, str]] = set()
 
     def is_deaf(self, now: float) -> bool:
@@ -40,11 +42,13 @@ class Learner:
     def observe(self, record: r.Record, blame: Blame) -> None:
         if isinstance(record, r.Withdrawn):
             self._dropped_out(record.change, record.at)
-        elif isinstance(record, r.Rejected) and blame.belief(record.change) > 0.5:
+        elif isinstance(record, r.Rejected) and blame.belief(record.change) >= ACCUSED_AT:
             self._rates.mistakes.add(0)
         elif isinstance(record, r.BuildEnded) and record.state == "passed":
             build = self._state.builds.get(record.build)
-            if build and build.kind == "chain" and blame.belief(build.change or 0) > 0.5:
+            id = build.change or 0 if build and build.kind == "chain" else 0
+            if blame.belief(id) >= ACCUSED_AT and id not in self._acquitted:
+                self._acquitted.add(id)
                 self._rates.mistakes.add(1)
         elif isinstance(record, r.ShardEnded) and (build := self._state.builds.get(record.build)):
             delay = record.at - (build.started_at or record.at) - record.result.seconds
@@ -128,4 +132,5 @@ class Learner:
                 rates.moving.add(cause.moving)
                 rates.blur.add(min(0.3, statistics.stdev(times)) * (1 - cause.shuffled), 1 - cause.shuffled)
         self._dropouts &= tested.keys()
+        self._acquitted &= tested.keys()
         self._manners = {each for each in self._manners if each[0] in tested}

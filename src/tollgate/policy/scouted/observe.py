@@ -304,9 +304,13 @@ class Table:
         return np.array([trial.started for trial in self._trials])
 
     @cached_property
+    def is_scout(self) -> Flags:
+        return np.array([trial.build.kind == "scout" for trial in self._trials])
+
+    @cached_property
     def is_probe(self) -> Flags:
         """By row: it was made to find a partner."""
-        return np.array([trial.build.kind == "scout" and trial.build.fail_fast for trial in self._trials])
+        return self.is_scout & [trial.build.fail_fast for trial in self._trials]
 
     @cached_property
     def tips(self) -> Indexes:

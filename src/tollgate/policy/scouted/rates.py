@@ -92,9 +92,15 @@ class Rates(Struct):
 
     def flake_rate(self, name: str) -> float:
         """The chance that one run flakes under this name."""
+        return self._any_flake * self._share_of_flakes(name)
+
+    def landed_flake_rate(self, name: str) -> float:
+        """The same, going only by the trees that have landed."""
+        return self.flakes.value * self._share_of_flakes(name)
+
+    def _share_of_flakes(self, name: str) -> float:
         seen = self.flaky_names.get(name, 0) + (1.0 if name == SILENCE else 0.3)
-        share = self.nameless if name == NAMELESS else seen / (sum(self.flaky_names.values()) + 10)
-        return self._any_flake * share
+        return self.nameless if name == NAMELESS else seen / (sum(self.flaky_names.values()) + 10)
 
     @property
     def _any_flake(self) -> float:

@@ -12,7 +12,7 @@ BARE = math.inf
 
 @dataclass(frozen=True)
 class Tuning:
-    passes_per_run: int = 100
+    passes_per_run: int = 60
 
     # New changes are gathered for this long, or until there are this many, and then scouted together.
     gather: float = 0.07
@@ -47,4 +47,4 @@ class Tuning:
     # The window shrinks when more than this share of the chain's worker time is thrown away.
     wasteful: float = 0.4
     # But it always reaches the changes that have waited this long.
-    window_reaches: float = 0.5
+    window_reaches: float = 0.7

@@ -22,8 +22,12 @@ def failures_wanted(planner: Planner, blame: Blame, link: Link, sure: float) -> 
     if any(build.reason != "tests" for build in failures):
         return 0
     if not failures:
-        # A timeout must repeat on another machine.
-        return 2 if any(cause.name == SILENCE for cause in blame.against(link.change.id)) else 1
+        if any(cause.name == SILENCE for cause in blame.against(link.change.id)):
+            # A timeout must repeat on another machine.
+            return 2
+        # At the front of a long queue, a second round of builds would hold everyone up.
+        holds_up = link.position < planner.max_carry < len(planner.state.queue) // 4
+        return FEWEST_FAILURES if holds_up and (link.chance < sure or link.known) else 1
     if link.chance >= sure and not link.known:
         return 0
     flake = max(
