@@ -11,6 +11,8 @@ If the gate stalls and the play is given up, a change that is still queued count
 It prints one line of JSON.
 """
 
+import asyncio
+import contextlib
 import json
 import statistics
 import subprocess
@@ -49,13 +51,15 @@ def job_settings(tollgate: str, python: Path, timeout: float) -> str:
     return f"{settings}failure_pattern = '{FAILURE_PATTERN}'\ntimeout_seconds = {timeout}\n"
 
 
-async def play(repository: Edited, gate: dict) -> Driver:
+async def play(repository: Edited, gate: dict, most_seconds: float) -> Driver:
     def connect(urls, patience):
         return Client(urls, gate["token"], None, patience)
 
     driver = Driver(repository, gate["origin"], gate["api"], connect, lambda text: say(text, err=True))
     try:
-        await driver.play(Clock(1))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(most_seconds):
+                await driver.play(Clock(1))
     finally:
         await driver.close()
     return driver
@@ -104,9 +108,10 @@ def figures(day: Day, driver: Driver) -> dict:
 @click.option("--workers", type=click.IntRange(1), default=120)
 @click.option("--seed", default=1)
 @click.option("--timeout", default=75.0, help="The job's, in seconds, for a release that can't learn one.")
+@click.option("--give-up", default=1800.0, help="End the play after so many seconds.")
 @click.option("--cache", type=Path, default=HERE.parent / ".tools/real-suite", help="Keeps the downloads.")
 @click.option("--out", type=Path, help="Keep the gate, its logs and its record here.")
-def main(tollgate, policy, changes, rate, workers, seed, timeout, cache, out) -> None:
+def main(tollgate, policy, changes, rate, workers, seed, timeout, give_up, cache, out) -> None:
     python, files = install(cache.resolve()), read_project(cache)
     header = Header(workload="real-suite", seed=seed, shards=1, run_minutes=NOMINAL_RUN_MINUTES)
     day = Day(files, changes, rate, header)
@@ -117,7 +122,8 @@ def main(tollgate, policy, changes, rate, workers, seed, timeout, cache, out) ->
         options += [f"--policy={policy}"] * bool(policy)
         subprocess.run([tollgate, "up", *where, *options], check=True, stdout=subprocess.DEVNULL)
         try:
-            driver = run_to_end(play(repository, json.loads((folder / "gate/cluster.json").read_text())))
+            gate = json.loads((folder / "gate/cluster.json").read_text())
+            driver = run_to_end(play(repository, gate, give_up))
             audit = subprocess.run([tollgate, "audit", *where], stdout=subprocess.DEVNULL, check=False)
         finally:
             subprocess.run([tollgate, "down", *where], check=True, stdout=subprocess.DEVNULL)
