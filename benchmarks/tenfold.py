@@ -16,7 +16,7 @@ from tollgate.cli.output import print_json
 from tollgate.config import Queue
 from tollgate.lab.bench import LocalBench, Watcher, default_shape, work_folder
 from tollgate.lab.figures import Result
-from tollgate.lab.sim.replay import Simulation, sim_config
+from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workload import MINUTE, Workload, load_workload
 
 MACHINES, MOST_NODES_PER_PROCESS = 20, 500
