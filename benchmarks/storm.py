@@ -20,7 +20,7 @@ from traffic import OriginTap, pack_traffic
 from tollgate.audit.evidence import CLIENTS, Exchange, read_lines, read_ran
 from tollgate.cli.bench import run_to_end, watching
 from tollgate.cli.output import print_json
-from tollgate.config import Job, Queue
+from tollgate.config import Job, Queue, Security
 from tollgate.lab.bench import LocalBench, Watcher, work_folder
 from tollgate.lab.driver import Driver
 from tollgate.lab.figures import Result, Spread
@@ -91,6 +91,7 @@ def extra_figures(folder: Path, result: Result, depth: int) -> dict[str, object]
 @click.option("--workers-per-machine", default=12, show_default=True)
 @click.option("--run-seconds", default=40.0, show_default=True)
 @click.option("--traffic", is_flag=True, help="Count bytes, objects and the origin's connections.")
+@click.option("--no-isolation", is_flag=True, help="Run shell jobs without their sandbox.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
 def main(
     scenario: str,
@@ -101,6 +102,7 @@ def main(
     workers_per_machine: int,
     run_seconds: float,
     traffic: bool,
+    no_isolation: bool,
     out: Path | None,
 ) -> None:
     if traffic and scenario == "leader-kill":
@@ -119,7 +121,8 @@ def main(
     job = shell_job(workload) if scenario == "shell" else None
 
     async def play(folder: Path, watcher: Watcher) -> tuple[Result, dict[str, object]]:
-        local = LocalBench(workload, shape, queue, folder, watcher, job=job)
+        security = Security(isolate_jobs=not no_isolation)
+        local = LocalBench(workload, shape, queue, folder, watcher, job=job, security=security)
         tap = OriginTap(local.cluster)
         async with tap.open() if traffic else contextlib.nullcontext(), local:
 

@@ -167,6 +167,7 @@ class LocalBench:
         watcher: Watcher,
         merge_method: Literal["merge", "squash"] = "merge",
         job: Job | None = None,
+        security: Security | None = None,
     ) -> None:
         plan = plan_faults(workload, shape)
         network = Network(names) if (names := cuttable(plan)) else None
@@ -178,7 +179,8 @@ class LocalBench:
         self._repository.make_origin(self.origin)
         self._script = str(folder / "script.json")
         job = job or fake_job(workload.header, self._script)
-        config = Config(repo=Repo(url=str(self.origin), merge_method=merge_method), jobs=(job,), queue=queue)
+        repo = Repo(url=str(self.origin), merge_method=merge_method)
+        config = Config(repo=repo, jobs=(job,), queue=queue, security=security or Security())
         wiring = Wiring(hub=HUB, hosts=network.hosts, launchers=network.launchers) if network else Wiring()
         self.cluster = LocalCluster.create(folder / "cluster", config, shape, self.origin, wiring)
         self._ran: list[Ran] = []
