@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import shutil
 import subprocess
@@ -13,6 +14,7 @@ from msgspec import Struct
 from tollgate.git.attributes import WorkTree
 from tollgate.git.command import GitFailed, environment, kill, summarize
 from tollgate.git.mirror import Mirror
+from tollgate.pipes import for_transport
 
 MOST_CONFLICTS = 100
 MERGE_SECONDS = 300.0
@@ -106,11 +108,11 @@ class _MergeTree:
 
     async def ask(self, onto: str, commit: str) -> list[str]:
         """Returns 1 if the merge is clean, then its tree, then the paths that conflict."""
-        assert self._git.stdin
+        assert self._git.stdin and self._git.stdout
         if not self._pipe:
             protocol = asyncio.StreamReaderProtocol(self._answers)
             self._pipe, _ = await asyncio.get_running_loop().connect_read_pipe(
-                lambda: protocol, self._git.stdout
+                lambda: protocol, for_transport(os.dup(self._git.stdout.fileno()), "r")
             )
         self.merges += 1
         self._git.stdin.write(f"{onto} {commit}\n".encode())
@@ -123,10 +125,11 @@ class _MergeTree:
         return answer[:-2].decode(errors="replace").split("\0")
 
     async def stop(self) -> None:
-        assert self._git.stdin
+        assert self._git.stdin and self._git.stdout
         kill(self._git)
         if self._pipe:
             self._pipe.close()
         self._git.stdin.close()
+        self._git.stdout.close()
         self._complaints.close()
         await asyncio.to_thread(self._git.wait)

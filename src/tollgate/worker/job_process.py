@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
+from tollgate.pipes import for_transport
 from tollgate.worker import reaper
 
 
@@ -79,7 +80,7 @@ class JobProcess:
 
     async def _converse(self, pipe: int, order: bytes) -> bytes:
         loop = asyncio.get_running_loop()
-        transport, _ = await loop.connect_write_pipe(asyncio.Protocol, os.fdopen(pipe, "wb", 0))
+        transport, _ = await loop.connect_write_pipe(asyncio.Protocol, for_transport(pipe, "w"))
         transport.write(order)
         transport.close()
         with contextlib.suppress(OSError):

@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 
 from tollgate.errors import TollgateError
+from tollgate.pipes import for_transport
 from tollgate.pool.link import BEATS_PER_LEASE
 from tollgate.tasks import race
 from tollgate.worker import reaper
@@ -81,7 +82,7 @@ class ShellRunner(Runner):
         with contextlib.ExitStack() as pipe:
             with os.fdopen(write_end, "wb"):
                 transport, _ = await asyncio.get_running_loop().connect_read_pipe(
-                    lambda: asyncio.StreamReaderProtocol(output), os.fdopen(read_end, "rb", 0)
+                    lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
                 job = JobProcess(
