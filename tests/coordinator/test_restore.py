@@ -63,6 +63,36 @@ async def test_endings_and_their_builds_outlast_a_restore(site, backup, host):
         await site.check()
 
 
+@pytest.mark.parametrize("admin_pauses", ["before the backup", "after the restore"])
+async def test_the_pause_of_a_restore_is_its_own(site, admin_pauses):
+    await site.elect()
+    await site.ask(lambda desk: desk.changes())
+    if admin_pauses == "before the backup":
+        await site.ask(lambda desk: desk.pause("an incident"))
+    await take_backup(site)
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    await go_back_to_backup(site)
+    if admin_pauses == "after the restore":
+        await site.ask(lambda desk: desk.pause("an incident"))
+    await site.ask(lambda desk: desk.promote(change.id, urgent=True))
+    site.farm.held = False
+    await site.elect()
+    reason = await site.paused()
+    assert "was restored" in reason and "an incident" in reason
+
+    state = site.current.leader.engine.state
+    await until(lambda: (first := state.child(state.root, change.id)) and state.passed(first))
+    if admin_pauses == "after the restore":
+        reason = (await site.ask(lambda desk: desk.resume())).paused
+        assert "was restored" in reason and "an incident" not in reason
+    await site.paused()
+    assert not state.landing and site.titles() == []
+    await site.ask(lambda desk: desk.resume())
+    assert (await site.verdict(change.id)).state == "merged"
+
+
 @pytest.mark.usefixtures("eager_snapshots")
 async def test_recovered_endings_are_the_same_from_the_archive_and_after_a_second_restore(site):
     await site.elect()

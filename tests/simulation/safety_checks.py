@@ -177,6 +177,7 @@ LISTED = {
         ("only a restored copy replaces its original", "self._restored and holder.gate", "holder.gate"),
     ],
     "coordinator/recovery.py": [
+        ("a restore has a pause of its own", ", restored=True", ""),
         ("a pin's merged parents are not waited for", " if id not in merged", ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
         ("without a fence, it skips ids of changes", "next_change + gap", "next_change"),

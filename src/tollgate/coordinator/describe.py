@@ -74,7 +74,8 @@ def _verdict(change: Change) -> str:
 
 def pause_reason(config: Config, gate: Gate) -> str | None:
     reason, failure = gate.brakes.reason, main_failure(config, gate.state)
-    return f"{reason}. {failure.summary}" if reason and failure and gate.state.paused is None else reason
+    awaits_admin = gate.state.paused is not None or gate.state.restore_pause
+    return f"{reason}. {failure.summary}" if reason and failure and not awaits_admin else reason
 
 
 def main_failure(config: Config, state: State) -> MainFailure | None:

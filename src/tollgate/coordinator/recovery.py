@@ -67,7 +67,8 @@ class Recovery:
         await self.approve(pins)
         # A new gate on a branch that an earlier one left in order has nothing to ask.
         if state.main or state.queue:
-            self._gate.requests.pause(self._now(), _pause_reason(state.queue, unpinned, unknown))
+            reason = _pause_reason(state.queue, unpinned, unknown)
+            self._gate.write(r.Paused(self._now(), reason, restored=True))
         log.warning("caught up from the origin", queued=_listed(state.queue), unknown=_listed(unknown))
         await self._engine.stored()
         await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")

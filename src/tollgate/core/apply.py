@@ -104,8 +104,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Paused():
             _pause(state, record)
         case r.Resumed():
-            state.paused = state.paused_over = state.paused_anyway = None
-            state.resumed_index = state.index
+            _resume(state)
         case r.PauseChanged():
             state.paused_at = state.paused_at if state.shown_pause else record.at
             state.shown_pause = record.reason
@@ -200,13 +199,24 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
 
 
 def _pause(state: State, record: r.Paused) -> None:
-    """An admin's pause and one over deadly builds each hold until their own end."""
+    """An admin's pause, a restore's and one over deadly builds each hold until their own end."""
+    state.paused_since_restore = not record.restored
+    if record.restored:
+        state.restore_pause = record.reason
+        return
     if record.change is None and state.paused_over is not None:
         state.paused_anyway = (record.reason, record.by)
         return
     if record.change is not None and state.paused is not None and state.paused_over is None:
         state.paused_anyway = (state.paused, state.paused_by)
     state.paused, state.paused_over, state.paused_by = record.reason, record.change, record.by
+
+
+def _resume(state: State) -> None:
+    if state.paused is None or not state.paused_since_restore:
+        state.restore_pause = None
+    state.paused = state.paused_over = state.paused_anyway = None
+    state.resumed_index = state.index
 
 
 def _end_pause_over(state: State, change: int) -> None:

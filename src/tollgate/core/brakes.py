@@ -41,7 +41,7 @@ class Brakes:
         return self.main_seen and self.workers >= self.min_workers and self._state.paused_over is None
 
     def may_decide(self, *, urgent: bool) -> bool:
-        held = self._state.paused is not None and not urgent
+        held = self._state.restore_pause or (self._state.paused is not None and not urgent)
         return self.may_build and not (held or self.origin_down or self._config.repo.dry_run)
 
     @property
@@ -52,6 +52,9 @@ class Brakes:
     def pause(self) -> tuple[PauseKind, str] | None:
         """The most pressing of the pauses that hold, with its reason in words."""
         state = self._state
+        if state.restore_pause:
+            also = "" if state.paused is None else f" It is also paused for this: {state.paused}"
+            return "restored", state.restore_pause + also
         if state.paused is not None:
             return "admin" if state.paused_over is None else "deadly_builds", state.paused
         if self.origin_down:

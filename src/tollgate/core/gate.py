@@ -409,7 +409,7 @@ class Gate:
         }
         return r.Archived(batch.at, changes, tuple(id for id in batch.builds if id not in kept))
 
-    def write(self, record: r.Restored | r.Arrived | r.CaughtUp) -> None:
+    def write(self, record: r.Restored | r.Arrived | r.Paused | r.CaughtUp) -> None:
         """Records what was found on the origin after a restore."""
         self._at(record.at).write(record)
 

@@ -21,6 +21,7 @@ Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable"]
 PauseKind = Literal[
     "admin",
     "deadly_builds",
+    "restored",
     "origin",
     "counting_workers",
     "too_few_workers",

@@ -218,6 +218,8 @@ class Paused(Fact, frozen=True):
     reason: str
     change: int | None = None
     by: str = ""
+    # The queue came back from a backup or another gate, and waits for an admin to check it.
+    restored: bool = False
 
 
 class Resumed(Fact, frozen=True):

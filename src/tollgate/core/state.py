@@ -75,6 +75,9 @@ class State(Struct, kw_only=True):
     paused_over: int | None = None
     # The reason and the author of an admin's pause that holds meanwhile, and outlasts that one.
     paused_anyway: tuple[str, str] | None = None
+    # The reason of a restore's pause. The `resume` that ends a later pause leaves it in place.
+    restore_pause: str | None = None
+    paused_since_restore: bool = False
     resumed_index: int = 0
     shown_pause: str | None = None
     # When merging last stopped, whatever the cause.
