@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import secrets
 import shutil
 
@@ -11,6 +12,7 @@ from tollgate.errors import Conflict, TollgateError
 from tollgate.git import intake, upkeep
 from tollgate.git.command import GitFailed, summarize, write_loose
 from tollgate.git.inspection import Inspected
+from tollgate.git.mirror import FAILURES_TO_CHECK
 from tollgate.git.remote import OriginDown
 from tollgate.local.ports import reserve_ports
 
@@ -226,6 +228,38 @@ async def test_a_damaged_mirror_rebuilds_itself(host, leader, harm):
     await leader.origin.move_fence(leader.mark)
     await leader.land(host.change("c", commit))
     assert host.git("ls-tree", "--name-only", "main:src").split() == ["a.txt", "b.txt", "c.txt", "lines.txt"]
+
+
+@pytest.mark.parametrize("found", ["at the start", "by git's words", "by failures alone"])
+async def test_a_standby_rebuilds_a_mirror_with_a_damaged_index(host, leaders, monkeypatch, found):
+    mirror = (await leaders.standby()).mirror
+    await mirror.refresh()
+    _damage_packs(mirror.upkeep.fetched.parent)
+    # So many complaints about indexes push git's last words out of the error.
+    [index] = mirror.upkeep.fetched.glob("objects/pack/*.idx")
+    content = index.read_bytes()
+    for number in range(30):
+        shutil.copy(index.with_suffix(".pack"), index.with_name(f"pack-{number:040}.pack"))
+        index.with_name(f"pack-{number:040}.idx").write_bytes(content[:8] + b"\x7f" + content[9:])
+    host.set_main(host.change("a"))
+    if found == "at the start":
+        await mirror.open()
+        assert not list(mirror.upkeep.fetched.glob("objects/pack/*"))
+    elif found == "by failures alone":
+        monkeypatch.setattr("tollgate.git.mirror.is_local_fault", lambda *_: False)
+        monkeypatch.setattr("tollgate.git.remote._LOCAL_TROUBLE", re.compile("$^"))
+    for _ in range(FAILURES_TO_CHECK if found == "by failures alone" else 1):
+        with contextlib.suppress(GitFailed, OriginDown):
+            await mirror.refresh()
+    assert (await mirror.refresh()).commit == host.main
+    run_git(mirror.upkeep.fetched, "fsck")
+
+
+async def test_a_sound_mirror_outlasts_a_restart(leader):
+    await leader.mirror.refresh()
+    packs = set(leader.folder.glob("fetched.git/objects/pack/*"))
+    await leader.mirror.open()
+    assert packs and packs == set(leader.folder.glob("fetched.git/objects/pack/*"))
 
 
 async def test_a_full_disk_blames_no_commit_and_leaves_nothing_behind(host, leader):

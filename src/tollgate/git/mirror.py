@@ -27,6 +27,8 @@ FENCE = "refs/tollgate/branches/{}/@fence"
 PINS = "refs/tollgate/branches/{}/@pins/"
 # After this many failures of one fetch that are the mirror's own fault, it is rebuilt.
 LOCAL_FAULTS_TO_REBUILD = 3
+# After this many failed fetches in a row, whatever git said, the mirror is checked for damage.
+FAILURES_TO_CHECK = 10
 
 
 class Main(Struct, frozen=True):
@@ -56,6 +58,8 @@ class Mirror:
         upkeep.in_use["pushed"] = self._pushed.values
         # By refspecs, since the last success: one fetch may keep failing while a narrower one works.
         self._local_faults: Counter[tuple[str, ...]] = Counter()
+        # The other failed fetches since the last success.
+        self._failures = 0
         self._pins_are_stale = False
         self._main: tuple[tuple[object, ...], Main] | None = None
 
@@ -181,6 +185,7 @@ class Mirror:
             if "mismatched algorithms" in str(error):
                 raise OriginDown("the origin is a SHA-256 repository, and the gate needs SHA-1 ids") from None
             if not is_local_fault(error, self._fetched):
+                await self._check_after_failures()
                 raise
             self._local_faults[refspecs] += 1
             # Only once: if a new mirror fails too, the leader makes way.
@@ -188,9 +193,18 @@ class Mirror:
                 await self.upkeep.rebuild(error)
             raise OriginDown(f"this coordinator's mirror is at fault, so it {error}") from None
         del self._local_faults[refspecs]
+        self._failures = 0
         # Git leaves out a ref whose history is cut short, and reports success.
         if generation == self.generation and not self.ref(self.branch):
             raise OriginDown("the origin is a shallow clone: run `git fetch --unshallow` in it")
+
+    async def _check_after_failures(self) -> None:
+        """Git's words may not show whose fault it is. A check is slow, so the origin must answer first."""
+        self._failures += 1
+        if self._failures % FAILURES_TO_CHECK == 0:
+            with contextlib.suppress(OriginDown):
+                await self.peek_main()
+                await self.repair()
 
     async def _copy_landings(self) -> None:
         tips = self._take_pushed(self.branch, self.fence_ref)

@@ -48,6 +48,7 @@ _DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack',
 _DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
 _LOCAL_TROUBLE = re.compile(
     r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
+    r"|non-monotonic"
     r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
 )
 

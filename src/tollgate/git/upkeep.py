@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import secrets
 import shutil
 import sys
@@ -27,6 +28,14 @@ MOST_PACKS = 30
 MOST_LOOSE = 20
 # Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted.
 MOST_WORK_BYTES = 2**28
+
+
+def _matches_its_checksum(index: Path) -> bool:
+    try:
+        content = memoryview(index.read_bytes())
+    except OSError:
+        return False
+    return hashlib.sha1(content[:-20]).digest() == content[-20:]
 
 
 class Upkeep:
@@ -52,6 +61,11 @@ class Upkeep:
     async def open(self) -> None:
         """Needs no origin. Drops the speculative merges of the last run."""
         await self._start_over(self.git_dir)
+        # libgit2 trusts a pack's index, and a damaged one can crash the process at every start.
+        for index in list(self.fetched.glob("objects/pack/*.idx")):
+            if not await asyncio.to_thread(_matches_its_checksum, index):
+                await self._discard(f"{index.name} does not match its checksum")
+                break
         self.remove_partial_packs()
         for lock in lock_files(self.fetched):
             lock.unlink(missing_ok=True)
@@ -95,7 +109,7 @@ class Upkeep:
         async with self._tidy_turn:
             await self._discard(why)
 
-    async def _discard(self, why: Exception) -> None:
+    async def _discard(self, why: Exception | str) -> None:
         log.warning("rebuilding a damaged mirror", found=str(why)[:300])
         with contextlib.suppress(OSError):
             await self._start_over(self.git_dir, self.fetched)
