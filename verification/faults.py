@@ -141,6 +141,17 @@ def damaged_mirror(scene: Scene):
     return {"flipped": scene.flip_bits(path for path in objects if path.parent.name != "info")}
 
 
+def killed_git(scene: Scene):
+    """Every coordinator dies, and leaves what git does if it is killed while it deletes a ref."""
+    coordinators = scene.gate.nodes("coordinator")
+    scene.gate.kill(coordinators)
+    for node in coordinators:
+        for repo in Path(node["dir"]).glob("mirror/*.git"):
+            for name in ("packed-refs.lock", "packed-refs.new"):
+                (repo / name).touch()
+    scene.gate.up()
+
+
 def restore(scene: Scene):
     backup, taken = scene.gate.folder.with_name(f"backup-{now()}"), now()
     scene.gate.store("backup", backup)
@@ -214,7 +225,7 @@ FAULTS = {
     for fault in (
         *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
         *(killed_cell, frozen_machine, wiped_machine, workers),
-        *(damaged_caches, damaged_checkouts, damaged_mirror),
+        *(damaged_caches, damaged_checkouts, damaged_mirror, killed_git),
         *(restore, take_over, rival, dry_run),
     )
 }
