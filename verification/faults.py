@@ -110,6 +110,10 @@ def killed_cell(scene: Scene):
     scene.crash([scene.random.choice(scene.gate.nodes("cell"))])
 
 
+def killed_machine(scene: Scene):
+    scene.crash(scene.machine())
+
+
 def frozen_machine(scene: Scene):
     scene.freeze(scene.machine(), 13)
 
@@ -224,7 +228,7 @@ FAULTS = {
     fault.__name__: fault
     for fault in (
         *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
-        *(killed_cell, frozen_machine, wiped_machine, workers),
+        *(killed_cell, killed_machine, frozen_machine, wiped_machine, workers),
         *(damaged_caches, damaged_checkouts, damaged_mirror, killed_git),
         *(restore, take_over, rival, dry_run),
     )
