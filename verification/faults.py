@@ -140,9 +140,26 @@ def damaged_checkouts(scene: Scene):
     return {"flipped": scene.flip_bits(sorted(scene.gate.folder.glob("nodes/machine-*/*/*.state/*/index/*")))}
 
 
+def _mirrored(coordinators: list[dict]) -> list[Path]:
+    objects = [path for node in coordinators for path in Path(node["dir"]).glob("mirror/*/objects/*/*")]
+    return sorted(path for path in objects if path.parent.name != "info")
+
+
 def damaged_mirror(scene: Scene):
-    objects = sorted(Path(scene.leader()[0]["dir"]).glob("mirror/*/objects/*/*"))
-    return {"flipped": scene.flip_bits(path for path in objects if path.parent.name != "info")}
+    """Git's libraries may crash on it, so whatever died is started again."""
+    flipped = scene.flip_bits(_mirrored(scene.leader()))
+    time.sleep(3)
+    scene.gate.up()
+    return {"flipped": flipped}
+
+
+def damaged_at_rest(scene: Scene):
+    """Whoever leads next finds its mirror damaged."""
+    coordinators = scene.gate.nodes("coordinator")
+    scene.gate.kill(coordinators)
+    flipped = scene.flip_bits(_mirrored(coordinators))
+    scene.gate.up()
+    return {"flipped": flipped}
 
 
 def killed_git(scene: Scene):
@@ -229,7 +246,7 @@ FAULTS = {
     for fault in (
         *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
         *(killed_cell, killed_machine, frozen_machine, wiped_machine, workers),
-        *(damaged_caches, damaged_checkouts, damaged_mirror, killed_git),
+        *(damaged_caches, damaged_checkouts, damaged_mirror, damaged_at_rest, killed_git),
         *(restore, take_over, rival, dry_run),
     )
 }
