@@ -1,5 +1,6 @@
 """The origin, a bare repository on the recorder's disk: making commits in it, and watching it."""
 
+import contextlib
 import subprocess
 import threading
 import time
@@ -146,7 +147,12 @@ class Origin:
         return self._reached(*exclude)
 
     def _reached(self, *exclude: str) -> set[str]:
-        return self._made.intersection(git(self.repo, "rev-list", *exclude, "--glob=refs/tollgate/*").split())
+        # Git gives up if a ref is deleted while it lists them.
+        for _ in range(10):
+            with contextlib.suppress(subprocess.CalledProcessError):
+                reached = git(self.repo, "rev-list", *exclude, "--glob=refs/tollgate/*")
+                return self._made.intersection(reached.split())
+        raise RuntimeError("the gate's refs can't be read")
 
     def _note_strays(self) -> None:
         """The clients' commits that the refs of another branch's gate reach."""

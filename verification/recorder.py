@@ -29,12 +29,6 @@ def schedule(options) -> list:
     return sorted(plan, key=lambda entry: entry[0])
 
 
-def spawn(target, *args) -> threading.Thread:
-    thread = threading.Thread(target=target, args=args, daemon=True)
-    thread.start()
-    return thread
-
-
 class Recorder:
     def __init__(self, options) -> None:
         options.out.mkdir(parents=True, exist_ok=True)
@@ -65,13 +59,13 @@ class Recorder:
         chosen = {name: getattr(self.options, name) for name in settings}
         chosen["min_workers"] = self.options.min_workers or self.options.shards
         self.tape.write("start", format=FORMAT, root=self.origin.main(), **chosen)
-        spawn(JobReports(self.options.listen, self.tape).serve_forever)
-        spawn(self.origin.watch, self.stop)
-        spawn(self.origin.watch_pins, self.stop)
+        self.spawn(JobReports(self.options.listen, self.tape).serve_forever)
+        self.spawn(self.origin.watch, self.stop)
+        self.spawn(self.origin.watch_pins, self.stop)
         for _ in range(READERS):
-            spawn(self.read_along)
+            self.spawn(self.read_along)
         try:
-            self.play([spawn(each) for each in beside])
+            self.play([self.spawn(each) for each in beside])
             self.drain()
             self.read_everything()
         finally:
@@ -79,11 +73,24 @@ class Recorder:
             self.origin.save(self.options.out)
             self.tape.close()
 
+    def spawn(self, target, *args) -> threading.Thread:
+        """A thread that dies leaves a hole in the record, so that goes on the record too."""
+
+        def watched() -> None:
+            try:
+                target(*args)
+            except Exception:
+                self.tape.write("crash", story=target.__name__, error=traceback.format_exc())
+
+        thread = threading.Thread(target=watched, daemon=True)
+        thread.start()
+        return thread
+
     def play(self, threads: list[threading.Thread]) -> None:
         start = now()
         for number, (second, story) in enumerate(schedule(self.options)):
             time.sleep(max(0, start + second - now()))
-            threads.append(spawn(self.tell, story, f"s{number}"))
+            threads.append(self.spawn(self.tell, story, f"s{number}"))
         for thread in threads:
             thread.join()
 
@@ -91,11 +98,8 @@ class Recorder:
         client = clients.Client(name, self.gate, self.origin, self.acknowledged, self.options)
         if story in clients.SINCE_0_2:
             self.upgraded.wait(self.deadline - now())
-        try:
-            story(client)
-            client.tidy()
-        except Exception:
-            self.tape.write("crash", story=story.__name__, error=traceback.format_exc())
+        story(client)
+        client.tidy()
 
     def read_along(self) -> None:
         """Mostly reads the front of the queue, where the verdicts are."""

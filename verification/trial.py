@@ -4,7 +4,6 @@ import json
 import shlex
 import socket
 import time
-import traceback
 from pathlib import Path
 
 from verification import faults, origin
@@ -52,14 +51,10 @@ def _strike(scene: faults.Scene, plan: list) -> None:
     tape, start = scene.recorder.tape, now()
     for number, fault in enumerate(plan):
         time.sleep(max(1, start + scene.options.duration * (number + 0.5) / len(plan) - now()))
-        try:
-            scene.status(lambda status: status["queued"] > 2)
-            began = now()
-            facts = fault(scene) or {}
-            tape.write("outage", **{"of": fault.__name__, "from": began, "to": now()} | facts)
-        except Exception:
-            tape.write("crash", story=fault.__name__, error=traceback.format_exc())
-            return
+        scene.status(lambda status: status["queued"] > 2)
+        began = now()
+        facts = fault(scene) or {}
+        tape.write("outage", **{"of": fault.__name__, "from": began, "to": now()} | facts)
 
 
 def run(options) -> None:

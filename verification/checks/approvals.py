@@ -139,7 +139,7 @@ def answers(run: Run):
         if 200 in call["expect"] and call["at"] < run.came[run.index.get(change["merged_as"], -1)][0]:
             yield f"{call['body']} got 409 before it was in main: {call['reply']}"
     for crash in run.entries["crash"]:
-        yield f"the story {crash['story']} crashed: {crash['error']}"
+        yield f"the recorder crashed in {crash['story']}: {crash['error']}"
 
 
 def one_gate(run: Run):
