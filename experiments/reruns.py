@@ -53,12 +53,12 @@ def _scouting(gather: float, age: float) -> tuple:
 
 VARIANTS = {
     "off": Variant(cuts=0, pools=None),
-    "beside-pools": Variant(pools=None, confirms=True),
+    "beside-pools": Variant(pools=None),
     "one-scout": Variant(),
     "one-scout-no-reruns": Variant(cuts=0),
     "whole-queue": Variant(settings=_scouting(0.07, 0.0)),
     "confirmed": Variant(confirms=True, settings=_scouting(0.07, 0.0)),
-    "confirmed-often": Variant(confirms=True, settings=_scouting(0.04, 0.0)),
+    "often-and-patient": Variant(settings=(*_scouting(0.045, 0.0), ("build_at", 0.3))),
 }
 
 
