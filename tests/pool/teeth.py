@@ -85,6 +85,7 @@ LISTED = {
         ),
         ("a retry avoids its machines", "{*dispatch.avoid, *doubtful,", "{*doubtful,"),
         ("copies run on different machines", "(sick | used, sick)", "(sick,)"),
+        ("a second copy waits for another machine", "return free < count <= live and", "return False and"),
         ("a build blames once", "if placement.spoiled:", "if False:"),
     ),
     "pool/roster.py": (

@@ -543,17 +543,40 @@ def test_copies_of_one_tree_go_to_different_machines():
     assert world.heard.machines(1).isdisjoint(world.heard.machines(2))
 
 
-def test_a_copy_waits_for_another_machine_only_if_the_first_seems_to_hang():
+def test_a_copy_waits_for_another_machine_and_lets_other_builds_pass():
     world = World(machines=2, each=6)
     world.dispatch(1)
     (first,) = world.heard.machines(1)
     for build in (2, 3, 4):
         world.scheduler.dispatch(Dispatch(build, f"tree {build}", 2, 1, 0, (first,)), None)
     world.dispatch(5)
-    assert world.heard.machines(5) == {first}
-    name = world.worker(1)
-    world.report(name, held=replace(world.reports[name].held, symptoms=(Symptom(0, 9, None),)))
-    world.dispatch(6)
-    assert 6 not in world.heard.started
+    world.scheduler.dispatch(Dispatch(6, "tree 6", 2, 1, 9), None)
+    world.settle()
+    assert 5 not in world.heard.started and world.heard.machines(6) == {first}
+    world.scheduler.dispatch(Dispatch(7, "tree 7", 2, 1, 9, (first,)), None)
     world.release(2)
-    assert first not in world.heard.machines(6)
+    assert first not in world.heard.machines(5)
+
+
+def test_a_copy_shuns_the_machines_where_the_first_seems_to_hang():
+    world = World(machines=3, each=2, shards=1)
+    world.dispatch(1, 2)
+    (third,) = {"m0", "m1", "m2"} - world.heard.machines(1) - world.heard.machines(2)
+    for build in (3, 4):
+        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 1, 1, 0, prefer=(third,)), None)
+    for name in (world.worker(1), world.worker(2)):
+        world.report(name, held=replace(world.reports[name].held, symptoms=(Symptom(0, 9, None),)))
+    world.dispatch(5)
+    assert 5 not in world.heard.started
+    world.release(3)
+    assert world.heard.machines(5) == {third}
+
+
+def test_copies_that_share_machines_put_each_shard_on_another():
+    world = World(machines=2, each=3, shards=2)
+    for build in (8, 9):
+        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 1, 1, 0, prefer=(f"m{build % 2}",)), None)
+    for build in (1, 2):
+        world.scheduler.dispatch(Dispatch(build, TREE, 2, 1, 0, prefer=("m0", "m1")), None)
+    world.settle()
+    assert all(world.heard.seat(1, shard).machine != world.heard.seat(2, shard).machine for shard in (0, 1))

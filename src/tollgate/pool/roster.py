@@ -125,10 +125,8 @@ class Roster:
         """
         if self._free < count:
             return None
-        avoided = [self._machines[name] for name in avoid if name in self._machines]
-        if not strictly and self.live - sum(machine.counted_live for machine in avoided) < count:
-            avoided = []
-        if self._free - sum(machine.counted_free for machine in avoided) < count:
+        live, free = self.outside(avoid)
+        if free < count and (strictly or live >= count):
             return None
         wanted = (self._machines[name] for name in prefer if name in self._machines)
         in_turn = zip_longest(*(machine.free.values() for machine in wanted if machine.counted_free))
@@ -144,6 +142,12 @@ class Roster:
                 self.mark(worker, busy=True)
                 taken.append(worker)
         return taken
+
+    def outside(self, names: Set[str]) -> tuple[int, int]:
+        """The live workers and the free ones, on all but those machines."""
+        machines = [self._machines[name] for name in names if name in self._machines]
+        live, free = sum(m.counted_live for m in machines), sum(m.counted_free for m in machines)
+        return self.live - live, self._free - free
 
     def set_drained(self, names: set[str]) -> None:
         changed, self._drained = self._drained ^ names, set(names)

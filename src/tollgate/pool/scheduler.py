@@ -133,24 +133,29 @@ class Scheduler:
         return placement is not None and (placement.build, index) == (build, shard) and not placement.lost
 
     def place(self) -> bool:
-        """Serves the queue strictly in order, so that its front never starves. True: call again for more."""
+        """Serves the queue in order, so that its front never starves. True: call again for more.
+
+        Only a copy that waits for another machine is passed over, and only while its twin runs.
+        """
         for build in self._inherited.keys() & self._queued.keys():
             self._claim(self._queued[build])
-        for _ in range(BUILDS_PER_TURN):
-            if not self._order:
-                return False
+        passed_over, turns = [], 0
+        while self._order and turns < BUILDS_PER_TURN:
             priority, build = self._order[0]
             request = self._queued.get(build)
             if request is None or request.dispatch.priority != priority:
                 heapq.heappop(self._order)
+                turns += 1
+            elif self._waits_for_another_machine(request):
+                passed_over.append(heapq.heappop(self._order))
             elif workers := self._take(request):
-                # Where a retry must use the same machines, each shard still moves to another of them.
-                workers.sort(key=lambda worker: (worker.report.machine, worker.name))
-                turn = (request.dispatch.attempt - 1) % len(workers)
-                self._offer(request, workers[turn:] + workers[:turn])
+                self._offer(request, self._arrange(request, workers))
+                turns += 1
             else:
-                return False
-        return True
+                break
+        for entry in passed_over:
+            heapq.heappush(self._order, entry)
+        return turns == BUILDS_PER_TURN
 
     def heard(self, cell: str, report: Report) -> None:
         if worker := self.roster.heard(cell, report):
@@ -187,6 +192,31 @@ class Scheduler:
         if self._deferring_until is not None and self._deferring_until <= now:
             self._reconcile_all(self._deferred)
             self._deferred.clear()
+
+    def _waits_for_another_machine(self, request: Request) -> bool:
+        """Two copies that hang on one machine blame nobody, so a second one there would be wasted."""
+        dispatch, count = request.dispatch, len(request.shards)
+        copies = self._by_tree.get(dispatch.tree, ())
+        twins = (copy for copy in copies if not (copy.request and copy.request.dispatch.is_hint))
+        used = {seat.machine for twin in twins for seat in twin.seats.values()}
+        if len(used) != 1 or dispatch.is_hint or dispatch.prefer:
+            return False
+        live, free = self.roster.outside(used)
+        return free < count <= live and self.roster.outside(set())[1] >= count
+
+    def _arrange(self, request: Request, workers: list[Worker]) -> list[Worker]:
+        """By shard. Where a retry or a copy must use the same machines, each shard moves to another."""
+        workers.sort(key=lambda worker: (worker.report.machine, worker.name))
+        copies = self._by_tree.get(request.dispatch.tree, ())
+        used = {(shard, seat.machine) for copy in copies for shard, seat in copy.seats.items()}
+        first = request.dispatch.attempt - 1
+        turns = ((first + step) % len(workers) for step in range(len(workers) if used else 1))
+        return min(
+            (workers[turn:] + workers[:turn] for turn in turns),
+            key=lambda order: len(
+                used & {*zip(request.shards, (each.report.machine for each in order), strict=True)}
+            ),
+        )
 
     def _take(self, request: Request) -> list[Worker] | None:
         """A build would rather wait than go where it is shunned, but not where it is only unwelcome."""
