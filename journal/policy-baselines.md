@@ -12,7 +12,7 @@ is a share of all the seeds' verdicts. The last column is processor time on one 
 
 A run was stopped after 60 s of processor time, or 90 s for the other tidy workloads. It is named in its row and ranks as the worst,
 and a figure that rests on it is `?`. That is a bound on the simulation, and does not show that the queue would never have drained.
-It also makes that row's medians pessimistic, because some such runs were near their end. A row with fewer seeds says so: there was no time for more.
+It also makes that row's medians pessimistic, because some such runs were near their end.
 
 ## `released`, seeds 201-210
 
@@ -20,17 +20,20 @@ It also makes that row's medians pessimistic, because some such runs were near t
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `real-going` **unfinished: 204, 207** | 2.61 | 3.20 (?) | 133 | 223.3 (?) | 72 | 2.66 | 247 | 23.4% | 0.00% | 57 |
 | `real` **unfinished: 204** | 2.10 | 2.46 (?) | 101 | 189.8 (?) | 74 | 2.41 | 276 | 21.3% | 0.00% | 59 |
-| `real-shuffled`, 3 seeds **unfinished: 201, 202, 203** | ? | ? (?) | ? | ? (?) | 70 | ? | ? | ? | 0.00% | 59 |
+| `real-shuffled` **unfinished: 201, 202, 203, 204, 205, 206, 207, 208, 209, 210** | ? | ? (?) | ? | ? (?) | 75 | ? | ? | ? | 0.00% | 60 |
 | `field` | 1.22 | 1.75 (3.19) | 63 | 124.1 (219.6) | 69 | 2.07 | 295 | 5.3% | 0.00% | 29 |
 | `field-outage` | 1.24 | 1.63 (3.37) | 67 | 127.7 (234.1) | 74 | 2.14 | 280 | 13.1% | 0.00% | 44 |
+| `real-sick` **unfinished: 201, 205, 207, 208, 209** | ? | ? (?) | ? | ? (?) | 88 | ? | ? | ? | 0.01% | 60 |
 | `field-thaw` **unfinished: 201** | 2.14 | 2.41 (?) | 120 | 178.5 (?) | 75 | 2.19 | 321 | 37.6% | 0.00% | 59 |
-| `field-storm` **unfinished: 201, 202, 203, 206, 208, 210** | ? | ? (?) | ? | ? (?) | 88 | ? | ? | ? | 0.02% | 60 |
-| `field-opaque` **unfinished: 202, 204, 207, 208, 209** | ? | ? (?) | ? | ? (?) | 75 | ? | ? | ? | 0.00% | 59 |
-| `mixed`, 4 seeds | 1.85 | 2.31 (2.71) | 83 | 178.2 (193.3) | 79 | 2.68 | 198 | 7.2% | 0.00% | 47 |
+| `field-storm` **unfinished: 202, 206, 208, 210** | 2.78 | 3.28 (?) | 171 | 284.2 (?) | 88 | 3.27 | 205 | 20.4% | 0.02% | 73 |
+| `field-opaque` **unfinished: 204, 207, 208, 209** | 1.89 | 3.61 (?) | 130 | 261.7 (?) | 75 | 3.70 | 223 | 37.4% | 0.00% | 67 |
+| `mixed` **unfinished: 205, 209, 210** | 2.47 | 2.84 (?) | 126 | 194.9 (?) | 86 | 2.85 | 196 | 18.5% | 0.00% | 58 |
 | `peak` | 1.07 | 1.07 (1.43) | 59 | 73.2 (95.7) | 68 | 2.00 | 306 | 1.9% | 0.00% | 8 |
 | `quiet` | 1.00 | 1.06 (1.51) | 35 | 63.7 (68.7) | 58 | 1.11 | 15 | 1.3% | 0.00% | 1 |
 
-On `real-shuffled` it had ended almost no change when it was stopped, in the day's third hour. It does worse when jobs keep going than when they stop.
+On `real-shuffled` every run was stopped within the day's first few hours, with most of its changes still to end.
+Three runs were played again with a limit of 150 s, so that their rows have a median: `field-storm` 201 and 203, and `field-opaque` 202.
+They were chosen for being nearest their end.
 
 ## `released` on the other tidy workloads, seeds 201-205
 
@@ -86,8 +89,8 @@ Only `quiet` was played whole, on seeds 201-210.
 | `quiet` | 1.00 | 1.15 (1.55) | 35 | 65.7 (101.2) | 58 | 1.08 | 15 | 1.3% | 0.00% | 0 |
 
 `wide` rebuilds the whole queue at every failure, so a busy day is too slow to simulate in the time that there was. The other rows are
-seed 201 alone, **stopped early**. A day has six or seven hours of approvals. The last column counts only the changes that had ended,
-and the queue was still growing or hours behind, so the day's real p99 is far higher.
+seed 201 alone, **stopped early**. Most days have six or seven hours of approvals. The last column counts only the changes that had ended,
+so it understates the day's p99.
 
 | | stopped after, s | at hour | changes ended | p99 of those, min |
 | --- | --- | --- | --- | --- |
@@ -98,5 +101,9 @@ and the queue was still growing or hours behind, so the day's real p99 is far hi
 | `field-outage` | 29 | 4.9 | 647 of 2,387 | 163 |
 | `real-sick` | 29 | 3.4 | 120 of 2,387 | 157 |
 | `field-thaw` | 29 | 2.9 | 260 of 2,150 | 97 |
+| `field-storm` | 29 | 3.6 | 182 of 2,240 | 138 |
+| `field-opaque` | 29 | 14.9 | 973 of 2,387 | 649 |
+| `mixed` | 30 | 3.3 | 122 of 2,151 | 163 |
+| `peak` | 30 | 8.0 | 801 of 2,109 | 322 |
 
 At 693b42d, whole days of `peak` on seeds 101-105 gave `wide` a p99 of 1,036 minutes at 10.2 runs per change.
