@@ -12,7 +12,7 @@ hard one is a field report: a service that the tests use goes down, every build 
 3. **Control.** Blame only if some build passed that started no earlier than the failed one, and ended after it. In a busy
    queue the next chain build is that pass, for free. Only if none is coming does the gate build bare main.
 
-`python experiments/main_control.py`, five seeds. `outage` is `quiet` with every build failing for two hours.
+`python -m experiments.main_control`, five seeds. `outage` is `quiet` with every build failing for two hours.
 
 | policy | workload | p99 min, median (worst): trusting | control | runs per change: trusting | control | wrongly failed: trusting | control |
 | --- | --- | --- | --- | --- | --- | --- | --- |

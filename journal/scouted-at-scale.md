@@ -77,7 +77,7 @@ relies on each candidate being its parent plus one change. Nor was a forked snap
 ## Before and after
 
 Seeds 101-105, which were not tuned on, one run each: the median, and in brackets the worst. Processor times come from a busy machine.
-Both sides ran on the same simulator, with the delays of `python benchmarks/policies.py tenfold`.
+Both sides ran on the same simulator, with the delays of `python -m benchmarks.policies tenfold`.
 
 | | p50 | p99 | merges per change | records per change | planning, s | longest step, ms |
 | --- | --- | --- | --- | --- | --- | --- |

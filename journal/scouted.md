@@ -50,7 +50,7 @@ The first version collapsed on a real cluster although the simulator liked it.
 | A new leader did not know of ended changes, so it blamed others for their failures. | The ids of dropped changes are in the stored memory. |
 | A late result looks like a build that got past a failure. | Only a pass clears a sure culprit. A late failure reopens what its build had cleared. A new leader distrusts silence for a tenth of a run. |
 
-The simulator gained `Delays` so that these can be tested: `python benchmarks/policies.py table --rough`.
+The simulator gained `Delays` so that these can be tested: `python -m benchmarks.policies table --rough`.
 
 ## `classic` against the brief's model
 
