@@ -23,7 +23,7 @@ It also makes that row's medians pessimistic, because some such runs were near t
 | `real-shuffled` **unfinished: 201, 202, 203, 204, 205, 206, 207, 208, 209, 210** | ? | ? (?) | ? | ? (?) | 75 | ? | ? | ? | 0.00% | 60 |
 | `field` | 1.22 | 1.75 (3.19) | 63 | 124.1 (219.6) | 69 | 2.07 | 295 | 5.3% | 0.00% | 29 |
 | `field-outage` | 1.24 | 1.63 (3.37) | 67 | 127.7 (234.1) | 74 | 2.14 | 280 | 13.1% | 0.00% | 44 |
-| `real-sick` **unfinished: 201, 205, 207, 208, 209** | ? | ? (?) | ? | ? (?) | 88 | ? | ? | ? | 0.01% | 60 |
+| `real-sick` **unfinished: 205, 207, 208, 209** | 2.79 | 2.27 (?) | 147 | 200.0 (?) | 88 | 2.78 | 254 | 27.4% | 0.01% | 60 |
 | `field-thaw` **unfinished: 201** | 2.14 | 2.41 (?) | 120 | 178.5 (?) | 75 | 2.19 | 321 | 37.6% | 0.00% | 59 |
 | `field-storm` **unfinished: 202, 206, 208, 210** | 2.78 | 3.28 (?) | 171 | 284.2 (?) | 88 | 3.27 | 205 | 20.4% | 0.02% | 73 |
 | `field-opaque` **unfinished: 204, 207, 208, 209** | 1.89 | 3.61 (?) | 130 | 261.7 (?) | 75 | 3.70 | 223 | 37.4% | 0.00% | 67 |
@@ -32,7 +32,7 @@ It also makes that row's medians pessimistic, because some such runs were near t
 | `quiet` | 1.00 | 1.06 (1.51) | 35 | 63.7 (68.7) | 58 | 1.11 | 15 | 1.3% | 0.00% | 1 |
 
 On `real-shuffled` every run was stopped within the day's first few hours, with most of its changes still to end.
-Three runs were played again with a limit of 150 s, so that their rows have a median: `field-storm` 201 and 203, and `field-opaque` 202.
+Four runs were played again with a limit of 150 s, so that their rows have a median: `real-sick` 201, `field-storm` 201 and 203, and `field-opaque` 202.
 They were chosen for being nearest their end.
 
 ## `released` on the other tidy workloads, seeds 201-205
