@@ -261,7 +261,5 @@ def _cause(
     alone[paired] += pairs @ expected + needs @ ~expected
     for n in np.flatnonzero(weights >= NEGLIGIBLE / 4 * total):
         cause.culprits[ids[n]], cause.chances[ids[n]] = float(weights[n]) / total, float(alone[n]) / total
-    # A weak guess must not keep the failures of other shards from their own search.
-    cause.shard = seed.shard if cause.real < 0.5 and not is_test(seed.name) else cause.shard
     cause.failures = [failures[n] for n in own]
     return cause

@@ -145,18 +145,20 @@ class Blame:
         recent = sum(failure.flake or 0 for failure in failures) - 1
         self._recent_rates[name] = is_test(name) * min(HIGHEST_RECENT_RATE, recent / (table.runs + 10))
         for cause in causes:
-            cause.covered.update(self._covered(cause, news))
+            cause.covered.update(self._covered(cause, news if cause.real > 0.5 else []))
 
-        def unexplained() -> list[Failure]:
-            covered = set[Failure]().union(*(cause.covered for cause in causes))
+        def unexplained(by_above: float = 0.0) -> list[Failure]:
+            covered = set[Failure]().union(*(cause.covered for cause in causes if cause.real > by_above))
             return [failure for failure in failures if failure not in covered]
 
-        def search(seed: Failure) -> bool:
-            cause = explain(
-                failures, set(unexplained()), seed, self.flake_rate(name), table, standing, self._rates
-            )
+        def search(seed: Failure, among: list[Failure]) -> bool:
+            cause = explain(failures, set(among), seed, self.flake_rate(name), table, standing, self._rates)
             if cause:
-                cause.weighed_at, cause.covered = now, set(self._covered(cause, failures))
+                # Without a name, a weak guess says nothing of the other failures in its culprit's builds.
+                claims = (
+                    self._covered(cause, failures) if cause.real > 0.5 or is_test(name) else cause.failures
+                )
+                cause.weighed_at, cause.covered = now, set(claims)
                 causes.append(cause)
             return bool(cause)
 
@@ -164,13 +166,14 @@ class Blame:
         causes[:] = [cause for cause in causes if cause not in due or cause.real > 0.5]
         for old in [cause for cause in causes if cause in due]:
             causes.remove(old)
-            if seeds := [failure for failure in unexplained() if failure in old.covered]:
-                search(_typical(seeds))
+            among = unexplained(by_above=0.5)
+            if seeds := [failure for failure in among if failure in old.covered]:
+                search(_typical(seeds), among)
                 yield len(table.ids)
         tried: set[Failure] = set()
         while seeds := [failure for failure in unexplained() if not (failure.dismissed or failure in tried)]:
             tried.add(seed := _typical(seeds))
-            if not search(seed):
+            if not search(seed, unexplained()):
                 for failure in seeds if is_test(name) and len(seeds) > FEW_FAILURES else [seed]:
                     failure.dismissed = True
             yield len(table.ids)
