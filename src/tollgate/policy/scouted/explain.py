@@ -160,7 +160,9 @@ def _telling_rows(table: Table, failed: list[int], seed: Failure, manners: Manne
     long[failed] = True
     chosen = [np.flatnonzero(long & table.is_probe), np.array([table.rows[seed.trial]])]
     # Scouts that were sent together tell their members apart. So do neighbours in the chain.
-    kinds = (table.is_scout, table.started, FAR_SCOUTS), (~table.is_scout, table.tips, FAR_ROWS)
+    # Nameless causes are many, and only scouts from all over the queue tell them apart.
+    far_scouts = FAR_ROWS * 2 if is_test(seed.name) else FAR_SCOUTS
+    kinds = (table.is_scout, table.started, far_scouts), (~table.is_scout, table.tips, FAR_ROWS)
     for kind, place, most_far in kinds:
         rows, own = np.flatnonzero(long & kind), np.sort(place[failed][kind[failed]])
         centres = [place[table.rows[seed.trial]], *own[: len(own) // 8 + 1][-1:]]

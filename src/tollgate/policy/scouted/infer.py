@@ -77,6 +77,11 @@ class Blame:
         self._broad = {id for id, count in counts.items() if count >= BROAD}
         self._causes = {name: self._causes.get(name, []) for name in failures}
         self._recent_rates = {name: rate for name, rate in self._recent_rates.items() if name in failures}
+        # By change, as its bit: the names that it surely fails. It is likelier to fail others too.
+        sure: dict[int, set[str]] = {}
+        for cause in self.causes():
+            if cause.chances[cause.culprit] > SETTLED:
+                sure.setdefault(self._evidence.bit(cause.culprit), set()).add(cause.name)
         standing = None
         for name, causes in self._causes.items():
             news = [failure for failure in failures[name] if failure.flake is None]
@@ -87,7 +92,9 @@ class Blame:
             ]
             if due or news:
                 standing = standing or self._standing(table, doomed)
-                guilty = standing.guilty | table.flags(self._guilty_apart_from(name))
+                guilty = standing.guilty | table.flags(
+                    sum(bit for bit, names in sure.items() if names != {name})
+                )
                 yield from self._review(name, news, due, table, standing._replace(guilty=guilty), now)
         if standing:
             # Builds teach the flake rate only once they land, and in a storm that may be a long time.
@@ -110,12 +117,6 @@ class Blame:
             if not any(_overlap(cause, other) > 0.5 for other in others):
                 for id in cause.chances:
                     self.by_change.setdefault(id, []).append(cause)
-
-    def _guilty_apart_from(self, name: str) -> int:
-        others = (cause for cause in self.causes() if cause.name != name)
-        return sum(
-            {self._evidence.bit(cause.culprit) for cause in others if cause.chances[cause.culprit] > SETTLED}
-        )
 
     def _is_due(self, cause: Cause, news: list[Failure], age: float) -> bool:
         if any(failure.name != cause.name for failure in cause.failures[:FEW_FAILURES]):
