@@ -57,9 +57,11 @@ def test_every_build_on_top_of_a_failed_change_is_cancelled_and_rebuilt_without_
     assert len(on_top) == 5
     play.until(0.9)
     assert not any(build.live for build in on_top)
-    assert not play.live_on_top_of(3)
+    # Until change 2 has passed, it may be the culprit, and that future is built too.
+    assert all(2 not in play.state.members(build) for build in play.live_on_top_of(3))
     assert [1, 2, 4, 5, 6, 7, 8] in map(play.state.members, play.chain_builds(live=True))
     assert all("change 3" in build.note for build in on_top if build.state == "cancelled")
+    assert not play.until(1.05).live_on_top_of(3)
 
 
 def test_a_suspect_is_explained_and_nobody_else_is():
@@ -78,7 +80,7 @@ def test_a_quiet_queue_needs_no_scouts():
 @pytest.mark.parametrize("names", [True, False])
 def test_scouts_find_a_pair_in_one_project_before_the_chain_could(names):
     traffic = changes(450, 150, {320: defect(0.9, 280)}, project={320: 280})
-    play = Play(traffic, test_names=names).until(320 / 150 + 1.1)
+    play = Play(traffic, test_names=names).until(320 / 150 + 1.05)
     assert re.search(
         "only together with .*change 280", " ".join(play.policy.suspicion(play.state.changes[320]))
     )

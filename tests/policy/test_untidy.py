@@ -5,6 +5,7 @@ import pytest
 
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.config import Queue
+from tollgate.lab.sim import Delays
 from tollgate.lab.workload import Defect, Fault, Withdraw
 from tollgate.policy.scouted import explain, infer
 from tollgate.policy.scouted.projects import projects_of
@@ -156,3 +157,22 @@ def test_a_project_is_the_deepest_glob_or_else_a_directory_cut_short():
 
 def test_another_formats_memory_is_learnt_again():
     assert Rates.recall({"format": 99, "window": "wide"}) == Rates()
+
+
+def test_a_bystander_in_every_failed_scout_is_never_left_out():
+    """Changes 199 and 200 share a project, so 199 is in most builds that hold the broken 200."""
+    play = Play(changes(300, 150, BROKEN | {200: defect(0.5)}, project={200: 199}), workers=2400)
+    for step in range(130, 300):
+        play.until(step / 100)
+        assert play.policy.blame.chance(199) < 0.9
+    play.to_the_end()
+    assert 200 in play.failed
+    assert 199 not in play.failed
+
+
+def test_results_that_arrive_late_clear_nobody():
+    delays = Delays(checkout=RUN / 20)
+    play = Play(changes(450, 150, BROKEN), workers=2400, delays=delays)
+    assert runs(play.to_the_end().wait_p99) < 3
+    assert play.failed == list(BROKEN)
+    assert play.policy.rates.delay.value > 0.02

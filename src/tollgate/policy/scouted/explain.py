@@ -18,7 +18,7 @@ from tollgate.policy.scouted.observe import NAMELESS, SILENCE, Failure, Flags, F
 from tollgate.policy.scouted.rates import Rates
 
 # That a change which fails breaks a given test, and that one which was failed broke it too.
-ONE_NAME, AGAIN = 0.01, 0.02
+ONE_NAME, AGAIN = 0.01, 0.15
 # Beside a change that fails alone: one that fails only with a partner, and one that needs another.
 PAIR, NEED = 0.2, 0.08
 # That a test begins to fail now and then for everyone, and in how many builds it then does.

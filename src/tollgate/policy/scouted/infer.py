@@ -98,12 +98,14 @@ class Blame:
                 yield from self._review(name, news, due, table, standing._replace(guilty=guilty), now)
         if standing:
             # Builds teach the flake rate only once they land, and in a storm that may be a long time.
-            flakes = (
-                sum(each.flake or 0 for each in named) for name, named in failures.items() if is_test(name)
+            # A build that fails many tests is no flake.
+            named = (
+                [each for each in failures[name] if len(each.trial.failures) <= 2]
+                for name in failures
+                if is_test(name)
             )
-            self._rates.unexplained = sum(min(count, MOST_FLAKES_A_NAME) for count in flakes) / (
-                table.runs + 40
-            )
+            flakes = (min(sum(each.flake or 0 for each in few), MOST_FLAKES_A_NAME) for few in named)
+            self._rates.unexplained = sum(flakes) / (table.runs + 40)
         self.by_change = {}
         broad = sum(map(self._evidence.bit, self._broad))
         found = itertools.chain.from_iterable(self._causes.values())

@@ -17,6 +17,8 @@ TAUGHT_AT, FAILURES_FOR_MANNER = 0.9, 4
 # After a break of this share of a run between passes, results may still be on their way for as long again.
 BREAK = 0.08
 ACCUSED_AT = 0.85
+# Names are ignored if this share of builds fail several new ones, and each stops its shard.
+SCATTERED_AT, SEVERAL = 0.2, 3
 SHORTEST_RUN_SECONDS = 0.05
 
 
@@ -65,6 +67,8 @@ class Learner:
     def trial_ended(self, trial: Trial | None) -> None:
         # A new leader reads again what the last one has learnt from.
         is_news = self._passed_at is not None or not self._rates.passes
+        if trial and is_news and trial.new_names and not trial.build.only:
+            self._rates.broad.add(trial.new_names >= SEVERAL)
         if trial and is_news and trial.build.state == "passed" and not trial.build.only:
             self._rates.passed(max(result.seconds for result in trial.build.results))
 
@@ -83,6 +87,7 @@ class Learner:
         self._passed_at, runs = now, min(max(now - last, 0) / self.run, 1)
 
         self._learn_flakes()
+        evidence.names_repeat = rates.broad.value < SCATTERED_AT or rates.jobs_go_on
         for failure in evidence.take_news():
             rates.named.add(failure.test != NAMELESS)
             rates.going.add(not failure.stops)

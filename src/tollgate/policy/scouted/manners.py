@@ -14,7 +14,7 @@ from tollgate.policy.scouted.rates import Rates
 # The moments tried, in steps of the blur from a typical failure. The first failures seen are the early ones.
 MOMENTS = np.array([-1.0, 0.0, 1.0, 2.0])
 LEAST_BLUR = 0.02
-# The first of many tests that one break fails keeps only loosely to a moment. So many failures are like that.
+# The first of many tests that one break fails keeps only loosely to a moment. At least so many are like that.
 LOOSE_BLUR, LOOSE_SHARE = 0.8, 0.05
 # That a slow machine puts a failure off, and that a whole shard misses a defect.
 LATE, MISS = 0.03, 0.002
@@ -38,7 +38,7 @@ class Manners:
         pooled = seed.name != seed.test
         self.earliest = seed.seconds * (0.2 if shuffled > 0.3 or pooled else math.exp(-2 * self._blur))
         spans = (self._blurs * self._moments)[:, 0] / self._run * self._crowding
-        spans[-1] *= 2 * LOOSE_SHARE
+        spans[-1] *= 2 * max(LOOSE_SHARE, rates.broad.value)
         times = np.append(spans * np.append(np.full(len(MOMENTS), 1 - shuffled), 1), shuffled)
         places = [times * (1 - moving) / len(seed.trial.reach), times * moving]
         self.log_prior = np.log(np.concatenate(places)).astype(np.float32)

@@ -26,6 +26,7 @@ NAMELESS, SILENCE = "", "(silence)"
 STOPPED_WITHIN = 0.03
 # A failure that comes late may only mean a slow machine, which had not reached the later tests either.
 SURELY_REACHED = 0.85
+NEW_UNTIL = 3
 COLUMNS_PER_SHIFT = 256
 
 
@@ -47,6 +48,8 @@ class Trial:
     reach: list[float]
     failures: dict[tuple[str, int], "Failure"] = field(default_factory=dict)
     symptoms_read: int = 0
+    # How many of its failed tests had hardly failed in other builds.
+    new_names: int = 0
     ended: bool = False
 
 
@@ -75,6 +78,9 @@ class Evidence:
         # By name.
         self.failures: dict[str, list[Failure]] = {}
         self._seen_once: dict[str, Failure] = {}
+        self._sightings = Counter[str]()
+        # False if each build that has a break stops at another test, so that names only scatter the evidence.
+        self.names_repeat = True
         # The builds to read again.
         self.unread = deque(state.builds)
         # By queued change: since when it has been under test.
@@ -230,17 +236,26 @@ class Evidence:
         failure = trial.failures[test, shard] = Failure(trial, test, shard, max(seconds, 1e-3))
         if not repeated and (trial.build.base, test) not in self._red_main:
             self._news.append(failure)
-            if first := self._seen_once.pop(test, None):
-                self._discard(first)
-                self._file(first, test)
-            if not is_test(test) or test in self.failures or test in self._flaky_names:
-                self._file(failure, test)
-            else:
-                # One break may fail another test first in each build, so these are weighed together.
-                self._seen_once[test] = failure
-                if not any(each in self.failures.get(NAMELESS, ()) for each in own):
-                    self._file(failure, NAMELESS)
+            self._name(failure, own)
         return [*own, failure]
+
+    def _name(self, failure: Failure, earlier: list[Failure]) -> None:
+        test = failure.test
+        if not is_test(test) or test in self._flaky_names:
+            self._file(failure, test)
+            return
+        self._sightings[test] += 1
+        failure.trial.new_names += self._sightings[test] <= NEW_UNTIL
+        if self.names_repeat and (first := self._seen_once.pop(test, None)):
+            self._discard(first)
+            self._file(first, test)
+        if self.names_repeat and test in self.failures:
+            self._file(failure, test)
+        else:
+            # One break may fail another test first in each build, so these are weighed together.
+            self._seen_once[test] = failure
+            if not any(each in self.failures.get(NAMELESS, ()) for each in earlier):
+                self._file(failure, NAMELESS)
 
     def _file(self, failure: Failure, name: str) -> None:
         failure.name, failure.flake, failure.dismissed = name, None, False
@@ -267,6 +282,7 @@ class Evidence:
                 del self.trials[trial.build.id]
                 for failure in trial.failures.values():
                     self._discard(failure)
+                    self._sightings.pop(failure.test, None)
                     if self._seen_once.get(failure.test) is failure:
                         del self._seen_once[failure.test]
         self._shift(min([head, *(trial.first_column - self._offset for trial in self.trials.values())]))

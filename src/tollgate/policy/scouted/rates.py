@@ -57,6 +57,8 @@ class Rates(Struct):
     # Of failures: those that have a name, and those after which the shard went on.
     named: Share = field(default_factory=lambda: Share(0, 1, 200))
     going: Share = field(default_factory=lambda: Share(0, 1, 200))
+    # Of the builds that fail a new test: those that fail several, as one break in a real suite does.
+    broad: Share = field(default_factory=lambda: Share(0, 3, 60))
     # Of the changes that blame expected to fail: those whose own build passed.
     mistakes: Share = field(default_factory=lambda: Share(0, 3, 20))
     # How long it takes to check a tree out and to hear its result, in runs.
@@ -105,6 +107,10 @@ class Rates(Struct):
     @property
     def _any_flake(self) -> float:
         return max(self.flakes.value, min(self.unexplained, 0.25), 0.002)
+
+    @property
+    def jobs_go_on(self) -> bool:
+        return self.going.value > 0.3
 
     @property
     def nameless(self) -> float:

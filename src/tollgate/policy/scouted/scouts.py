@@ -97,7 +97,7 @@ class Scouts:
                 tested_at[id] = planner.now
             else:
                 new.append(id)
-        layers = tuning.layers_if_jobs_go_on if rates.going.value > 0.3 else tuning.layers_if_jobs_stop
+        layers = tuning.layers_if_jobs_go_on if rates.jobs_go_on else tuning.layers_if_jobs_stop
         layers = layers if rates.named.value > 0.3 else tuning.layers_without_names
         layers = layers[-1:] if all_safe else layers
         held = sum(scout.build.unfinished for scout in self._sent if scout.build and scout.build.live)
