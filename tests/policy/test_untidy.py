@@ -176,3 +176,16 @@ def test_results_that_arrive_late_clear_nobody():
     assert runs(play.to_the_end().wait_p99) < 3
     assert play.failed == list(BROKEN)
     assert play.policy.rates.delay.value > 0.02
+
+
+def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():
+    outage = Fault(at=1.3 * RUN, kind="kill", target="machine", share=1.0, seconds=3 * RUN)
+    warm = changes(600, 3000, {number + 30: each for number, each in BROKEN.items()})
+    late = [
+        msgspec.structs.replace(each, at=each.at + (each.at > 20 * RUN / 3000) * 1.05 * RUN) for each in warm
+    ]
+    play = Play([*late, outage], workers=1600)
+    report = play.to_the_end()
+    assert len(play.failed) == len(BROKEN)
+    assert any(build.kind == "scout" and build.planned_at > 4.3 * RUN for build in play.builds)
+    assert runs(report.wait_max) < 3.3 + 3.5

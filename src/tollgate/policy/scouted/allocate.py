@@ -58,7 +58,8 @@ class Allocator:
 
     def _keep(self, link: Link, copies: int, have: int, why: str) -> None:
         for _ in range(have, copies):
-            overdraft = self.tuning.reserve * self.planner.capacity + 1
+            # Scouts may overdraw the pool further, so that a backlog can't crowd them out.
+            overdraft = self.tuning.reserve * self.planner.capacity / 2 + 1
             if (link.position and self.planner.room < -overdraft) or not self._start(link, why):
                 return
 

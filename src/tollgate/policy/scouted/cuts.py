@@ -17,11 +17,11 @@ def cut(
     """Returns the builds that it cancelled."""
     state, bit = planner.state, evidence.bit
     # Each of these is a set of changes, of which one is all but sure to fail.
-    failing = [
-        sum(bit(id) for id, chance in cause.chances.items() if chance > below / 10)
-        for cause in blame.causes()
-        if sum(cause.chances.values()) > 1 - below
-    ]
+    failing, queued = [], set(state.queue)
+    for cause in blame.causes():
+        chances = {id: chance for id, chance in cause.chances.items() if id in queued}
+        if sum(chances.values()) > 1 - below:
+            failing.append(sum(bit(id) for id, chance in chances.items() if chance > below / 10))
     landing, doubtful = 0, set[int]()
     for link in futures[0]:
         id, chance = link.change.id, link.chance if link.known else blame.chance(link.change.id)

@@ -27,6 +27,8 @@ STOPPED_WITHIN = 0.03
 # A failure that comes late may only mean a slow machine, which had not reached the later tests either.
 SURELY_REACHED = 0.85
 NEW_UNTIL = 3
+# In runs.
+RETEST_AFTER = 1.3
 COLUMNS_PER_SHIFT = 256
 
 
@@ -286,6 +288,17 @@ class Evidence:
                     if self._seen_once.get(failure.test) is failure:
                         del self._seen_once[failure.test]
         self._shift(min([head, *(trial.first_column - self._offset for trial in self.trials.values())]))
+
+    def retest_unreached(self, now: float, run: float) -> None:
+        """A change whose scouts were all lost or cut short has not been tested after all."""
+        old = [id for id, since in self.tested_at.items() if now - since > RETEST_AFTER * run]
+        reached = 0
+        for trial in self.trials.values() if old else ():
+            if any(reach > run / 2 for reach in trial.reach):
+                reached |= trial.holds
+        for id in old:
+            if not reached & self.bit(id):
+                del self.tested_at[id]
 
     def _shift(self, count: int) -> None:
         if count >= COLUMNS_PER_SHIFT:

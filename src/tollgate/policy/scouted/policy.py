@@ -112,6 +112,7 @@ class Scouted:
             yield 4
         runs = learner.begin_pass(planner.now)
         evidence.forget_old(planner.now, learner.run)
+        evidence.retest_unreached(planner.now, learner.run)
         doomed = {
             id for id, link in self._left_out.items() if link.unmergeable or self.blame.chance(id) > DOOMED
         }
