@@ -1,5 +1,9 @@
 # What real machines showed
 
+This page has two parts: [the first `scouted`](#the-first-scouted), and [the redesigned one](#the-redesigned-scouted) on untidy days.
+
+## The first `scouted`
+
 Loopback runs were clean long before separate machines were. All runs played `peak` at 60 times its speed on 3,000 worker nodes,
 with etcd and TLS. Every finished run had 0 violations: these were losses of time.
 
@@ -8,9 +12,9 @@ with etcd and TLS. Every finished run had 0 violations: these were losses of tim
 | 1 | 16 | Power losses, partitions (one-way too), a replaced machine, a clock jump | Stopped at minute 384 with 1,150 of 2,010 still queued. |
 | 2 | 16 | The same | Finished, with a p99 of 248 minutes and 1,357 builds lost. For two real minutes only about 380 workers were live. |
 | 3 | 16 | None | p99 71. Acknowledgement p99 1.10 s. |
-| 4, 5 | 256 | None, then those of `peak-faults` | On 40,000 files: p99 76 and 87. [Performance](../docs/performance.md) has later runs. |
+| 4, 5 | 256 | None, then those of `peak-faults` | On 40,000 files: p99 76 and 87. Later runs are [below](#the-figures-of-the-first-release). |
 
-## Run 1: merges are not free
+### Run 1: merges are not free
 
 The simulator charged nothing for a merge, and the first `scouted` asked for 29 a change. The leader fell behind, the queue
 grew, and scouts grew with it. Three things changed together, so their shares are not known: the policy asks for about 14
@@ -19,7 +23,7 @@ grew, and scouts grew with it. Three things changed together, so their shares ar
 That last one: each finished merge was an event, each event caused a planning pass, and the next merge waited behind it. Planning
 rested only as long as it had run. It now rests four times as long, 0.2 s at most, and records and effects go out meanwhile.
 
-## Run 2: a long backlog stalled the cells
+### Run 2: a long backlog stalled the cells
 
 After all three gate machines lost power, 3,000 workers dialled at once. One cell then refused even its own machine's leader for
 minutes. We first suspected the quarantine of machines. To reproduce it we killed all cells and started one:
@@ -34,13 +38,13 @@ itself on TLS handshakes with callers who had left, and they dialled again. With
 whoever is accepted is still there. This is one cell at six times its intended load. Longer back-off in the workers would
 also have ended it, but slows every ordinary reconnection. It was not built.
 
-## Run 3: an acknowledgement waited for two pushes
+### Run 3: an acknowledgement waited for two pushes
 
 Admission was one loop: fetch, inspect, pin. An approval waited for the batch ahead, then did all three. Fetching now runs
 ahead, during the last batch's pin. Run 4 had a p99 of 0.56 s, but its origin also had twice the cores, so the gain from
 this change alone is not known.
 
-## A leader that is cut off from only some things
+### A leader that is cut off from only some things
 
 A leader that keeps the store but loses the origin or all cells would have paused the gate for as long as the cut lasted.
 Resigning on a timer would change leaders again and again whenever the origin is down for everyone. So it asks the standbys
@@ -50,7 +54,7 @@ The first version waited for git to report an error. The independent check then 
 cut nothing happened, since git's timeout is 60 s. A talk with the origin that lasts 5 s now counts as trouble too. With a 30 s cut,
 the leader made way 11 to 14 s after it began.
 
-## The collector, which no simulation ran
+### The collector, which no simulation ran
 
 With 10,000 queued, the simulator's longest planning step was 51 ms. A real leader on `tenfold` reported 452 ms. The benchmark turns
 Python's garbage collector off, and a callback on a real leader showed why that mattered: each full collection took 0.3 to 0.4 s, and
@@ -64,9 +68,9 @@ freed under 700 objects. Without the collector's share, no step there took over 
 While that backlog drained, 31 steps took 100 to 156 ms, in blame and in `measure_exposure`, which is one stage however many builds there
 are. That was left.
 
-## `tenfold`, run by run
+### `tenfold`, run by run
 
-Each was at 10 times, on 12 cores of one machine. [Performance](../docs/performance.md#ten-times-the-pool) has the later ones.
+Each was at 10 times, on 12 cores of one machine. Three later ones are [below](#the-figures-of-the-first-release).
 
 | code | result | what it showed |
 | --- | --- | --- |
@@ -74,5 +78,97 @@ Each was at 10 times, on 12 cores of one machine. [Performance](../docs/performa
 | Merges in memory ([merges.md](merges.md)), grouped pins ([pins.md](pins.md)) | Finished: p99 108 minutes, 0.87 core, acknowledgement p99 5.4 s | The sweep deleted pins' tags. One scout outlived the queue, and its 4 workers counted as leaked. Both are fixed. |
 | Cheaper pushes, planning in stages ([scouted-at-scale.md](scouted-at-scale.md)) | Finished: p99 100 minutes, 0.52 core, acknowledgement p99 1.2 s | |
 
-Of the three runs there, the first two came before the change to the collector, and before the review's fixes to lost objects and to
+Of those three later runs, the first two came before the change to the collector, and before the review's fixes to lost objects and to
 pruning. So did the runs on 257 machines.
+
+### The figures of the first release
+
+`git show 693b42d:docs/performance.md` has them all, with their methods. These are the main ones, and every miss.
+
+| what | target | measured |
+| --- | --- | --- |
+| `peak` on 257 machines: p99 against the simulator's | within 10% | 72.5 against 73.1 minutes |
+| `peak-faults` on 257 machines: p99, failover | 120 minutes, 5 s | 89.0 minutes, 2.1 s |
+| A 300-deep storm: workers free, replacements running | 2 s, 5 s | 0.08 s and 0.59 s. With real jobs 0.14 s and 2.3 s. |
+| Cold start of 3,000 workers on 500,000 files | no failed fetch | 11 s, and no build lost |
+| Acknowledgement p99 at 60 times peak | 1 s | 0.61 s, and 0.86 s on one machine |
+| Last pass to main p99 | 1 s | 0.58 s. On one machine **1.27 s**, and **1.37 s** after a storm. |
+| `tenfold` at 10 times, three runs: p99 | | 114, 96 and 78 minutes |
+| The same: the leader with its git | one core, 2 GB | 0.69 core on average, **1.8 over the busiest 5 s**; 1,626 MiB |
+| Longest planning step, 10,000 queued | 100 ms | 53 ms. On 30,000 workers 80 ms, and **156 ms** as that backlog drained. |
+| A million ended changes: start-up, memory, look-up | within 2 times a new gate | Medians within 1.4 times. **The look-up's p99 was 3.1 times.** |
+
+## The redesigned `scouted`
+
+The first policy had collapsed on its first real cluster, so the new one was played there before it was tuned any further. Seven independent gates
+ran at once, on 225 machines, and did so twice. [Performance](../docs/performance.md#on-separate-machines) has the layout and all of the second round.
+A cut of 40 minutes of `field` went first, on 19 machines: p99 75.8 against the simulator's 77.4. Every run had 0 violations and failed no good change.
+
+| p99, minutes | floor | 686d849: real | simulated | 4664d06: real | simulated |
+| --- | --- | --- | --- | --- | --- |
+| `field`, seed 1 | 69.0 | 74.4 | 88.4 | 75.3 | 74.4 |
+| seed 2 | 83.2 | 85.5 | 84.6 | 85.5 | 84.6 |
+| seed 3 | 67.3 | 96.8 | 108.6 | 108.2 | 95.2 |
+| `real-going`, seed 1 | 87.2 | 90.2 | 88.4 | 90.5 | 103.4 |
+| seed 2 | 82.8 | 88.6 | 84.2 | 85.5 | 84.2 |
+| seed 3 | 80.4 | 84.2 | 81.8 | 84.1 | 90.7 |
+| `field-faults` on 111 machines, seed 1 | 69.0 | 79.7 | 90.3 | | 81.0 |
+| seed 3 | 67.3 | | 90.9 | 121.4 | 91.2 |
+
+| target | result |
+| --- | --- |
+| `field` and `real-going`: the median p99 within 10% of the simulator's | Met in both rounds: -3% and +5%, then +1% and -6%. |
+| `field-faults` on 100 machines or more: p99 within 1.4 of the floor | Met on seed 1, at 1.15. **Missed on seed 3, at 1.80.** Seed 2 was not run. |
+
+Seed 3 was chosen for the second round because it was the simulator's worst. On seed 1, the longest failover was 2.2 s, the acknowledgement's p99
+7.8 s, and 71 builds were lost. Machines lost power or were partitioned, and the other faults were signals to processes, at the workload's times.
+In nine of the runs, a sampling profiler read the leader for 200 s without stopping it.
+
+It did not collapse. By the profile, planning was about an eighth of the samples in the leader's loop, and merging a twelfth, at 15 to 55 merges a change. The median wait was 0 to 4.5 minutes
+above the simulator's without faults, and 2 and 7 with them. About one minute of that is plain: 0.45 s to acknowledge, 0.15 s to start a build and 0.35 s to push.
+At a day's true speed that is one second, so it was left alone.
+
+### Seed 3: the chain flaps
+
+Both bad runs have their worst waits among the approvals of minutes 180 to 220, and the record shows why. In the spike, at minute 187, come two changes in
+unrelated projects that fail only together. In the run with faults, scouts fail on that test from minute 204. From 225 to 256, blame moves among their neighbours from
+one pass to the next. A move cuts up to 700 builds, and many of those have run for under a minute. A second change, which needs one just ahead of it, is wrongly
+expected to fail until its own build passes at minute 291.
+
+Without faults, that seed had 4,680 cancelled chain builds at 686d849, and 9,261 at 4664d06. The other `field` seeds had 3,100 to 4,800. With faults, the
+10 s without a quorum fell at minute 210, which kept results and approvals back just as the pair was being sought.
+
+The gap to the simulator is mostly the draw. I kept each day's approvals and changed only the seed in its header, which draws the flakes and run times:
+
+| simulated p99 over such draws | least | median | most | real |
+| --- | --- | --- | --- | --- |
+| `field`, seed 3, 12 draws | 79 | 86 | 104 | 108 |
+| `field-faults`, seed 3, 12 draws | 79 | 98 | 130 | 121 |
+| The reduced `field-faults` under `wide` of [one-simulator.md](one-simulator.md), 30 draws | 65 | 71 | 153 | 146 |
+
+So the last row's gap, 146 against 69, needs no other cause. The first two real runs both lie at the bad end, though. A cut is free in the simulator, and costs a real leader
+merges and a new pack. That may add to it, but two runs can't show it.
+
+A leader that lands pays one push for the changes between any two rejections, since a change is failed only on exactly what has landed. After a hold-up, ten rejections
+in a row took 4.5 s. That is the price of the third promise, and was left.
+
+### The leader's stalls
+
+Answers to `/healthz` took up to 170 ms without faults, though no planning step took over 80 ms. The slow ones came with bursts of merges, and the profile's long
+busy stretches were mostly in the merge lanes. Each of six lanes gets its own 10 ms in every pass of the event loop, and a request needs several passes.
+
+I tried one slice a pass, shared by all lanes. The first 55 minutes of `field-thaw`, seed 3, were played alternately at 60 times on one machine, whose 32 cores
+other work held at a load of 40 to 100. A probe counted the leader's processor time over three passes of its loop, so that this figure does not depend on that load.
+
+| | times over 50 ms | longest, ms | wait p50, minutes | p99 |
+| --- | --- | --- | --- | --- |
+| A slice for each lane, at 18a8201 | 33, 44, 35 | 117, 121, 126 | lost, 82.9, 80.5 | lost, 97.4, 85.9 |
+| One slice for all | 17, 8, 1 | 89, 105, 73 | 87.7, 87.0, 83.0 | 105.7, 93.3, 90.2 |
+
+The stalls fell, but the median wait was longer in every run. That may be the load, or it may be slower merging, and it was not measured on a quiet machine.
+A stall of 0.2 s harms nothing, so the change was not kept. The first run's waits were lost when `bench` failed to remove its folder.
+
+### The leader's memory
+
+The leader's own heap grew from 130 to between 280 and 390 MB over a day, and had not clearly levelled off. I suspected the caches. At minute 300 of a local run, a walk over
+them and the policy's evidence found 32 MB, libgit2's cache held 21 MB, and a full collection freed nothing. The rest was not traced.
