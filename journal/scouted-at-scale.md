@@ -1,5 +1,7 @@
 # `scouted` with thousands queued
 
+This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
+
 The problem: `tenfold` passed in the simulator and fell behind on a real cluster, with 3,167 of 10,520 changes ended by
 minute 190. After a failover there, the new leader cancelled 23,000 chain builds. Planning also held the loop for up to 812 ms.
 The simulator was given the delays that it lacked: pushes, reads of main, rests between steps, and two merge lanes.

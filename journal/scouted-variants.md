@@ -1,5 +1,7 @@
 # Variants of the scouted chain
 
+This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
+
 The question: which parts of `scouted` earn their cost, and do the design brief's untried ideas help? Each variant
 patches the production policy, and stays runnable:
 

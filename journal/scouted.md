@@ -1,5 +1,7 @@
 # The scouted chain: blame, pools and futures
 
+This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
+
 The problem: at 350 approvals an hour with 35-minute runs, a plain chain settles about 36 an hour. The design brief
 gave the outline: scouts, blame, a chain of the changes expected to land. This is how the details were chosen. All
 figures are from the simulator, as the median p99 wait in minutes over seeds 1-8 of the brief's generator, unless
