@@ -5,7 +5,7 @@ import msgspec
 import psutil
 import pytest
 
-from tollgate.local import processes
+from tollgate.local import ports, processes
 from tollgate.local.manifest import Node
 from tollgate.local.ports import reserve_ports
 
@@ -45,5 +45,22 @@ async def test_terminate_ends_a_paused_process_and_what_it_left_behind():
 
 
 def test_no_port_is_handed_out_twice():
-    ports = [port for _ in range(20) for first in [reserve_ports(2)] for port in (first, first + 1)]
-    assert len(set(ports)) == 40
+    given = [port for _ in range(20) for first in [reserve_ports(2)] for port in (first, first + 1)]
+    assert len(set(given)) == 40
+
+
+@pytest.mark.parametrize(
+    ("ephemeral", "allowed"),
+    [
+        ("16384\t32767\n", range(ports.FIRST, 16383)),
+        ("1024\t29999\n", range(30000, ports.LAST)),
+        ("1024\t65535\n", range(20000, ports.LAST)),
+    ],
+)
+def test_ports_avoid_the_kernels_own_range_while_there_are_others(tmp_path, monkeypatch, ephemeral, allowed):
+    (tmp_path / "range").write_text(ephemeral)
+    (tmp_path / f"tollgate-ports-{os.getuid()}").write_bytes((20000).to_bytes(2))
+    monkeypatch.setattr(ports, "EPHEMERAL", tmp_path / "range")
+    monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(ports, "_is_free", lambda port: True)
+    assert reserve_ports(2) in allowed

@@ -10,8 +10,9 @@ from pathlib import Path
 
 from tollgate.errors import TollgateError
 
-# Below the range from which the kernel picks the ports of outgoing connections.
 FIRST, LAST = 10_000, 32_000
+# The kernel picks from this range for outgoing connections. It usually lies above `LAST`.
+EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
 def reserve_ports(count: int = 1) -> int:
@@ -23,7 +24,10 @@ def reserve_ports(count: int = 1) -> int:
     with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:
         fcntl.flock(cursor, fcntl.LOCK_EX)
         start = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
-        for port in itertools.chain(range(start, LAST), range(FIRST, start)):
+        ports = itertools.chain(range(start, LAST), range(FIRST, start))
+        # A client that dials an ephemeral port before its node listens may be given that very port.
+        low, high = map(int, EPHEMERAL.read_text().split())
+        for port in sorted(ports, key=lambda port: low - count < port <= high):
             if all(map(_is_free, range(port, port + count))):
                 cursor.seek(0)
                 cursor.write((port + count).to_bytes(2))
