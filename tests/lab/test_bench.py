@@ -1,8 +1,10 @@
 """`tollgate bench`, `audit` and `demo` as their users run them, on real processes."""
 
 import json
+import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 from typing import get_args
 
@@ -12,7 +14,7 @@ from msgspec.structs import replace
 from tollgate.audit.evidence import Event, read_lines
 from tollgate.config import Config, Repo
 from tollgate.errors import TollgateError
-from tollgate.lab.bench import fake_job
+from tollgate.lab.bench import fake_job, work_folder
 from tollgate.lab.network import require_namespaces
 from tollgate.lab.workload import (
     Approve,
@@ -142,3 +144,17 @@ def test_the_demo_shows_its_dashboard_report_and_audit():
     assert "/#token=" in output
     assert "verdicts an hour" in output
     assert output.count("kept") == 5
+
+
+def test_a_late_write_to_the_work_folder_does_not_fail_the_run(tmp_path, monkeypatch):
+    remove = os.rmdir
+
+    def write_then_remove(path, **where):
+        Path(path, "late").touch()
+        remove(path, **where)
+
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    with work_folder(None) as folder:
+        (folder / "early").touch()
+        monkeypatch.setattr(os, "rmdir", write_then_remove)
+    assert [each.name for each in folder.iterdir()] == ["late"]

@@ -77,7 +77,8 @@ def default_shape(workload: Workload, store: Literal["sqlite", "etcd"] | None = 
 @contextlib.contextmanager
 def work_folder(keep: Path | None) -> Iterator[Path]:
     if keep is None:
-        with tempfile.TemporaryDirectory(prefix="tollgate-bench-") as folder:
+        # A git process may outlive the cluster and write here, which must not cost the run its figures.
+        with tempfile.TemporaryDirectory(prefix="tollgate-bench-", ignore_cleanup_errors=True) as folder:
             yield Path(folder)
         return
     if keep.exists() and any(keep.iterdir()):
