@@ -172,3 +172,10 @@ A stall of 0.2 s harms nothing, so the change was not kept. The first run's wait
 
 The leader's own heap grew from 130 to between 280 and 390 MB over a day, and had not clearly levelled off. I suspected the caches. At minute 300 of a local run, a walk over
 them and the policy's evidence found 32 MB, libgit2's cache held 21 MB, and a full collection freed nothing. The rest was not traced.
+
+### Ports in the kernel's range
+
+`bench` would not start on one of those machines, twice: a cell's port was in use. Local clusters took their ports from 10,000 to 32,000, on the
+assumption that the kernel's range for outgoing connections begins at 32,768. There it began at 16,384, and the workers dial while the cells are still starting.
+In a private network with such a range it took a narrow one, of 400 ports, to fail on a faster machine: twice in two starts. Ports outside the kernel's range
+are now taken first, and both starts succeeded.
