@@ -18,7 +18,7 @@ prefix, so retention is one range delete that can't reach them.
 
 ## Result
 
-`python benchmarks/history.py`: see [performance](../docs/performance.md). Its first run, on a machine at a load of about 45, gave a
+`python benchmarks/history.py`: see [the first release's figures](real-machines.md#the-figures-of-the-first-release). Its first run, on a machine at a load of about 45, gave a
 look-up of 7.8 ms on the new gate and 13.7 ms with a million changes. The difference is not the size: the new gate's one
 change is still in memory, and an archived one costs a read of the store besides the fenced write that confirms the answer.
 
