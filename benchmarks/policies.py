@@ -3,7 +3,7 @@
 python -m benchmarks.policies table                 # every target workload, seeds 101-110
 python -m benchmarks.policies table peak field --policy wide --policy released --seeds 1-5
 python -m benchmarks.policies table real --set gather=0.1 --set "layers_if_jobs_stop=(BARE, 0.9)"
-python -m benchmarks.policies plot docs/images/wait-against-load.svg
+python -m benchmarks.policies plot wait-against-load.svg
 python -m benchmarks.policies window docs/images/window.svg
 python -m benchmarks.policies passes                # the longest step with 10,000 queued
 python -m benchmarks.policies tenfold --push 15     # 30,000 workers, with a real cluster's delays

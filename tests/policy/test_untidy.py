@@ -189,3 +189,12 @@ def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():
     assert len(play.failed) == len(BROKEN)
     assert any(build.kind == "scout" and build.planned_at > 4.3 * RUN for build in play.builds)
     assert runs(report.wait_max) < 3.3 + 3.5
+
+
+def test_a_promoted_change_is_not_named_as_a_partner():
+    play = Play(changes(3, 1000, {2: defect(0.2, 3)})).until(0.01)
+    change = play.state.changes[2]
+    play.sim.gate.requests.promote(play.sim.now, play.state.changes[3])
+    play.to_the_end()
+    assert (change.state, change.because_of) == ("failed", ())
+    assert not any("together" in line for line in change.evidence)

@@ -89,6 +89,8 @@ class Evidence:
         self.tested_at: dict[int, float] = {}
         # The queued changes whose last merge had a conflict.
         self.conflicting: set[int] = set()
+        # The changes that an admin moved to the front, such as the fix for a red main.
+        self.promoted: set[int] = set()
         # Changes have columns in queue order. Bit 0 of `Trial.holds` is column `_offset`.
         self.ids: list[int] = []
         self._columns: dict[int, int] = {}
@@ -138,6 +140,8 @@ class Evidence:
             self._columns[id] = self._offset + len(self.ids)
             self.ids.append(id)
             change = self._state.changes.get(id)
+            if change and change.place != id:
+                self.promoted.add(id)
             self._projects[id] = projects_of(change.paths if change else (), self._settings)
             for project in self._projects[id]:
                 self._by_project.setdefault(project, []).append(id)

@@ -80,5 +80,6 @@ class PartnerSearch:
         return [planner.start(tip, "scout", link.position, why, only=only) for tip in tips if tip]
 
     def tell(self, planner: Planner, change: Change, blame: Blame) -> None:
-        causes = blame.against(change.id)
+        # The builds that lack a promoted fix failed for main's own reason, so they say nothing of a pair.
+        causes = [each for each in blame.against(change.id) if each.partner not in self._evidence.promoted]
         planner.explain(change, verdicts.partners(causes, change.id), verdicts.sentences(causes, change.id))
