@@ -76,3 +76,20 @@ A hard cap always costs waiting, because the chance that a prefix is right alrea
   landed, the first hour of `field-tenfold` gave a p99 of 245 against a floor of 82, and did not keep up. I did not solve it.
 - Planning is sliced only while it reads builds and searches. With 10,000 queued, laying out the chain took up to 153 ms on a busy machine.
 - Three changes that fail only together fit no hypothesis. Their neighbours are suspected in turn, until the chain settles it.
+
+## The held-out seeds
+
+[docs/policies.md](../docs/policies.md#measured) has the table, measured at 1f57735. These missed what was asked:
+
+| workload | measured | asked | why |
+| --- | --- | --- | --- |
+| `field-storm` | p99 1.73 (2.48) | 1.5 (2.0) | The outside push and the red main cost a run or two that the floor ignores, and pairs are frequent. |
+| `field-opaque` | p99 1.68 | 1.5 | Pairs are found only by the chain. |
+| `field-outage` | p99 1.18 | 1.15 | Not traced. |
+| `peak` | p99 1.12 (1.39), 2.25 runs | 1.08 (1.35), 2.1 | Scouts in context buy nothing on tidy traffic. The old policy had 1.07 (1.43) at 2.00. |
+| `mixed` | Two days at 2.4 and 2.5, and one unfinished, of 100 | worst 2.0 | Not traced. On the tuning seeds the worst days were those without test names. |
+
+The other tidy workloads were to get no worse, and several did. All cost 0.15 to 0.3 more runs, and `red-main` 0.9 more. The p99 is 4 to 7 minutes higher on `peak-messy`, `peak-blind`, `messy-blind` and `storm`, and 5 to 18 lower on `burst`, `flood` and `overload`.
+On `red-main` the median rose from 75 to 123 minutes and the p99 from 153 to 173. I never played that workload while tuning, and have not traced it. A guess: the builds that look for the fix count as scouts, so the backlog is not scouted after it.
+
+With `same_project` at 0 the median p99 was no worse, and only the worst seed was. It may not earn its merges.
