@@ -60,6 +60,8 @@ class Ledger:
                 self.workers_wanted -= 1
             case r.BuildEnded():
                 self.workers_wanted -= self.state.builds[record.build].unfinished
+            case r.Recovered():
+                self.workers_wanted = sum(build.unfinished for build in self.state.live())
 
     def cancel(self, build: Build, why: str) -> None:
         self.end(r.BuildEnded(self.now, build.id, "cancelled", note=why))

@@ -77,6 +77,8 @@ class Allocator:
             ):
                 break
             ready.append(link)
+        if ready and not ready[0].position:
+            self._end_long_waits(ready[0])
         promising = [self._promising(link) for link in ready]
         uncovered: list[Link] = []
         for n, (link, builds) in enumerate(zip(ready, promising, strict=True)):
@@ -102,6 +104,13 @@ class Allocator:
             elif not builds:
                 continue
             uncovered = []
+
+    def _end_long_waits(self, head: Link) -> None:
+        """A build keeps the priority that it was planned with, so newer ones could pass it for ever."""
+        planner = self.planner
+        for build in planner.state.chain_builds(head.candidate) if head.candidate else ():
+            if build.state == "waiting" and build.priority > 0 and planner.now - build.planned_at > self.run:
+                planner.cancel(build, "it is planned again, at the front")
 
     def _needs_carrier(
         self, uncovered: list[Link], ready: list[Link], promising: list[list[Build]], n: int, stride: int
