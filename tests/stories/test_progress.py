@@ -280,3 +280,24 @@ def test_a_policy_that_keeps_raising_is_named(monkeypatch, gate):
         assert "the policy keeps raising KeyError" in stall(gate)
     gate.play()
     gate.expect(merged="A")
+
+
+def test_a_change_that_cannot_be_built_is_left_out_of_a_backlog_before_its_turn():
+    gate = Story("scouted", workers=40, machines=10)
+    gate.approve("W")
+    gate.play()
+    backlog = [chr(0x100 + number) for number in range(150)]
+    gate.approve(*backlog[:60])
+    gate.approve("U", effect="aborts")
+    gate.approve(*backlog[60:])
+    began, aborted = {}, 0
+    for tick in range(600):
+        gate.wait(20)
+        for run in list(gate.workers.runs):
+            if run in gate.workers.runs and "U" in gate.origin.trees[run.tree]:
+                gate.aborts(run)
+                aborted += 1
+            elif run in gate.workers.runs and tick - began.setdefault(run, tick) >= 30:
+                gate.passes(run)
+    gate.expect(merged="W" + "".join(backlog), failed="U")
+    assert aborted < 40

@@ -22,6 +22,8 @@ Indexes = NDArray[np.intp]
 
 # What stands for a test's name when the job gave none, and when it went silent.
 NAMELESS, SILENCE = "", "(silence)"
+# A tree that can't be checked out is blamed like one that fails a test of this name at once.
+ABORTED = "(aborted)"
 # A shard that ends within this share of its time after a failure was stopped by it.
 STOPPED_WITHIN = 0.03
 # A failure that comes late may only mean a slow machine, which had not reached the later tests either.
@@ -202,6 +204,8 @@ class Evidence:
             seconds = 0.0 if build.state == "lost" else max(0.0, build.ended_at - trial.started)
             trial.reach = [seconds if math.isnan(reach) else reach for reach in trial.reach]
             trial.ended = True
+            if build.aborted_on and not trial.failures:
+                self._fail(trial, ABORTED, build.shard_numbers[0], self._too_short)
             if not trial.failures and max(trial.reach) < self._too_short:
                 del self.trials[id]
         return trial if trial.ended else None

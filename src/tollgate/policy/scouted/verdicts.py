@@ -5,7 +5,7 @@ import math
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.explain import Cause
 from tollgate.policy.scouted.infer import Blame
-from tollgate.policy.scouted.observe import NAMELESS, SILENCE
+from tollgate.policy.scouted.observe import ABORTED, NAMELESS, SILENCE
 from tollgate.policy.scouted.plan import Link
 from tollgate.reasons import named_changes
 
@@ -54,7 +54,8 @@ def sentences(causes: list[Cause], id: int) -> list[str]:
         for failure in cause.failures[: 3 if cause.chances[id] > 0.2 else 0]:
             what = {NAMELESS: "failed", SILENCE: "went silent"}.get(failure.test, f"failed {failure.test}")
             where = f"in shard {failure.shard} after {failure.seconds:.0f} s"
-            lines.append(f"Build {failure.trial.build.id} holds it, and {what} {where}.")
+            how = "was aborted" if failure.test == ABORTED else f"{what} {where}"
+            lines.append(f"Build {failure.trial.build.id} holds it, and {how}.")
         if cause.culprit == id and cause.partner:
             likeliest = sorted(cause.partners, key=lambda other: -cause.partners[other])[:3]
             if cause.partners.get(cause.partner, 0) >= PARTNER_NAMED_AT:
