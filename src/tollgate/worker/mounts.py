@@ -65,7 +65,8 @@ class Mounts:
             if access in (Access.READ, Access.WRITE):
                 yield from ("--ro-bind" if access == Access.READ else "--dev-bind", name, name)
             elif not path.is_dir():
-                yield from ("--dev-bind", os.devnull, name)
+                # Bubblewrap would leave a file in the place of a folder that has just been deleted.
+                yield from ("--dev-bind", os.devnull, name) if path.exists() else ()
             elif access == Access.SCRATCH:
                 yield from ("--perms", "0700", "--tmpfs", name)
             else:

@@ -38,6 +38,8 @@ WITHOUT_ISOLATION = (
 )
 # In a URL, a name this long with no password is a token.
 SHORTEST_TOKEN = 16
+# A start fails if a folder that it hides, such as another gate's, is deleted at that moment.
+CHECK_TRIES = 5
 
 
 class Isolation(Struct, frozen=True, kw_only=True):
@@ -84,14 +86,16 @@ class Sandbox:
 
     def check(self) -> None:
         """Raises unless a job can start on this machine."""
-        done = subprocess.run([*self.launcher(None, ()), "true"], capture_output=True, text=True)
-        if done.returncode and not self._isolation.enabled:
+        for _ in range(CHECK_TRIES):
+            done = subprocess.run([*self.launcher(None, ()), "true"], capture_output=True, text=True)
+            if not done.returncode:
+                return
+        if not self._isolation.enabled:
             raise TollgateError(f"can't start a job: {done.stderr.strip()}")
-        if done.returncode:
-            raise TollgateError(
-                f"can't isolate jobs on this machine ({' '.join(done.stderr.split())}). Allow user"
-                f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
-            )
+        raise TollgateError(
+            f"can't isolate jobs on this machine ({' '.join(done.stderr.split())}). Allow user"
+            f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
+        )
 
     def environment(self) -> dict[str, str]:
         """The worker's own, without what holds or leads to a secret."""
