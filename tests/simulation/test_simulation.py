@@ -29,6 +29,16 @@ def test_the_promises_hold_through_a_storm_and_the_queue_then_drains(policy, fir
     assert not [landmark for landmark in LANDMARKS if not seen[landmark]]
 
 
+@pytest.mark.parametrize("seed", [1030, 1436])
+def test_newer_builds_cannot_starve_the_head(seed):
+    assert simulate(seed, "scouted")["landed"]
+
+
+@pytest.mark.parametrize("seed", [1508, 3976])
+def test_a_build_may_join_shards_of_two_offers(seed):
+    assert simulate(seed, "scouted")["landed"]
+
+
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_a_seed_always_plays_out_the_same_way(policy):
     assert simulate(7, policy) == simulate(7, policy)

@@ -277,7 +277,14 @@ class Referee:
         return [run for other in alike if not self._is_void(other) for run in self._runs(other)]
 
     def _outcomes(self, build: Attempt) -> set[tuple[int, str]]:
-        return {(shard, each.outcome) for run in self._runs(build) for shard, each in run.results.items()}
+        """Shard by shard, since a new leader may take over shards that were begun by different offers."""
+        seated = set(zip(build.shards, build.workers, strict=False))
+        return {
+            (shard, result.outcome)
+            for run in self._workers.history.get(build.id, [])
+            for shard, result in run.results.items()
+            if (shard, result.worker) in seated
+        }
 
     def _on_symptom_seen(self, record: Json) -> None:
         build = self.builds[record["build"]]
