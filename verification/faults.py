@@ -67,7 +67,9 @@ class Scene:
     def resume_after_restore(self) -> None:
         self.status(lambda status: status["paused"])
         time.sleep(2 * self.options.job_seconds)
-        self.recorder.gate.settle("POST", "/v1/resume", {}, expect=(200,))
+        # If an admin has paused since, the first ends only that pause.
+        for _ in range(2):
+            self.recorder.gate.settle("POST", "/v1/resume", {}, expect=(200,))
 
 
 def killed_leader(scene: Scene):

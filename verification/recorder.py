@@ -64,6 +64,8 @@ class Recorder:
         self.spawn(self.origin.watch_pins, self.stop)
         for _ in range(READERS):
             self.spawn(self.read_along)
+        for number in range(len(self.gate.urls)):
+            self.spawn(self.watch_status, number)
         try:
             self.play([self.spawn(each) for each in beside])
             self.drain()
@@ -100,6 +102,11 @@ class Recorder:
             self.upgraded.wait(self.deadline - now())
         story(client)
         client.tidy()
+
+    def watch_status(self, number: int) -> None:
+        """One for each coordinator, so that a silent one hides no pause."""
+        while not self.stop.wait(0.5):
+            self.gate.once("GET", "/v1/status", timeout=3, url=self.gate.urls[number])
 
     def read_along(self) -> None:
         """Mostly reads the front of the queue, where the verdicts are."""

@@ -24,9 +24,9 @@ class Gate:
         }
         self._tls = ssl.create_default_context(cafile=ca)
 
-    def once(self, method: str, path: str, body=None, *, expect=None, right="admin", timeout=8.0):
+    def once(self, method: str, path: str, body=None, *, expect=None, right="admin", timeout=8.0, url=None):
         """Asks any coordinator. `expect` lists the right statuses, for the checker."""
-        url = random.choice(self.urls)
+        url = url or random.choice(self.urls)
         address = urlsplit(url)
         if address.scheme == "https":
             connection = http.client.HTTPSConnection(address.netloc, timeout=timeout, context=self._tls)
