@@ -5,7 +5,8 @@
 `tollgate audit` reads the gate's own record, and was written beside the gate. A misreading of a promise that both
 share would pass, and so would a record that is consistent but untrue. So [`verification/`](../verification/README.md)
 was written from the design brief and the manual alone, without reading the core, the coordinator, the policies or the
-audit. It uses the API, git and the standard library. Its README lists the 34 checks, and what it leaves out.
+audit. It uses the API, git and the standard library. Its README lists the checks, and what it leaves out. There were 34 for 0.1.0, and
+[eight more](#the-second-round) for 0.2.0.
 
 ## The method
 
@@ -21,7 +22,7 @@ audit. It uses the API, git and the standard library. Its README lists the 34 ch
 
 ## Can the checks fail?
 
-- `tests/verification` tells 80 lies about an honest record, at least one for each check. That found a bug in the
+- `tests/verification` tells over 100 lies about an honest record, at least one for each check. That found a bug in the
   checker: a pattern read `/v1/pause` as a path with an id, so `admin_pause` saw no pause and passed the first run unseen.
 - On a real gate whose job exited 0 after reporting a failure, `passed`, `content`, `promotes` and `true_passes` failed.
   `tollgate audit` found nothing, as it must: it takes an exit status on trust.
@@ -145,3 +146,66 @@ machines. The two commits differ only in when a coordinator collects garbage. Ru
 | The wipe and rewind faults move a disk aside before deleting it | Yes. The node still restarts on an empty or old directory. Only errors in deleting the discarded copy are ignored. | Nothing |
 | `a80698c`: the day of `test_every_step.py` waits for the three queued changes' ids, not for three pins | Nearly. The old wait was wrong: with an old leader's push held until the new one has pinned, a change has a pin from each term, and both go when it ends. The new wait also checks which changes are pinned, and still fails if no pin is dropped. But it passes a leader that pins a change twice in one term, which the old one failed. `tests/git/test_pins.py` catches that. | The wait now also asks that no change has two pins of one epoch. |
 | `safety_checks.py` drops "a snapshot is not ahead of the record" | Yes: the line that it removed is gone, and a snapshot is made only from the last one and stored records. The test is unchanged, and fails if the live state is saved without waiting for the store. But what replaced the line has no test: saving the live state after that wait passes all 220 tests in `tests/coordinator`. | `test_a_snapshot_holds_nothing_that_is_not_stored` fails on that change, and the removal is back in the list. |
+
+## The second round
+
+0.1.0 passed all of the above, and then lost approvals, landed untested content and stopped for good in ways that no run had tried. No run
+had a second gate, a restore, a lost reply or a damaged cache, and no check bounded a time. The additions were written from the design and the
+manual, by a model that wrote none of the gate. It read the API's field names and the stall's floor, and other source only to explain a breach.
+
+| question | choice | why not the alternative |
+| --- | --- | --- |
+| Has the queue stopped? | One change reads as first for too long, while `status` shows no pause. | The time between verdicts is hidden by withdrawals from the middle of the queue. A pause that never ends passes this, and is caught by the final drain. |
+| How is a reply lost? | A hook kills the origin's `receive-pack` once the refs are written. | A proxy would have to parse the protocol to cut at that moment, and can't sit before a folder. |
+| Was LFS content filled in? | The job hashes each such file as the pointer to what it found. | A separate report would need its own check. This way a pointer left in place gives a wrong tree, which four checks see. |
+| What does a job do on a damaged cache? | It fails, as a real one would, and says that it did. | A job that tolerates damage can't show that nobody is blamed for it. |
+| Who makes the faults? | `trial`, on one machine. | Scripts outside the repository could not be run again by anyone else. |
+
+### The new checks, on a gate that breaks them
+
+Besides the doctored records, the recorder was run twice against 0.1.0 itself, with a restore, lost replies and a second gate. `one_gate`,
+`restores`, `job_base`, `isolation`, `because_of`, `stalls_show` and `progress` all failed, for the faults that were reported against it. So did
+`plain_merge` for a lock file, `shape` for a buried sign-off, `stable` for a failure that became a withdrawal, and `passed` for unfilled LFS files.
+The eighth, `under_load`, has failed only on a doctored record.
+
+### Runs on one machine
+
+Each had real, isolated jobs on 32 workers, 2 shards of 3 or 5 s, 1.2 or 2 changes a second and three coordinators. Other work held the
+machine's 32 cores at a load of 80 to 230. Runs with the same letter shared one repository, as gates for `main` and `release`.
+
+| run | commit | seed | method | faults | changes | breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| A1 | `5aa9a1c` | 1701 | merge | A rival, a dry run, a killed leader, a restore, damaged caches and mirror | 247 | `restores`. The trial then left the gate down by its own mistake, so the rest is unchecked. |
+| A2 | `5aa9a1c` | 1702 | squash | A restore, no quorum, too few workers, a frozen leader, all nodes killed, a wiped machine, damaged caches | 281 | 0 |
+| B | `5aa9a1c` | 1703 | merge | An upgrade from 0.1.0, lost replies in two failovers, a wiped leader | 175 | 0 |
+| C | `4664d06` | 1704 | merge | A takeover, damaged caches and mirrors, a wiped member, a killed cell, a frozen machine | 171 | 0 |
+| D1 | `bf277d6` | 1705 | merge | Restores and a rival, on SQLite | 126 | The queue stopped for good. |
+| D2 | `bf277d6` | 1706 | squash | A takeover, damaged caches and mirrors | 282 | 0 |
+| E | `856af2e` | 1707 | merge | 17 of damaged caches, checkouts and mirrors, and killed machines | 349 | 0, but see the damaged mirror below |
+| F | `856af2e` | 1708 | squash | An upgrade from 0.1.0, a restore, lost replies | 226 | 0 |
+| G | `18a8201` | 1709 | merge | What a killed git leaves, and mirrors damaged at rest | 201 | 0 |
+LOCAL
+
+### Runs on 20 machines
+
+CLUSTER
+
+### Findings
+
+- **A killed git stopped the queue for good** (D1). It left `packed-refs.new` in the mirror, and only `*.lock` was cleared. The next leader on that
+  mirror failed every fetch, blamed the origin, and kept its place although two standbys were well. Fixed, and `killed_git` plants that file.
+- **A leader that began with a damaged mirror never rebuilt it.** In E, a flipped bit in a pack index crashed the leader with a segmentation fault.
+  A standby took over, so every check passed. Made to lead afterwards, that coordinator acknowledged nothing. Fixed, and `damaged_at_rest` repeats it.
+  The crash itself remains possible, and under `up` nothing restarts the process.
+- **An admin's pause erased a restore's** (A1). `status` then said nothing of the restore, an urgent change landed, and one `resume` released the
+  unchecked queue. The two pauses are now apart.
+- **A hang cost three limits** in C: 97 s with runs of 5 s. The first two timeouts began while main was red, and the next two copies ran on one machine.
+- **A stall shows after 30 s at the earliest**, which the manual did not say. Now it does, and `stalls_show` allows for it.
+
+### Mistakes in the checker
+
+- `drains` gave a shard that was already placed one run's time to start, and failed on a checkout that took longer than a job of 0.5 s. It now counts:
+  only as many jobs may start as the drain's reply showed busy, and one to a worker. That allows a late start, and no longer allows a new job early on.
+- The first takeover emptied the store under a running directory, which `up` rightly refuses to found again. It now starts a new gate, as the runbook says.
+- A listing of the origin's refs failed when a pin was deleted meanwhile, which crashed one story in the first run on 20 machines.
+- All readers shared the coordinators, so a silent one left `status` unread for 14 s. Each now has a reader of its own.
