@@ -65,7 +65,8 @@ class Scene:
         return flipped
 
     def resume_after_restore(self) -> None:
-        self.status(lambda status: status["paused"])
+        # Another story's resume may already have ended the pause.
+        self.status()
         time.sleep(2 * self.options.job_seconds)
         # If an admin has paused since, the first ends only that pause.
         for _ in range(2):

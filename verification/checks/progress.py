@@ -2,9 +2,10 @@
 
 from bisect import bisect
 from dataclasses import dataclass
+from itertools import groupby
 
 from verification.checks.failures import SHORTEST_HANG_SECONDS
-from verification.evidence import Run
+from verification.evidence import Run, target
 
 # Without an answer to `status` for this long, a pause may have gone unseen.
 UNSEEN_SECONDS = 3
@@ -26,19 +27,16 @@ def waits(run: Run, *excuses: str):
     """Each stretch in which one change stayed first, and `status` gave no pause and none of the excuses."""
     statuses = run.calls("GET", "/v1/status", 200)
     times = [call["sent"] for call in statuses]
-    # A promote can put another change in front for a while.
     promotes = [call["sent"] for call in run.calls("POST", "/v1/changes/ID/promote")]
-    for change, views in run.views.items():
-        first = [call for call in views if call["reply"].get("position") == 1]
-        if not first:
-            continue
-        wait, last = None, 0.0
+    shown = [call for call in run.calls("GET", "/v1/changes/ID", 200) if call["reply"].get("position") == 1]
+    # A promote can put another change in front for a while, so one change may be first more than once.
+    for change, calls in groupby(shown, target):
+        first, wait, last = list(calls), None, 0.0
         for call in statuses[bisect(times, first[0]["at"]) : bisect(times, first[-1]["sent"])]:
             status, sent = call["reply"], call["sent"]
             excused = any(status.get(field) for field in ("paused", *excuses))
-            if wait and (
-                excused or sent - last > UNSEEN_SECONDS or any(last < at <= sent for at in promotes)
-            ):
+            promoted = any(last < at <= sent for at in promotes)
+            if wait and (excused or promoted or sent - last > UNSEEN_SECONDS):
                 yield wait
                 wait = None
             if not excused:
