@@ -151,7 +151,7 @@ machines. The two commits differ only in when a coordinator collects garbage. Ru
 
 0.1.0 passed all of the above, and then lost approvals, landed untested content and stopped for good in ways that no run had tried. No run
 had a second gate, a restore, a lost reply or a damaged cache, and no check bounded a time. The additions were written from the design and the
-manual, by a model that wrote none of the gate. It read the API's field names and the stall's floor, and other source only to explain a breach.
+manual, by a model that wrote none of the gate. It read the API's field names, and other source only to explain what a run had shown.
 
 | question | choice | why not the alternative |
 | --- | --- | --- |
@@ -184,7 +184,13 @@ machine's 32 cores at a load of 80 to 230. Runs with the same letter shared one 
 | E | `856af2e` | 1707 | merge | 17 of damaged caches, checkouts and mirrors, and killed machines | 349 | 0, but see the damaged mirror below |
 | F | `856af2e` | 1708 | squash | An upgrade from 0.1.0, a restore, lost replies | 226 | 0 |
 | G | `18a8201` | 1709 | merge | What a killed git leaves, and mirrors damaged at rest | 201 | 0 |
-LOCAL
+| H | `33b1509` | 1701 | merge | A1's again, and a takeover | 262 | 0 |
+| I1 | `1f57735` | 1741 | merge | A rival, a dry run, a killed git, a restore, a takeover, and each kind of damage | 246 | 8 were still queued at the end. `one_gate`, by the trial's mistake. |
+| I2 | `1f57735` | 1742 | squash | A frozen leader, no quorum, a wiped machine and a restore | 278 | 121 were still queued: see the idle pool below. `restores`, by the trial's mistake. |
+| J | `1f57735` | 1743 | squash | As B | 157 | 11 were still queued. |
+| K | `1f57735` | 1705 | merge | D1's again: three restores, a rival, a dry run and damaged caches, on SQLite | 300 | `stalls_show`, by the check's mistake |
+
+I1 to K ran at once, and their jobs of 5 s took 15 to 20 s. That may be why I1 and J did not drain in 300 s. They were not run again.
 
 ### Runs on 20 machines
 
@@ -199,6 +205,8 @@ CLUSTER
   The crash itself remains possible, and under `up` nothing restarts the process.
 - **An admin's pause erased a restore's** (A1). `status` then said nothing of the restore, an urgent change landed, and one `resume` released the
   unchecked queue. The two pauses are now apart.
+- **After a restore, half the pool stayed idle** (I2): 13 of 32 workers were busy for five minutes, with 160 changes "waiting for free workers". By the events
+  and the source, a build that was live in the backup and is recovered as ended never gives its workers back to the planner's count. No check looks for that.
 - **A hang cost three limits** in C: 97 s with runs of 5 s. The first two timeouts began while main was red, and the next two copies ran on one machine.
 - **A stall shows after 30 s at the earliest**, which the manual did not say. Now it does, and `stalls_show` allows for it.
 
@@ -208,4 +216,8 @@ CLUSTER
   only as many jobs may start as the drain's reply showed busy, and one to a worker. That allows a late start, and no longer allows a new job early on.
 - The first takeover emptied the store under a running directory, which `up` rightly refuses to found again. It now starts a new gate, as the runbook says.
 - A listing of the origin's refs failed when a pin was deleted meanwhile, which crashed one story in the first run on 20 machines.
+- `stalls_show` took two spells of one change at the front for one, as the promote between them came during a pause (K). A spell now ends when another change
+  is seen first. It still fails on the record of 0.1.0.
+- In I1 the rival started while the host refused pushes, and was turned away for that. In I2 another story's `resume` ended the restore's pause before the
+  trial had seen it, so the trial did not note its restore and made no more faults. Both now allow for the other story.
 - All readers shared the coordinators, so a silent one left `status` unread for 14 s. Each now has a reader of its own.

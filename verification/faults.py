@@ -213,6 +213,8 @@ def _second_gate(scene: Scene, settings: str) -> tuple[LocalGate, tuple]:
 
 
 def rival(scene: Scene):
+    # A host that refuses pushes would stop it for another reason.
+    scene.status(lambda _: not scene.recorder.origin.refusing.exists())
     other, options = _second_gate(scene, "")
     try:
         done = other.up(*options, check=False)

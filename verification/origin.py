@@ -76,6 +76,7 @@ class Origin:
     def __init__(self, repo: Path, tape: Tape, branch: str = "main") -> None:
         self.repo, self.branch, self.ref = repo, branch, f"refs/heads/{branch}"
         self.root = self.main()
+        self.refusing = repo / f"refuse-{branch}"
         self._tape = tape
         self._made: set[str] = set()
         # The commit of each acknowledged change, until it is first found without a pin.
@@ -130,8 +131,8 @@ class Origin:
 
     def refuse_pushes(self, patience: float, seconds: float) -> None:
         """Refuses every push to main, until `seconds` after the first landing that it refuses."""
-        flag, log = self.repo / f"refuse-{self.branch}", self.repo / f"refused-{self.branch}"
-        flag.touch()
+        log = self.repo / f"refused-{self.branch}"
+        self.refusing.touch()
         deadline = now() + patience
         while not log.exists() and now() < deadline:
             time.sleep(0.05)
@@ -139,7 +140,7 @@ class Origin:
             first = now()
             time.sleep(seconds)
             self._tape.write("refusal", first=first, message=REFUSAL, refused=log.read_text())
-        flag.unlink()
+        self.refusing.unlink()
 
     def held(self, *, by_fence: bool = True) -> set[str]:
         """The clients' commits that the gate's refs reach, however those are laid out."""
