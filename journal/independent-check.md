@@ -194,10 +194,32 @@ I1 to K ran at once, and their jobs of 5 s took 15 to 20 s. That may be why I1 a
 
 ### Runs on 20 machines
 
-CLUSTER
+One machine of 8 cores held the origin and the recorder. Three gate machines and 16 worker machines had 4 cores each. There were TLS, etcd, 3,008 workers
+with real, isolated jobs, named tests, 4 shards of 30 s, and 6 changes a second. No run had LFS content that exists.
+
+L and M had 240 s of approvals and the same faults, each with 86 to 1,553 changes queued: two killed leaders, lost replies, two partitions (one of them one-way),
+damaged caches, no quorum, power loss on a worker machine and on all gate machines, a restore, a replaced gate machine, too few workers and a frozen gate machine.
+The last ended at about 410 s, and the drain was 600 s. By a mistake in the set-up, three worker machines also ran out of inodes.
+
+| run | commit | seed | method | changes | merged | failed | withdrawn | still queued at the end | other breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| L | `18a8201` | 1721 | merge | 1,638 | 564 | 39 | 42 | **993** | `because_of`, once. One story crashed. |
+| M | `1f57735` | 1721 | merge | 1,638 | 610 | 48 | 42 | **938** | 0 |
+| N | `f1340d7` | 1731 | squash | 552 | 512 | 32 | 8 | 0, about 300 s after the start | 0 |
+
+N was short and milder: 60 s of approvals, a drain of 210 s, and no hanging, slow or unbuildable change, red main, pause or restore. It had a partition, power loss on
+all gate machines, no quorum, damaged caches, a replaced worker machine, and a killed leader with lost replies, each with 45 to 537 changes queued.
+
+No good change was failed for its tests. The changes that stayed queued fail `never_lost` and `pins`, though each still had its pin.
 
 ### Findings
 
+- **A backlog with one unbuildable change crawls** (L and M). This is open. Once the faults had ended, about 600 changes ended in 500 s, with nine tenths of
+  the worker time discarded. `1f57735` was meant to cure it, and did not. In 265 calm seconds of M, 2,186 of 2,327 scouts were lost on one change with a missing
+  submodule, far back in the queue. Of 23,582 chain builds, 12,347 were cancelled because a change was expected to land after all, 7,599 because one was expected to
+  fail, and 45 passed. That the lost scouts cause the rest is likely, and not shown. The head never waited over 79 s, so `progress` passed: only the drain caught it.
+- **A healthy machine was put out of service** in L, for builds that were lost on that same change. This is open.
+- **A broken change was said to fail together with an innocent one** (L): the promoted fix for a red main, in its project. The verdict was right. `17b4df0` addresses it.
 - **A killed git stopped the queue for good** (D1). It left `packed-refs.new` in the mirror, and only `*.lock` was cleared. The next leader on that
   mirror failed every fetch, blamed the origin, and kept its place although two standbys were well. Fixed, and `killed_git` plants that file.
 - **A leader that began with a damaged mirror never rebuilt it.** In E, a flipped bit in a pack index crashed the leader with a segmentation fault.
