@@ -39,6 +39,10 @@ def test_a_build_may_join_shards_of_two_offers(seed):
     assert simulate(seed, "scouted")["landed"]
 
 
+def test_a_new_leader_may_inherit_runs_that_took_no_time():
+    assert simulate(6226, "scouted")["landed"]
+
+
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_a_seed_always_plays_out_the_same_way(policy):
     assert simulate(7, policy) == simulate(7, policy)

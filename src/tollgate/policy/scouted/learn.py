@@ -26,7 +26,8 @@ class Learner:
     def __init__(self, state: StateView, evidence: Evidence, rates: Rates) -> None:
         self._state, self._evidence, self._rates = state, evidence, rates
         # In seconds: the usual length of a pass, and the length past which a build is a straggler.
-        self.run, self.straggling = rates.run_lengths() or (SHORTEST_RUN_SECONDS, math.inf)
+        run, self.straggling = rates.run_lengths() or (0.0, math.inf)
+        self.run = max(run, SHORTEST_RUN_SECONDS)
         # A shard that had failed by then would have been heard of.
         self.heard_until = -math.inf
         self._passed_at: float | None = None
