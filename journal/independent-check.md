@@ -222,7 +222,7 @@ No good change was failed for its tests. The changes that stayed queued fail `ne
   the worker time discarded. `1f57735` was meant to cure it, and did not. In 265 calm seconds of M, 2,186 of 2,327 scouts were lost on one change with a missing
   submodule, far back in the queue. Of 23,582 chain builds, 12,347 were cancelled because a change was expected to land after all, 7,599 because one was expected to
   fail, and 45 passed. That the lost scouts cause the rest is likely, and not shown. The head never waited over 79 s, so `progress` passed: only the drain caught it.
-  `0722ce9` then blamed a change that aborts its builds. O does not show that this cures it. About 525 changes ended in its first 240 calm seconds, and then 27 in 100 s,
+  `0722ce9` then blamed a change that aborts its builds. O does not show that this cures it. About 525 changes ended in its first 240 calm seconds, and then 36 in 105 s,
   just ahead of the change with the missing submodule, which was still queued and no suspect. L's workload was not repeated on that commit, so this is open.
 - **A healthy machine was put out of service** in L, for builds that were lost on that same change. This is open.
 - **A broken change was said to fail together with an innocent one** (L): the promoted fix for a red main, in its project. The verdict was right. `17b4df0` addresses it.
