@@ -279,12 +279,15 @@ class Referee:
     def _outcomes(self, build: Attempt) -> set[tuple[int, str]]:
         """Shard by shard, since a new leader may take over shards that were begun by different offers."""
         seated = set(zip(build.shards, build.workers, strict=False))
-        return {
-            (shard, result.outcome)
+        own = [
+            (run, shard, result.outcome)
             for run in self._workers.history.get(build.id, [])
             for shard, result in run.results.items()
             if (shard, result.worker) in seated
-        }
+        ]
+        alike = len({(run.attempt, run.tree) for run, _, _ in own}) <= 1
+        promise(4, alike, f"build {build.id} joins shards of different attempts or trees")
+        return {(shard, outcome) for _, shard, outcome in own}
 
     def _on_symptom_seen(self, record: Json) -> None:
         build = self.builds[record["build"]]
