@@ -1,10 +1,6 @@
-"""The store's safety checks: each as its code, and what stands there without it.
+"""The store's safety checks."""
 
-`python -m tests.store.teeth` removes each in turn, as `tests.simulation.teeth` does for the core.
-"""
-
-from tests.simulation import teeth
-from tests.simulation.safety_checks import Check
+from tests.mutations.mutation import Mutation
 
 LISTED = {
     "store/fenced.py": [
@@ -152,7 +148,4 @@ LISTED = {
     ],
 }
 
-if __name__ == "__main__":
-    teeth.main(
-        obj={Check(file, *check): ["tests/store"] for file, checks in LISTED.items() for check in checks}
-    )
+MUTATIONS = {Mutation(file, *check): ["tests/store"] for file, checks in LISTED.items() for check in checks}

@@ -1,10 +1,6 @@
-"""The safety checks of a checkout and its sources, for `tests.simulation.teeth` to remove.
+"""The safety checks of a checkout and its sources."""
 
-`python -m tests.worker.teeth` takes the same options.
-"""
-
-from tests.simulation import teeth
-from tests.simulation.safety_checks import Check
+from tests.mutations.mutation import Mutation
 
 REUSE, DAMAGE = "tests/worker/test_checkout.py", "tests/worker/test_verification.py"
 SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftovers.py"
@@ -62,5 +58,4 @@ LISTED = (
     ("sources/lfs.py", SOURCES, "a login stays on its site", "if same_site and", "if"),
 )
 
-if __name__ == "__main__":
-    teeth.main(obj={Check(file, *check): [suite] for file, suite, *check in LISTED})
+MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

@@ -1,10 +1,6 @@
-"""The safety checks of the pool, the cell, the worker and the cache, for `tests.simulation.teeth` to remove.
+"""The safety checks of the pool, the cell, the worker and the cache."""
 
-`python -m tests.pool.teeth` takes the same options.
-"""
-
-from tests.simulation import teeth
-from tests.simulation.safety_checks import Check
+from tests.mutations.mutation import Mutation
 
 SCHEDULER = "tests/pool/test_scheduler.py"
 
@@ -254,11 +250,6 @@ LISTED = {
     ),
 }
 
-if __name__ == "__main__":
-    teeth.main(
-        obj={
-            Check(file, *check): suites.split()
-            for file, (suites, *checks) in LISTED.items()
-            for check in checks
-        }
-    )
+MUTATIONS = {
+    Mutation(file, *check): suites.split() for file, (suites, *checks) in LISTED.items() for check in checks
+}

@@ -1,10 +1,6 @@
-"""The checks that isolate a job, for `tests.simulation.teeth` to remove.
+"""The checks that isolate a job."""
 
-`python -m tests.worker.isolation_teeth` takes the same options.
-"""
-
-from tests.simulation import teeth
-from tests.simulation.safety_checks import Check
+from tests.mutations.mutation import Mutation
 
 SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
 CLUSTER = "tests/cluster/test_isolation.py"
@@ -45,11 +41,6 @@ LISTED = {
     ),
 }
 
-if __name__ == "__main__":
-    teeth.main(
-        obj={
-            Check(file, *check): list(suites)
-            for file, (suites, *checks) in LISTED.items()
-            for check in checks
-        }
-    )
+MUTATIONS = {
+    Mutation(file, *check): list(suites) for file, (suites, *checks) in LISTED.items() for check in checks
+}

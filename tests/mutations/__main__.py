@@ -1,7 +1,6 @@
 """Removes each safety check in turn from a copy of the source, and prints the tests that notice.
 
-`python -m tests.simulation.teeth` exits 1 if a removal goes unnoticed, or if a check can't be found.
-Other lists call `main(obj=...)` with their checks, and for each the tests that answer for it.
+`python -m tests.mutations` exits 1 if a removal goes unnoticed, or if a check can't be found.
 """
 
 import os
@@ -15,20 +14,18 @@ from pathlib import Path
 
 import click
 
-from tests.simulation.safety_checks import CHECKS, Check
+from tests.forge.github import schemas
+from tests.mutations.catalog import MUTATIONS
+from tests.mutations.mutation import Mutation
 
 ROOT = Path(__file__).parents[2]
-SUITES = {
-    "core": ["tests/stories", "tests/simulation"],
-    "coordinator": ["tests/coordinator"],
-    "git": ["tests/git"],
-}
 SCRATCH = shutil.ignore_patterns("__pycache__", "scratch")
 
 
 def first_failure(copy: Path, suite: str) -> str | None:
     command = [sys.executable, "-m", "pytest", suite, "-xq", "--tb=no", f"--basetemp={copy / 'scratch'}"]
     env = os.environ | {"PYTHONPATH": str(copy / "src"), "COLUMNS": "300"}
+    env["TOLLGATE_GITHUB_SCHEMAS"] = str(schemas.FOLDER)  # The copy has no tools of its own.
     done = subprocess.run(command, cwd=copy, env=env, capture_output=True, text=True, check=False)
     failure = re.search(r"^(?:FAILED|ERROR) \S+::(\w+)(?:.*? - (.*))?", done.stdout, re.MULTILINE)
     if done.returncode and not failure:
@@ -38,7 +35,7 @@ def first_failure(copy: Path, suite: str) -> str | None:
     return f"`{failure[1]}`" if failure else None
 
 
-def remove(original: Path, check: Check, suites: list[str]) -> list[str | None]:
+def remove(original: Path, check: Mutation, suites: list[str]) -> list[str | None]:
     with tempfile.TemporaryDirectory() as folder:
         copy = Path(shutil.copytree(original, Path(folder, "copy"), ignore=SCRATCH))
         path = copy / "src/tollgate" / check.file
@@ -51,22 +48,21 @@ def remove(original: Path, check: Check, suites: list[str]) -> list[str | None]:
     "--only", default="", help="Only the checks whose file or name matches this regular expression."
 )
 @click.option("--jobs", default=os.cpu_count(), help="Copies to test at once.")
-@click.pass_obj
-def main(suites: dict[Check, list[str]], only: str, jobs: int) -> None:
-    checks = [check for check in suites if re.search(only, f"{check.file} {check.name}")]
+def main(only: str, jobs: int) -> None:
+    checks = [check for check in MUTATIONS if re.search(only, f"{check.file} {check.name}")]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(jobs) as threads:
         original, unnoticed = Path(folder), 0
         for part in ("src", "tests"):
             shutil.copytree(ROOT / part, original / part, ignore=SCRATCH)
         shutil.copy(ROOT / "pyproject.toml", original)
         for check in checks:
-            if (original / "src/tollgate" / check.file).read_text().count(check.code) != 1:
+            if not check.matches():
                 raise click.ClickException(f"{check.file} does not have `{check.code}` exactly once")
-        for suite in {suite for check in checks for suite in suites[check]}:
+        for suite in {suite for check in checks for suite in MUTATIONS[check]}:
             if failure := first_failure(original, suite):
                 raise click.ClickException(f"{suite} fails with nothing removed: {failure}")
         for check, found in zip(
-            checks, threads.map(lambda each: remove(original, each, suites[each]), checks), strict=True
+            checks, threads.map(lambda each: remove(original, each, MUTATIONS[each]), checks), strict=True
         ):
             unnoticed += not any(found)
             print(
@@ -77,4 +73,4 @@ def main(suites: dict[Check, list[str]], only: str, jobs: int) -> None:
 
 
 if __name__ == "__main__":
-    main(obj={check: SUITES[check.file.partition("/")[0]] for check in CHECKS})
+    main()

@@ -1,13 +1,6 @@
-"""The checks that hold a pull request to its forge's rules, for `tests.simulation.teeth` to remove.
+"""The checks that hold a pull request to its forge's rules."""
 
-`python -m tests.forge.teeth` takes the same options.
-"""
-
-import os
-
-from tests.forge.github import schemas
-from tests.simulation import teeth
-from tests.simulation.safety_checks import Check
+from tests.mutations.mutation import Mutation
 
 APPROVERS = "tests/forge/test_approvers.py"
 GITHUB = "tests/forge/github/test_github.py::test_"
@@ -88,7 +81,4 @@ LISTED = (
     ),
 )
 
-if __name__ == "__main__":
-    # The tests run in a copy, which has no tools of its own.
-    os.environ["TOLLGATE_GITHUB_SCHEMAS"] = str(schemas.FOLDER)
-    teeth.main(obj={Check(*check): [suite] for *check, suite in LISTED})
+MUTATIONS = {Mutation(*check): [suite] for *check, suite in LISTED}

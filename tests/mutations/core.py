@@ -1,29 +1,26 @@
-"""The safety checks that `teeth` removes: each as its code, and what stands there without it."""
+"""The safety checks of the core, the coordinator and git."""
 
 import ast
 from collections.abc import Iterator
-from pathlib import Path
-from typing import NamedTuple
 
-import tollgate
+from tests.mutations.mutation import SOURCE, Mutation
 
-
-class Check(NamedTuple):
-    file: str
-    name: str
-    code: str
-    without: str
+SUITES = {
+    "core": ["tests/stories", "tests/simulation"],
+    "coordinator": ["tests/coordinator"],
+    "git": ["tests/git"],
+}
 
 
-def requirements(file: str) -> Iterator[Check]:
+def requirements(file: str) -> Iterator[Mutation]:
     """Every call of `require`, so that a new one is covered without being listed."""
-    source = (Path(tollgate.__file__).parent / file).read_text()
+    source = (SOURCE / file).read_text()
     for function in ast.parse(source).body:
         body = ast.get_source_segment(source, function) or ""
         for node in ast.walk(function):
             if isinstance(node, ast.Call) and ast.unparse(node.func) == "require":
                 name = f"{function.name}: {ast.literal_eval(node.args[1])}"
-                yield Check(file, name, body, body.replace(ast.get_source_segment(source, node), "pass"))
+                yield Mutation(file, name, body, body.replace(ast.get_source_segment(source, node), "pass"))
 
 
 LISTED = {
@@ -249,7 +246,10 @@ LISTED = {
     ],
 }
 
-CHECKS = [
-    *requirements("core/rules.py"),
-    *(Check(file, *row) for file, rows in LISTED.items() for row in rows),
-]
+MUTATIONS = {
+    mutation: SUITES[mutation.file.partition("/")[0]]
+    for mutation in (
+        *requirements("core/rules.py"),
+        *(Mutation(file, *row) for file, rows in LISTED.items() for row in rows),
+    )
+}
