@@ -12,13 +12,13 @@ from typing import NamedTuple
 
 import click
 
-from tollgate.config import Queue
-from tollgate.coordinator.forecast import Forecast, Range
-from tollgate.coordinator.standing import current_build
+from tollgate.base.config import Queue
+from tollgate.coordinator.status.forecast import Forecast, Range
+from tollgate.coordinator.status.progress import current_build
 from tollgate.core.model import Change
 from tollgate.core.records import Approved, Record
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workload import load_workload
+from tollgate.lab.workloads.catalog import load_workload
 
 POLL_SECONDS = 60
 FIRST_SEED = 201

@@ -28,13 +28,13 @@ import uvloop
 from git_path import run_origin
 from origin_load import HeldPool, Load, at_random, leading
 
-from tollgate.config import Queue
+from tollgate.base.config import Queue
 from tollgate.core.records import Approved
-from tollgate.lab.figures import Spread
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Approve, Header, Workload
+from tollgate.lab.bench.figures import Spread
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.workload import Approve, Header, Workload
 from tollgate.local.ports import reserve_url
-from tollgate.policy.front import land_front
+from tollgate.policy.landing import land_front
 from tollgate.policy.registry import POLICIES
 
 RUN_SECONDS = 35

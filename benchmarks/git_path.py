@@ -23,22 +23,22 @@ from pathlib import Path
 import uvloop
 from aiohttp import web
 
-from tollgate.config import Repo, Security
+from tollgate.base.config import Repo, Security
+from tollgate.cell.relay import Relay
 from tollgate.core.model import Approval
-from tollgate.git.merger import Merger
-from tollgate.git.mirror import Mirror
-from tollgate.git.origin import LandingStep, Mark, Origin
-from tollgate.git.server import serve_origin
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Approve, Header, Workload
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.origin import LandingStep, Mark, Origin
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.workload import Approve, Header, Workload
+from tollgate.local.git_server import serve_origin
 from tollgate.local.ports import reserve_url
-from tollgate.net import client_session, json_errors, serve
-from tollgate.packs.cache import ObjectCache
-from tollgate.packs.publisher import Publisher
-from tollgate.packs.relay import Relay
+from tollgate.packs.publish.publisher import Publisher
 from tollgate.packs.ticket import Supply
-from tollgate.tokens import Tokens
-from tollgate.worker.checkout import check_out
+from tollgate.runtime.net import client_session, json_errors, serve
+from tollgate.runtime.tokens import Tokens
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.checkout import check_out
 
 CHAIN = 300
 SHARDS = 4

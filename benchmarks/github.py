@@ -20,13 +20,14 @@ from tests.cluster.harness import tollgate
 from tests.forge.github import model
 from tests.forge.github.server import GitHubServer
 from tests.forge.github.team import checks_rule, reviews_rule
-from tollgate.client import Client
-from tollgate.config import GITHUB_PUSHES_PER_MINUTE, Config, GitHub, Repo
-from tollgate.lab.bench import default_shape, fake_job
-from tollgate.lab.clock import Clock
-from tollgate.lab.fake_job import write_script
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import HOUR, Approve, Withdraw, Workload, load_workload
+from tollgate.api.client import Client
+from tollgate.base.config import GITHUB_PUSHES_PER_MINUTE, Config, GitHub, Repo
+from tollgate.lab.bench.clock import Clock
+from tollgate.lab.bench.fake_job import write_script
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.bench.run import default_shape, fake_job
+from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.workload import HOUR, Approve, Withdraw, Workload
 from tollgate.local.cluster import LocalCluster
 
 UNPACED = 10_000

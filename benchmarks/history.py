@@ -25,13 +25,13 @@ import msgspec
 from msgspec.structs import replace
 from playwright.async_api import async_playwright
 
-from tollgate.config import Config, Job, Repo
-from tollgate.coordinator.archive import build_rows, change_rows
+from tollgate.base.config import Config, Job, Repo
 from tollgate.coordinator.history import indexer
-from tollgate.coordinator.snapshots import load_state
+from tollgate.coordinator.storage.archive import build_rows, change_rows
+from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.state import State
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Approve, Header, Workload
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.workload import Approve, Header, Workload
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.store.connect import open_store

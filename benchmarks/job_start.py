@@ -15,7 +15,7 @@ import psutil
 from tests.worker.jobs import shell_runner
 from tollgate.cli.output import print_json
 from tollgate.worker.runner import Runner
-from tollgate.worker.sandbox import Isolation
+from tollgate.worker.sandbox.sandbox import Isolation
 
 
 async def start_and_cancel(runner: Runner) -> tuple[float, float]:

@@ -14,11 +14,11 @@ from pathlib import Path
 
 import click
 
+from tollgate.api.client import Client
 from tollgate.audit.shell import Git
+from tollgate.base.config import Config, Job, Repo
 from tollgate.cli.output import print_json
-from tollgate.client import Client
-from tollgate.config import Config, Job, Repo
-from tollgate.lab.figures import Spread
+from tollgate.lab.bench.figures import Spread
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 

@@ -19,11 +19,11 @@ from pathlib import Path
 import click
 from playwright.async_api import async_playwright
 
+from tollgate.api.client import Client
+from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.cli.output import print_table, say
-from tollgate.client import Client
-from tollgate.config import Config, Job, Queue, Repo
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Approve, Header, Workload
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.workload import Approve, Header, Workload
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 

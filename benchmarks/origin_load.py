@@ -27,18 +27,18 @@ import msgspec
 import uvloop
 from git_path import make_origin, run_origin
 
+from tollgate.api.schemas import ApprovalRequest
 from tollgate.audit.shell import Git
-from tollgate.config import Cluster, Config, Job, Queue, Repo
-from tollgate.coordinator.leader import Leader, Premises
-from tollgate.coordinator.metrics import Metrics
-from tollgate.coordinator.snapshots import load_state
+from tollgate.base.config import Cluster, Config, Job, Queue, Repo
+from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
-from tollgate.git.merger import Merger
-from tollgate.git.mirror import Mirror
-from tollgate.lab.figures import Spread
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.lab.bench.figures import Spread
 from tollgate.local.ports import reserve_url
 from tollgate.store.connect import open_store
-from tollgate.views import ApprovalRequest
 
 STORM, STORMS, STORM_SECONDS = 297, 3, 0.3
 PR_SET_CHILD_SUBREAPER = 36
@@ -161,7 +161,7 @@ async def leading(folder, url, queue, **stand_ins):
     await mirror.refresh()
     term, merger = await store.campaign("leader", "http://unused", 0), Merger(mirror)
     premises = Premises(config, folder, None, None, store, mirror, merger, Metrics())
-    with mock.patch.multiple("tollgate.coordinator.leader", **stand_ins):
+    with mock.patch.multiple("tollgate.coordinator.leadership.leader", **stand_ins):
         leader = Leader(premises, term, await load_state(store))
     running = asyncio.create_task(leader.run())
     try:

@@ -14,11 +14,12 @@ from typing import Any, NamedTuple
 import click
 
 from experiments.released_scouted.policy import Scouted as Released
-from tollgate.config import Queue
-from tollgate.lab.report import Report
+from tollgate.base.config import Queue
+from tollgate.core.policy import MakePolicy
 from tollgate.lab.sim import Delays, Simulation, sim_config
-from tollgate.lab.workload import Fault, Workload, load_workload
-from tollgate.policy.base import MakePolicy
+from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.report import Report
+from tollgate.lab.workloads.workload import Fault, Workload
 from tollgate.policy.registry import POLICIES
 from tollgate.policy.scouted.policy import Scouted
 from tollgate.policy.scouted.tuning import Tuning

@@ -36,14 +36,14 @@ from benchmarks.plays import (
     with_new_leaders,
     workload_of,
 )
-from tollgate.config import Queue
-from tollgate.coordinator.snapshots import snapshot_lines
+from tollgate.base.config import Queue
+from tollgate.coordinator.storage.snapshots import snapshot_lines
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
-from tollgate.lab.generate import RECIPES, cook
-from tollgate.lab.report import Report
 from tollgate.lab.sim import Delays, Simulation, sim_config
-from tollgate.lab.workload import Workload
+from tollgate.lab.workloads.catalog import RECIPES, cook
+from tollgate.lab.workloads.report import Report
+from tollgate.lab.workloads.workload import Workload
 from tollgate.policy.registry import POLICIES
 from tollgate.policy.scouted.tuning import Tuning
 

@@ -25,23 +25,23 @@ import structlog
 import uvloop
 from aiohttp import web
 
+from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.cell.main import run_cell
-from tollgate.config import Cluster, Config, Job, Repo, Security
 from tollgate.core.effects import Dispatch
 from tollgate.core.hangs import UNLEARNT
 from tollgate.core.model import Build
-from tollgate.git.merger import Merger
-from tollgate.git.mirror import Mirror
-from tollgate.lab.fake_job import write_script
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Approve, Header, Workload
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.lab.bench.fake_job import write_script
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.workload import Approve, Header, Workload
 from tollgate.local.ports import reserve_url
-from tollgate.net import client_session, json_errors, serve
-from tollgate.packs.publisher import Publisher
+from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.pool import Pool
-from tollgate.process import run_role
-from tollgate.tasks import race
-from tollgate.tokens import Tokens
+from tollgate.runtime.net import client_session, json_errors, serve
+from tollgate.runtime.process import run_role
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
 from tollgate.worker.main import run_workers
 
 SHARDS = 4

@@ -15,8 +15,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.audit.shell import Git
-from tollgate.errors import TollgateError
-from tollgate.lab.workload import Approve, Defect, Header, Workload
+from tollgate.base.errors import TollgateError
+from tollgate.lab.workloads.workload import Approve, Defect, Header, Workload
 
 PROJECT, SDIST = "dogpile.cache==1.5.0", "dogpile_cache-1.5.0"
 SDIST_SHA256 = "849c5573c9a38f155cd4173103c702b637ede0361c12e864876877d0cd125eec"

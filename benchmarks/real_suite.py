@@ -22,19 +22,19 @@ from pathlib import Path
 import click
 from real_edits import MOST_CHANGES, PYTEST, Day, Edited, install, read_project
 
+from tollgate.api.client import Client
 from tollgate.audit import evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.record_checks import replay
 from tollgate.cli.bench import run_to_end
 from tollgate.cli.output import print_json, say
-from tollgate.client import Client
-from tollgate.lab.bench import work_folder
-from tollgate.lab.clock import Clock
-from tollgate.lab.driver import Driver
-from tollgate.lab.figures import worker_seconds
-from tollgate.lab.report import percentile
-from tollgate.lab.truth import Truth
-from tollgate.lab.workload import Header
+from tollgate.lab.bench.clock import Clock
+from tollgate.lab.bench.driver import Driver
+from tollgate.lab.bench.figures import worker_seconds
+from tollgate.lab.bench.run import work_folder
+from tollgate.lab.workloads.report import percentile
+from tollgate.lab.workloads.truth import Truth
+from tollgate.lab.workloads.workload import Header
 
 HERE = Path(__file__).resolve().parent
 # For a Tollgate that has no presets. It stops the job at the first failed test.

@@ -24,7 +24,7 @@ import uvloop
 
 from benchmarks.store_scale import ROWS_PER_CHANGE, fill, show, timed
 from tests.store.rig import NAMES, Trio, config_with, lead, running
-from tollgate.config import Cluster, Config
+from tollgate.base.config import Cluster, Config
 from tollgate.store.backup import back_up
 from tollgate.store.connect import open_backend, open_store
 from tollgate.store.interface import StoreUnavailable

@@ -19,7 +19,7 @@ import click
 import psutil
 
 from tests.store.rig import NAMES, Trio, Writer, config_with, eventually, lead, running
-from tollgate.config import Cluster, Config
+from tollgate.base.config import Cluster, Config
 from tollgate.store import backup
 from tollgate.store.connect import open_backend, open_store
 from tollgate.store.interface import Store, StoreUnavailable, Term

@@ -18,13 +18,13 @@ import click
 from traffic import OriginTap, pack_traffic
 
 from tollgate.audit.evidence import CLIENTS, Exchange, read_lines, read_ran
+from tollgate.base.config import Job, Queue, Security
 from tollgate.cli.bench import run_to_end, watching
 from tollgate.cli.output import print_json
-from tollgate.config import Job, Queue, Security
-from tollgate.lab.bench import LocalBench, Watcher, work_folder
-from tollgate.lab.driver import Driver
-from tollgate.lab.figures import Result, Spread
-from tollgate.lab.workload import Approve, Defect, Header, Workload, marker_path
+from tollgate.lab.bench.driver import Driver
+from tollgate.lab.bench.figures import Result, Spread
+from tollgate.lab.bench.run import LocalBench, Watcher, work_folder
+from tollgate.lab.workloads.workload import Approve, Defect, Header, Workload, marker_path
 from tollgate.local.manifest import Shape
 
 # For each scenario: the changes that fail, and the share of a run after which they do.

@@ -11,13 +11,14 @@ import click
 from msgspec.structs import replace
 
 from tollgate.audit.shell import Git
+from tollgate.base.config import Queue
 from tollgate.cli.bench import run_to_end, watching
 from tollgate.cli.output import print_json
-from tollgate.config import Queue
-from tollgate.lab.bench import LocalBench, Watcher, default_shape, work_folder
-from tollgate.lab.figures import Result
+from tollgate.lab.bench.figures import Result
+from tollgate.lab.bench.run import LocalBench, Watcher, default_shape, work_folder
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workload import MINUTE, Workload, load_workload
+from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.workload import MINUTE, Workload
 
 MACHINES, MOST_NODES_PER_PROCESS = 20, 500
 

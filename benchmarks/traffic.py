@@ -15,7 +15,7 @@ from yarl import URL
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.layout import machine_dir
 from tollgate.local.ports import reserve_ports
-from tollgate.packs.folder import object_ids
+from tollgate.worker.cache.folder import object_ids
 from tollgate.worker.main import CACHE
 
 KINDS = ("trees", "streams")

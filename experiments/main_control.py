@@ -13,11 +13,11 @@ from unittest import mock
 import click
 
 from benchmarks.plays import seed_range
-from tollgate.config import Queue
+from tollgate.base.config import Queue
 from tollgate.core import rules
-from tollgate.lab.generate import generate
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workload import FlakeRate, Workload
+from tollgate.lab.workloads.catalog import generate
+from tollgate.lab.workloads.workload import FlakeRate, Workload
 
 
 def workload(name: str, seed: int) -> Workload:

@@ -11,13 +11,13 @@ import tempfile
 from pathlib import Path
 from unittest import mock
 
-from tollgate.config import Repo
-from tollgate.git.merger import Merged, Merger
-from tollgate.git.mirror import Mirror
-from tollgate.git.trivial_merge import NeedsGit, TrivialMerges
-from tollgate.lab.repository import Repository
+from tollgate.base.config import Repo
+from tollgate.git.merge.in_memory import NeedsGit, TrivialMerges
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.lab.bench.repository import Repository
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workload import load_workload
+from tollgate.lab.workloads.catalog import load_workload
 
 WAYS = {
     "git makes every merge": mock.patch.object(TrivialMerges, "merge", side_effect=NeedsGit()),

@@ -24,11 +24,12 @@ from benchmarks.plays import Case, Played, print_table, run_bounded, seed_range,
 from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.lab.sim import Simulation
-from tollgate.lab.truth import Fate
-from tollgate.policy.scouted import infer, scouts
-from tollgate.policy.scouted.explain import Cause, explain
-from tollgate.policy.scouted.observe import Failure, Trial, is_test
-from tollgate.policy.scouted.plan import Link
+from tollgate.lab.workloads.truth import Fate
+from tollgate.policy.scouted.inference import blame as infer
+from tollgate.policy.scouted.inference.evidence import Failure, Trial, is_test
+from tollgate.policy.scouted.inference.hypotheses import Cause, explain
+from tollgate.policy.scouted.planning import scouts
+from tollgate.policy.scouted.planning.futures import Link
 from tollgate.policy.scouted.policy import Scouted
 
 # A cause is searched while it is this likely to fail a change, and until one change has this much of it.

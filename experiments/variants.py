@@ -22,7 +22,7 @@ from experiments.released_scouted.pools import design
 from experiments.released_scouted.scouts import Pool, Scouts
 from tollgate.core import records as r
 from tollgate.core.planner import Planner
-from tollgate.policy import front
+from tollgate.policy import landing as front
 
 
 def settings(module, **values) -> Callable[[], list]:

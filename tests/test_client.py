@@ -4,11 +4,11 @@ import contextlib
 import pytest
 from aiohttp import web
 
-from tollgate.client import Client, Refused
-from tollgate.config import Security
-from tollgate.errors import TollgateError, Unavailable
+from tollgate.api.client import Client, Refused
+from tollgate.base.config import Security
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.local.ports import reserve_url
-from tollgate.net import json_response, serve
+from tollgate.runtime.net import json_response, serve
 
 
 @pytest.fixture

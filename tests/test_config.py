@@ -4,10 +4,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tollgate import config as sections
-from tollgate.config import Security, load_config, parse_config
-from tollgate.errors import TollgateError
-from tollgate.net import listen_host
+from tollgate.base import config as sections
+from tollgate.base.config import Security, load_config, parse_config
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.net import listen_host
 
 ROOT = Path(__file__).parent.parent
 EXAMPLE = ROOT / "deploy" / "tollgate.toml"

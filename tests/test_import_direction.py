@@ -1,20 +1,57 @@
-"""Who may import whom. Imports inside functions count, and so do those made through another module."""
+"""Who may import whom. Imports inside functions count too."""
 
 import ast
+import graphlib
 from collections.abc import Iterable, Iterator
-from functools import cache
 from pathlib import Path
 
 import pytest
 
-SOURCE = Path(__file__).parent.parent / "src"
+ROOT = Path(__file__).parent.parent
+SOURCE = ROOT / "src"
 FILES = {
     ".".join(path.relative_to(SOURCE).with_suffix("").parts).removesuffix(".__init__"): path
     for path in SOURCE.rglob("*.py")
 }
-OBSERVERS = ("tollgate.lab", "tollgate.audit")
-OBSERVER_COMMANDS = tuple(f"tollgate.cli.{name}" for name in ("audit", "bench", "demo", "sim"))
-PURE = ("tollgate.core", "tollgate.policy")
+
+# Each folder may import itself, `base`, and these. `cli` may import everything.
+LAYERS = {
+    "base": "",
+    "core": "",
+    "policy": "core",
+    "runtime": "",
+    "api": "core runtime",
+    "store": "runtime",
+    "git": "core runtime",
+    "packs": "runtime git",
+    "protocol": "core runtime packs",
+    "pool": "core runtime packs protocol",
+    "cell": "runtime packs protocol",
+    "worker": "core runtime git packs protocol",
+    "forge": "runtime api git",
+    "dashboard": "",
+    "coordinator": "core policy runtime api store git packs protocol pool forge dashboard",
+    "audit": "runtime api",
+    "local": "runtime api store git worker forge",
+    "lab": "core policy runtime api packs protocol pool worker audit local",
+}
+# Inside a folder, a part may import only those to its left. "." stands for the loose files.
+PARTS = {
+    "git": ". mirror merge origin",
+    "packs": ". publish",
+    "worker": "cache checkout sandbox . shell",
+    "coordinator": "storage merging landing status history approvals leadership http .",
+    "policy.scouted": "tuning inference planning .",
+    "lab": "workloads sim bench",
+}
+FORBIDDEN = {
+    # It forms beliefs, and only `planning` acts on them.
+    "policy.scouted.inference": "core.planner",
+    # It must reach no code that decides.
+    "audit": "api.schemas",
+    # Only the leader talks to the origin and to other servers.
+    **dict.fromkeys(("worker", "cell", "pool", "protocol"), "packs.publish git.mirror git.merge git.origin"),
+}
 # No clock, randomness, file, socket or thread.
 PURE_LIBRARIES = (
     *("__future__", "abc", "array", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum"),
@@ -39,57 +76,77 @@ def imported_by(source: str, package: str) -> Iterator[str]:
             )
 
 
-@cache
-def imports(module: str) -> frozenset[str]:
-    path = FILES[module]
-    return frozenset(imported_by(path.read_text(), ".".join(path.parent.relative_to(SOURCE).parts)))
+IMPORTS = {
+    module: set(imported_by(path.read_text(), ".".join(path.parent.relative_to(SOURCE).parts)))
+    for module, path in FILES.items()
+}
+# Between the package's own modules, without the leading "tollgate.".
+EDGES = [
+    (module.removeprefix("tollgate."), name.removeprefix("tollgate."))
+    for module, names in IMPORTS.items()
+    for name in names
+    if name.startswith("tollgate.")
+]
 
 
-def edges_from(*packages: str) -> set[tuple[str, str]]:
-    """Every (importer, imported) that can be reached from the modules of `packages`."""
-    reached = [module for module in FILES if within(module, packages)]
-    assert reached
-    for module in reached:
-        reached += sorted(imports(module) & FILES.keys() - set(reached))
-    return {(module, name) for module in reached for name in imports(module)}
+def is_allowed(module: str, imported: str) -> bool:
+    layer = module.partition(".")[0]
+    if layer not in ("cli", "__main__") and not within(imported, [layer, "base", *LAYERS[layer].split()]):
+        return False
+    for folder, listed in PARTS.items():
+        if module.startswith(f"{folder}.") and imported.startswith(f"{folder}."):
+            parts = listed.split()
+            names = (name.removeprefix(f"{folder}.").partition(".")[0] for name in (module, imported))
+            own, other = (parts.index(name if name in parts else ".") for name in names)
+            if other > own:
+                return False
+    return not any(
+        within(module, [who]) and within(imported, what.split()) for who, what in FORBIDDEN.items()
+    )
 
 
-def test_the_gate_never_imports_the_lab_or_the_audit():
-    gate = [module for module in FILES if not within(module, OBSERVERS + OBSERVER_COMMANDS)]
-    assert not {
-        (module, name)
-        for module in gate
-        for name in imports(module)
-        if within(name, OBSERVERS + OBSERVER_COMMANDS)
-    }
+def test_every_import_follows_the_layers():
+    assert EDGES
+    assert [edge for edge in EDGES if not is_allowed(*edge)] == []
+
+
+@pytest.mark.parametrize(
+    "edge",
+    [
+        ("coordinator.main", "lab.workloads.truth"),
+        ("git.mirror.mirror", "git.origin.fence"),
+        ("worker.node", "packs.publish.lfs"),
+    ],
+)
+def test_a_wrong_import_is_refused(edge):
+    assert not is_allowed(*edge)
+
+
+def test_no_modules_import_each_other():
+    assert set(graphlib.TopologicalSorter(IMPORTS).static_order()) >= FILES.keys()
 
 
 def test_the_core_and_the_policies_import_no_input_or_output():
-    allowed = (
-        *PURE,
-        *PURE_LIBRARIES,
-        "tollgate.errors",
-        "tollgate.config",
-        "tollgate.reasons",
-        "tollgate.views",
-    )
-    edges = {(module, name) for module, name in edges_from(*PURE) if module != "tollgate.config"}
-    assert not {(module, name) for module, name in edges if not within(name, allowed)}
+    pure = [module for module in FILES if within(module, ("tollgate.core", "tollgate.policy"))]
+    imported = {name for module in pure for name in IMPORTS[module]}
+    assert {name for name in imported if not within(name, ("tollgate", *PURE_LIBRARIES))} == set()
 
 
-def test_the_audit_shares_no_decision_code_with_the_gate():
-    deciders = (*PURE, "tollgate.coordinator", "tollgate.git", "tollgate.pool", "tollgate.lab")
-    assert not {(module, name) for module, name in edges_from("tollgate.audit") if within(name, deciders)}
+def test_the_independent_check_shares_no_code_with_the_gate():
+    paths = list((ROOT / "verification").rglob("*.py"))
+    imported = {name for path in paths for name in imported_by(path.read_text(), "verification")}
+    assert imported
+    assert {name for name in imported if within(name, ["tollgate"])} == set()
 
 
 @pytest.mark.parametrize(
     "source",
     [
-        "import tollgate.lab.truth",
+        "import tollgate.lab.workloads.truth",
         "from tollgate import lab",
-        "from ..lab import truth",
-        "def late():\n    from tollgate.lab.truth import Truth",
+        "from ..lab.workloads import truth",
+        "def late():\n    from tollgate.lab.workloads.truth import Truth",
     ],
 )
 def test_each_way_to_write_an_import_is_seen(source):
-    assert [within(name, OBSERVERS) for name in imported_by(source, "tollgate.core")] == [True]
+    assert [within(name, ["tollgate.lab"]) for name in imported_by(source, "tollgate.core")] == [True]

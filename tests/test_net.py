@@ -7,9 +7,9 @@ import pytest
 from aiohttp import web
 from yarl import URL
 
-from tollgate import net
-from tollgate.config import Security
+from tollgate.base.config import Security
 from tollgate.local.ports import reserve_url
+from tollgate.runtime import net
 
 HEAD = b"POST / HTTP/1.1\r\nHost: gate\r\n"
 

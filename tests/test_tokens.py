@@ -1,7 +1,7 @@
 import pytest
 
-from tollgate.errors import TollgateError
-from tollgate.tokens import Tokens, Unauthorized, create_tokens
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.tokens import Tokens, Unauthorized, create_tokens
 
 
 def test_a_comment_or_a_token_that_was_commented_out_opens_nothing(tmp_path):

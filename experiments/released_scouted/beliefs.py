@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-from tollgate.policy.base import Memory
+from tollgate.core.policy import Memory
 
 
 class Beliefs(Struct):

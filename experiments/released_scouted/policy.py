@@ -17,13 +17,13 @@ from experiments.released_scouted.observer import Observer
 from experiments.released_scouted.rates import FLAKE_HORIZON, Hiding, recall_rates
 from experiments.released_scouted.scouts import Scouts
 from experiments.released_scouted.window import Window
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
+from tollgate.core.policy import Memory
 from tollgate.core.state import State
-from tollgate.policy.base import Memory
-from tollgate.policy.front import cancel_other_futures, land_front
+from tollgate.policy.landing import cancel_other_futures, land_front
 
 # A long queue is planned this often in a run's time, and a short one at every event too.
 PASSES_PER_RUN, SHORT_QUEUE = 128, 64

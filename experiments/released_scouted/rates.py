@@ -6,7 +6,7 @@ from bisect import bisect_left
 import msgspec
 from msgspec import Struct, field
 
-from tollgate.policy.base import Memory
+from tollgate.core.policy import Memory
 
 FORMAT = 1
 # The accepted chance that a good change is failed by flakes alone.

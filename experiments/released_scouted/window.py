@@ -3,7 +3,7 @@
 import math
 
 from experiments.released_scouted.rates import Rates
-from tollgate.config import Queue
+from tollgate.base.config import Queue
 
 # Unless configured, it starts at this many places for each build that the pool can run.
 PLACES_PER_BUILD = 2

@@ -7,7 +7,7 @@ import pytest
 from tests.audit.story import Story
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence, read_live
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 
 
 class Record:

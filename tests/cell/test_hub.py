@@ -5,12 +5,12 @@ import pytest
 from aiohttp import web
 
 from tests.pool.rig import until
+from tollgate.base.config import Security
 from tollgate.cell.hub import Hub
-from tollgate.config import Security
 from tollgate.local.ports import reserve_url
-from tollgate.net import client_session, serve
-from tollgate.pool.protocol import Report
-from tollgate.tokens import Tokens
+from tollgate.protocol.messages import Report
+from tollgate.runtime.net import client_session, serve
+from tollgate.runtime.tokens import Tokens
 
 
 @pytest.fixture

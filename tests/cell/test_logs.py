@@ -1,8 +1,8 @@
 import os
 import time
 
+from tollgate.base.config import Retention
 from tollgate.cell.logs import BLOCK_BYTES, LogStore
-from tollgate.config import Retention
 
 
 def write_logs(folder, ages_in_days):

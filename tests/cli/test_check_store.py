@@ -2,9 +2,9 @@
 
 import pytest
 
-from tollgate.config import Cluster, Config, Job, Repo
-from tollgate.errors import TollgateError
-from tollgate.preflight import check_store
+from tollgate.base.config import Cluster, Config, Job, Repo
+from tollgate.base.errors import TollgateError
+from tollgate.local.preflight import check_store
 
 MEMBERS = {f"store-{number}": f"http://127.0.0.1:{7420 + number}" for number in (1, 2, 3)}
 CONFIG = Config(repo=Repo(url="origin"), jobs=(Job(command="true"),), cluster=Cluster(stores=MEMBERS))

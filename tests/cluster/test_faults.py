@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import until
-from tollgate.config import Config, Job, Repo
-from tollgate.coordinator.reach import STRANDED_CHECKS
+from tollgate.base.config import Config, Job, Repo
+from tollgate.coordinator.leadership.connectivity import STRANDED_CHECKS
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 
-from tollgate.coordinator.takeover import EpochTooLow
+from tollgate.coordinator.landing.takeover import EpochTooLow
 from tollgate.store.backend import Write, just_after
 from tollgate.store.backup import back_up, restore
 from tollgate.store.connect import open_backend

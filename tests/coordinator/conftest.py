@@ -1,8 +1,9 @@
 import pytest
 
 from tests.coordinator.rig import open_site
-from tollgate.coordinator import queue_pins, snapshots
-from tollgate.git import pins
+from tollgate.coordinator.landing import queue_pins
+from tollgate.coordinator.storage import snapshots
+from tollgate.git.origin import pins
 
 
 @pytest.fixture

@@ -16,24 +16,24 @@ from unittest import mock
 import msgspec
 
 from tests.git.rig import PINS, Host
+from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
-from tollgate.config import Cluster, Config, Job, Queue, Repo
-from tollgate.coordinator.desk import Desk
-from tollgate.coordinator.leader import Leader, Premises
-from tollgate.coordinator.metrics import Metrics
-from tollgate.coordinator.snapshots import load_state
+from tollgate.base.config import Cluster, Config, Job, Queue, Repo
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.leadership.service import Desk
+from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
-from tollgate.errors import Unavailable
-from tollgate.git.merger import Merger
-from tollgate.git.mirror import Mirror
-from tollgate.git.remote import OriginDown
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.remote import OriginDown
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens, create_tokens
 from tollgate.store.connect import open_store
 from tollgate.store.interface import Store, StoreUnavailable, Term
-from tollgate.tasks import race
-from tollgate.tokens import Tokens, create_tokens
-from tollgate.views import ApprovalRequest, ChangeView
 
 T = TypeVar("T")
 PATIENCE_SECONDS = 60
@@ -276,7 +276,7 @@ class Site:
         tokens, watched = Tokens(self.folder / "tokens"), WatchedStore(store, checkpoints)
         premises = Premises(self.config, self.folder / name, tokens, None, watched, mirror, merger, Metrics())
         state = await load_state(store)
-        with mock.patch("tollgate.coordinator.leader.Pool") as pool:
+        with mock.patch("tollgate.coordinator.leadership.leader.Pool") as pool:
             pool.side_effect = lambda *arguments: FakePool(self.farm, mirror, checkpoints, *arguments)
             leader = Leader(premises, term, state)
         self.current = Coordinator(leader, term, checkpoints, asyncio.create_task(leader.run()))

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from tests.coordinator.rig import Trap, until
-from tollgate.coordinator import admission
-from tollgate.errors import Conflict, TollgateError, Unavailable
-from tollgate.views import ApprovalRequest
+from tollgate.api.schemas import ApprovalRequest
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.coordinator.approvals import admission
 
 
 def request(commit, key=None, **more):

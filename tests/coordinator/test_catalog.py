@@ -7,10 +7,10 @@ import pytest
 
 from tests.coordinator.rig import until
 from tests.coordinator.test_history import all_archived, three_endings
+from tollgate.api.schemas import RetryRequest
+from tollgate.base.errors import Conflict
 from tollgate.coordinator.history import indexer, service
-from tollgate.errors import Conflict
-from tollgate.tokens import Caller
-from tollgate.views import RetryRequest
+from tollgate.runtime.tokens import Caller
 
 
 async def found(site, query=""):

@@ -4,9 +4,9 @@ import pytest
 
 from tests.coordinator.test_catalog import EmptyStore
 from tests.stories.story import Story
-from tollgate.coordinator.delays import slow_now
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import History
+from tollgate.coordinator.status.delays import slow_now
 from tollgate.core.model import Symptom
 
 

@@ -3,8 +3,8 @@
 import random
 
 from tests.stories.story import Story
-from tollgate.coordinator.forecast import Forecast
-from tollgate.coordinator.standing import current_build
+from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.status.progress import current_build
 
 RUN_SECONDS = 600
 

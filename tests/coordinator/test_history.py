@@ -7,8 +7,8 @@ import pytest
 
 from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
-from tollgate.coordinator import snapshots
-from tollgate.errors import Conflict, NotFound, TollgateError
+from tollgate.base.errors import Conflict, NotFound, TollgateError
+from tollgate.coordinator.storage import snapshots
 
 
 async def three_endings(site):

@@ -8,12 +8,12 @@ import pytest
 from tests.coordinator.backups import elect_again, restore_into, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, open_site, until
 from tests.git.rig import FENCE
+from tollgate.api.schemas import ApprovalRequest
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
-from tollgate.errors import Unavailable
-from tollgate.git.origin import Fenced
-from tollgate.views import ApprovalRequest
+from tollgate.base.errors import Unavailable
+from tollgate.git.origin.origin import Fenced
 
 
 @pytest.fixture

@@ -6,9 +6,9 @@ import pytest
 
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tests.git.rig import PINS
-from tollgate.coordinator import desk
-from tollgate.errors import Conflict
-from tollgate.git.merger import Merger
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.leadership import service as desk
+from tollgate.git.merge.merger import Merger
 
 REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
 

@@ -1,7 +1,7 @@
 import asyncio
 
 from tests.coordinator.rig import until
-from tollgate.coordinator.lanes import Lanes
+from tollgate.coordinator.merging.lanes import Lanes
 
 
 async def test_an_urgent_job_waits_neither_for_earlier_ones_nor_for_one_that_is_stuck():

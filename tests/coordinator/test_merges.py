@@ -8,10 +8,10 @@ import pytest
 
 from tests.coordinator.rig import Site, until
 from tests.git.rig import LINES, run_git
-from tollgate.coordinator import assembler
-from tollgate.coordinator.assembler import Assembler
-from tollgate.errors import Conflict
-from tollgate.git import upkeep
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.merging import assembler
+from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.git.mirror import maintenance as upkeep
 
 APPROVALS = 24
 

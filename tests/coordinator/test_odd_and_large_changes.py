@@ -7,10 +7,11 @@ import pytest
 
 from tests.coordinator.rig import until
 from tests.coordinator.test_admission import at_once, request
-from tollgate.coordinator import admission
-from tollgate.errors import TollgateError
-from tollgate.git import inspection, survey
-from tollgate.git.remote import Remote
+from tollgate.base.errors import TollgateError
+from tollgate.coordinator.approvals import admission
+from tollgate.git.mirror import inspection
+from tollgate.git.mirror import path_check as survey
+from tollgate.git.mirror.remote import Remote
 
 
 def link(target: str) -> str:

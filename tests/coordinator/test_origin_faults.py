@@ -8,8 +8,8 @@ import pytest
 
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.git.rig import FENCE, PINS
-from tollgate.coordinator import lander
-from tollgate.git.remote import OriginDown, Remote
+from tollgate.coordinator.landing import lander
+from tollgate.git.mirror.remote import OriginDown, Remote
 
 REFS = {"all": "refs/tollgate", "fence": FENCE, "pins": PINS}
 

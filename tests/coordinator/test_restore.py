@@ -8,8 +8,8 @@ import pytest
 from tests.coordinator.backups import go_back_to_backup, restore_into, take_backup
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.git.rig import PINS
-from tollgate.coordinator import queue_pins
-from tollgate.errors import Gone
+from tollgate.base.errors import Gone
+from tollgate.coordinator.landing import queue_pins
 
 
 async def told(site, change):

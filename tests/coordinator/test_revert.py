@@ -6,9 +6,9 @@ import pytest
 
 from tests.coordinator.rig import until
 from tests.git.rig import LINES
-from tollgate.coordinator.desk import THE_GATE
-from tollgate.errors import Conflict, NotFound
-from tollgate.tokens import Caller, Forbidden
+from tollgate.base.errors import Conflict, NotFound
+from tollgate.coordinator.leadership.service import THE_GATE
+from tollgate.runtime.tokens import Caller, Forbidden
 
 
 def names(site) -> str:

@@ -11,7 +11,7 @@ import pytest
 
 from tests.coordinator.rig import POINTS, Site, Trap, until
 from tests.git.rig import LINES
-from tollgate.errors import Conflict
+from tollgate.base.errors import Conflict
 
 APPROVALS = 16
 

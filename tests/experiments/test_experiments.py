@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from benchmarks.plays import Case, play, print_table
 from experiments import reruns, variants
-from tollgate.lab.workload import Approve, Defect, Header, Workload, save_workload
+from tollgate.lab.workloads.workload import Approve, Defect, Header, Workload, save_workload
 
 
 def run(module: str, *arguments: str) -> subprocess.CompletedProcess[str]:

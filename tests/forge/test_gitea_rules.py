@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from tollgate.config import Gitea
+from tollgate.base.config import Gitea
 from tollgate.forge.gitea.rules import beyond_judging, blocker
 from tollgate.forge.gitea.wire import Check, End, Protection, PullRequest, Review
 

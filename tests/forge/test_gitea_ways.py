@@ -6,12 +6,12 @@ import pytest
 
 from tests.cluster.harness import tollgate, until
 from tests.forge.gitea_team import GiteaTeam
-from tollgate.config import Gitea, Security
+from tollgate.base.config import Gitea, Security
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeError
-from tollgate.net import client_session
-from tollgate.tokens import Tokens
+from tollgate.runtime.net import client_session
+from tollgate.runtime.tokens import Tokens
 
 
 def test_a_deleted_pull_request_is_withdrawn(gitea_team):

@@ -3,7 +3,7 @@
 import time
 from types import SimpleNamespace
 
-from tollgate.config import ForgeSettings
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.interface import Event, Pull, Standing
 from tollgate.forge.messages import Messages
 from tollgate.forge.reporter import Outcome, Reporter

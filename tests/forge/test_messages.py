@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tollgate.config import ForgeSettings
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.messages import Messages
 
 HOUR = 3600

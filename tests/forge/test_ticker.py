@@ -1,10 +1,10 @@
 from types import SimpleNamespace
 
-from tollgate.config import ForgeSettings
+from tollgate.api.schemas import ChangePage
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.ticker import Ticker
-from tollgate.views import ChangePage
 
 
 class Queue:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tollgate.config import ForgeSettings
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.interface import Event, Pull
 from tollgate.forge.timeline import Timeline
 

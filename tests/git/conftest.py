@@ -1,7 +1,7 @@
 import pytest
 
 from tests.git.rig import Host, open_leaders
-from tollgate.git import upkeep
+from tollgate.git.mirror import maintenance as upkeep
 
 
 @pytest.fixture

@@ -9,11 +9,11 @@ import subprocess
 from collections.abc import AsyncIterator, Iterator, Mapping
 from pathlib import Path
 
-from tollgate.config import Repo
+from tollgate.base.config import Repo
 from tollgate.core.model import Approval
-from tollgate.git.merger import Merged, Merger
-from tollgate.git.mirror import Main, Mirror
-from tollgate.git.origin import LandingStep, Mark, Origin
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.origin import LandingStep, Mark, Origin
 
 LINES = "".join(f"line {number}\n" for number in range(20))
 FENCE, PINS = "refs/tollgate/branches/main/@fence", "refs/tollgate/branches/main/@pins/"

@@ -8,7 +8,7 @@ import pytest
 from tests.git.rig import LINES, run_git
 from tollgate.audit.origin import Origin as AuditedOrigin
 from tollgate.audit.shell import Git
-from tollgate.git.merge_processes import Conflicted
+from tollgate.git.merge.merge_tree import Conflicted
 
 FOLDERS = ("", "a/", "a/b/", "c c/")
 FILES = ("deps.lock", "NEWS", "code.py")

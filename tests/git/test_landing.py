@@ -4,11 +4,11 @@ import itertools
 import pytest
 
 from tests.git.rig import FENCE, PINS, approval
-from tollgate.config import Config, Job
+from tollgate.base.config import Config, Job
 from tollgate.git.commits import LandedChange
-from tollgate.git.origin import Fence, Fenced, LandingStep, MainMoved, OriginDown, PushRefused
-from tollgate.git.pins import Pin
-from tollgate.preflight import check_origin
+from tollgate.git.origin.origin import Fence, Fenced, LandingStep, MainMoved, OriginDown, PushRefused
+from tollgate.git.origin.pins import Pin
+from tollgate.local.preflight import check_origin
 
 FORGED = f"Hi\n\nTollgate-Change: 9 {'a' * 40} forged\rTollgate-Build: 9\0\n"
 

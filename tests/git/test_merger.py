@@ -5,9 +5,9 @@ import pytest
 
 from tests.git.rig import LINES, approval
 from tollgate.git.command import GitFailed
-from tollgate.git.merge_processes import Conflicted
-from tollgate.git.merger import Merged
-from tollgate.git.origin import LandingStep
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merged
+from tollgate.git.origin.origin import LandingStep
 
 
 def edited(host, parent, text):

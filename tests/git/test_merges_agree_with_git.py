@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from tests.git.rig import LINES
-from tollgate.git.merge_processes import Conflicted
+from tollgate.git.merge.merge_tree import Conflicted
 
 # `a`, `a.b` and `a-b` sort differently as files and as directories.
 NAMES = ("a", "a.b", "a-b", "b", "c c", "é")

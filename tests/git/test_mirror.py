@@ -8,12 +8,13 @@ import shutil
 import pytest
 
 from tests.git.rig import LINES, approval, damage, full_disk, run_git
-from tollgate.errors import Conflict, TollgateError
-from tollgate.git import intake, upkeep
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.git.command import GitFailed, summarize, write_loose
-from tollgate.git.inspection import Inspected
-from tollgate.git.mirror import FAILURES_TO_CHECK
-from tollgate.git.remote import OriginDown
+from tollgate.git.mirror import fetcher as intake
+from tollgate.git.mirror import maintenance as upkeep
+from tollgate.git.mirror.inspection import Inspected
+from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
+from tollgate.git.mirror.remote import OriginDown
 from tollgate.local.ports import reserve_ports
 
 
@@ -175,7 +176,7 @@ async def test_what_a_fetch_killed_while_pruning_leaves_is_cleared(host, leader)
 
 async def test_a_mirror_that_keeps_failing_a_fetch_fails_its_probe_and_is_rebuilt(host, leader, monkeypatch):
     # This stands for a leftover that the gate does not know of.
-    monkeypatch.setattr("tollgate.git.mirror.lock_files", lambda _: [])
+    monkeypatch.setattr("tollgate.git.mirror.mirror.lock_files", lambda _: [])
     stale = _leave_a_ref_to_prune(host, leader)
     (leader.folder / "fetched.git/packed-refs.new").touch()
     for fetch in (leader.mirror.refresh, leader.mirror.probe):
@@ -246,8 +247,8 @@ async def test_a_standby_rebuilds_a_mirror_with_a_damaged_index(host, leaders, m
         await mirror.open()
         assert not list(mirror.upkeep.fetched.glob("objects/pack/*"))
     elif found == "by failures alone":
-        monkeypatch.setattr("tollgate.git.mirror.is_local_fault", lambda *_: False)
-        monkeypatch.setattr("tollgate.git.remote._LOCAL_TROUBLE", re.compile("$^"))
+        monkeypatch.setattr("tollgate.git.mirror.mirror.is_local_fault", lambda *_: False)
+        monkeypatch.setattr("tollgate.git.mirror.remote._LOCAL_TROUBLE", re.compile("$^"))
     for _ in range(FAILURES_TO_CHECK if found == "by failures alone" else 1):
         with contextlib.suppress(GitFailed, OriginDown):
             await mirror.refresh()

@@ -12,13 +12,13 @@ from aiohttp import web
 
 from tests.git.rig import approval
 from tollgate.audit.evidence import copy_origin
-from tollgate.config import Repo, Security
-from tollgate.errors import TollgateError, Unavailable
-from tollgate.git.mirror import Mirror
-from tollgate.git.origin import OriginDown, PushRefused
-from tollgate.git.server import _Server, serve_origin
+from tollgate.base.config import Repo, Security
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.origin import OriginDown, PushRefused
+from tollgate.local.git_server import _Server, serve_origin
 from tollgate.local.ports import reserve_ports, reserve_url
-from tollgate.net import serve
+from tollgate.runtime.net import serve
 
 
 @contextlib.asynccontextmanager

@@ -2,7 +2,7 @@ import asyncio
 import itertools
 import time
 
-from tollgate.git.pace import Pace
+from tollgate.git.mirror.rate_limit import Pace
 
 
 async def test_pushes_keep_their_distance_and_go_in_order_of_asking():

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from tests.git.rig import PINS, approval, run_git
-from tollgate.git import pins as pins_module
-from tollgate.git.origin import Fenced, OriginDown, PushRefused
+from tollgate.git.origin import pins as pins_module
+from tollgate.git.origin.origin import Fenced, OriginDown, PushRefused
 
 LOSE_REPLY = '[ "$1" != committed ] || kill -9 $PPID'
 

@@ -2,9 +2,9 @@ import pytest
 
 from tests.git.rig import LINES, approval
 from tollgate.core.model import Approval
-from tollgate.git.merge_processes import Conflicted
-from tollgate.git.origin import LandingStep
-from tollgate.git.rivals import Rivals
+from tollgate.git.merge.conflicts import Rivals
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.origin.origin import LandingStep
 
 
 def edit(host, parent: str, number: int, text: str) -> str:

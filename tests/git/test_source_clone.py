@@ -6,9 +6,9 @@ import time
 import pytest
 
 from tests.git.rig import run_git
-from tollgate.errors import Unavailable
-from tollgate.sources.addresses import Address
-from tollgate.sources.clone import Clone
+from tollgate.base.errors import Unavailable
+from tollgate.packs.publish.addresses import Address
+from tollgate.packs.publish.clone import Clone
 
 
 @pytest.mark.parametrize("leftover", ["known", "unknown"])
@@ -20,7 +20,7 @@ async def test_a_leftover_does_not_stop_later_fetches(host, tmp_path, monkeypatc
     run_git(git_dir, "pack-refs", "--all")
     (git_dir / "packed-refs.new").touch()
     if leftover == "unknown":
-        monkeypatch.setattr("tollgate.sources.clone.lock_files", lambda _: [])
+        monkeypatch.setattr("tollgate.packs.publish.clone.lock_files", lambda _: [])
         with contextlib.suppress(Unavailable):
             await clone.tags(address, host.main, time.time())
     assert await clone.tags(address, host.main, time.time()) == b""

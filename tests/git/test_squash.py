@@ -3,7 +3,7 @@ import subprocess
 import pytest
 
 from tests.git.rig import LINES, approval
-from tollgate.errors import Conflict
+from tollgate.base.errors import Conflict
 
 PARENT = LINES.replace("line 3", "parent")
 

@@ -12,11 +12,11 @@ import pytest
 from msgspec.structs import replace
 
 from tollgate.audit.evidence import Event, read_lines
-from tollgate.config import Config, Repo
-from tollgate.errors import TollgateError
-from tollgate.lab.bench import fake_job, work_folder
-from tollgate.lab.network import require_namespaces
-from tollgate.lab.workload import (
+from tollgate.base.config import Config, Repo
+from tollgate.base.errors import TollgateError
+from tollgate.lab.bench.network import require_namespaces
+from tollgate.lab.bench.run import fake_job, work_folder
+from tollgate.lab.workloads.workload import (
     Approve,
     Defect,
     Fault,

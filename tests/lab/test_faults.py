@@ -2,10 +2,10 @@ import math
 
 import pytest
 
-from tollgate.errors import TollgateError
-from tollgate.lab.faults import cuttable, plan_faults
-from tollgate.lab.figures import longest_failover
-from tollgate.lab.workload import Fault, Header, Workload
+from tollgate.base.errors import TollgateError
+from tollgate.lab.bench.faults import cuttable, plan_faults
+from tollgate.lab.bench.figures import longest_failover
+from tollgate.lab.workloads.workload import Fault, Header, Workload
 from tollgate.local.manifest import Shape
 
 SHAPE = Shape(coordinators=3, store="etcd", workers=40, workers_per_machine=4)

@@ -1,5 +1,5 @@
-from tollgate.lab.report import Ending, make_report, percentile
-from tollgate.lab.workload import Approve, Defect, Header, Workload
+from tollgate.lab.workloads.report import Ending, make_report, percentile
+from tollgate.lab.workloads.workload import Approve, Defect, Header, Workload
 
 
 def approval(name, **fields):

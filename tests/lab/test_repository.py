@@ -2,10 +2,10 @@ import pygit2
 import pytest
 
 from tollgate.audit.shell import Git
-from tollgate.errors import TollgateError
-from tollgate.lab.fake_job import MarkerReader
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Approve, Header, OutsidePush, Workload
+from tollgate.base.errors import TollgateError
+from tollgate.lab.bench.fake_job import MarkerReader
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.workload import Approve, Header, OutsidePush, Workload
 
 BAD_PUSH = OutsidePush(at=5, id="p1", edits=((3, 0, 0),))
 REVERT = OutsidePush(at=6, id="p2", edits=((3, 1, 0),), reverts="p1")

@@ -4,12 +4,12 @@ import pytest
 from click.testing import CliRunner
 
 from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.base.config import Queue
 from tollgate.cli.main import main
-from tollgate.config import Queue
 from tollgate.core import rules
-from tollgate.lab.generate import generate
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workload import Approve, Defect, Fault, OutsidePush
+from tollgate.lab.workloads.catalog import generate
+from tollgate.lab.workloads.workload import Approve, Defect, Fault, OutsidePush
 from tollgate.policy.registry import POLICIES
 
 

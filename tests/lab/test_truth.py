@@ -3,9 +3,9 @@ import zlib
 
 import pytest
 
-from tollgate.errors import TollgateError
-from tollgate.lab.truth import Fate, Truth
-from tollgate.lab.workload import Approve, Defect, FlakeRate, Header, Workload
+from tollgate.base.errors import TollgateError
+from tollgate.lab.workloads.truth import Fate, Truth
+from tollgate.lab.workloads.workload import Approve, Defect, FlakeRate, Header, Workload
 
 
 def truth(*defects, events=(), **header):

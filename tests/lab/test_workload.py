@@ -3,10 +3,10 @@ import hashlib
 import msgspec
 import pytest
 
-from tollgate.errors import TollgateError
-from tollgate.lab.floor import floor_percentiles
-from tollgate.lab.generate import RECIPES, generate
-from tollgate.lab.workload import Fault, load_workload, parse_workload, save_workload
+from tollgate.base.errors import TollgateError
+from tollgate.lab.workloads.catalog import RECIPES, generate, load_workload
+from tollgate.lab.workloads.floor import floor_percentiles
+from tollgate.lab.workloads.workload import Fault, parse_workload, save_workload
 
 HEADER = '{"workload": "t", "components": 10}'
 FIRST = '{"at": 5, "approve": "c1", "edits": [[1, 0, 0]]}'

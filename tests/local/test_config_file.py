@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from tollgate.config import Job, load_config
+from tollgate.base.config import Job, load_config
 from tollgate.local.config_file import save_config
 
 WRITTEN = """\

@@ -57,7 +57,7 @@ LISTED = {
         ("a verdict obeys pauses", " or not brakes.may_decide(urgent=change.urgent)", ""),
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
     ],
-    "core/brakes.py": [
+    "core/pauses.py": [
         ("enough workers", "self.workers >= self.min_workers", "True"),
         ("an admin's pause", "held or ", ""),
         ("only urgent changes pass a pause", " and not urgent", " and False"),
@@ -101,7 +101,7 @@ LISTED = {
         ("a pass of some shards clears nothing", " and not build.only", ""),
         ("a new main is untested", "state.blame_from = False, 0", "state.blame_from = True, 0"),
     ],
-    "core/losses.py": [
+    "core/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
     ],
@@ -110,10 +110,10 @@ LISTED = {
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
         ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
     ],
-    "coordinator/desk.py": [
+    "coordinator/leadership/service.py": [
         ("an answer waits for the store", "await self._engine.stored()", "pass"),
     ],
-    "coordinator/engine.py": [
+    "coordinator/storage/engine.py": [
         (
             "effects wait for the store",
             "if records or waiters:",
@@ -121,7 +121,7 @@ LISTED = {
         ),
         ("a read proves leadership", "if records or waiters:", "if records:"),
     ],
-    "coordinator/admission.py": [
+    "coordinator/approvals/admission.py": [
         ("archived keys are looked up", "earlier.get(request.key)", "None"),
         ("a batch takes a key once", "key in keys or ", ""),
         ("a key that was just added is taken", "key in self._state.keys or ", ""),
@@ -131,10 +131,10 @@ LISTED = {
         ("a large change is checked to its end", "result.paths is None and applicant.paths is None", "False"),
         ("a pin names the parents", "self._with_needs([", "list(["),
     ],
-    "coordinator/assembler.py": [
+    "coordinator/merging/assembler.py": [
         ("a shared commit can be the merge base", "shared=shared", "shared=set()"),
     ],
-    "coordinator/lander.py": [
+    "coordinator/landing/lander.py": [
         (
             "a push with no answer is looked into",
             "new leader.\n            self._holds_branch = False",
@@ -146,7 +146,7 @@ LISTED = {
         ("a landing on its way is not called off", " or self._is_landing:", ":"),
         ("a deleted fence is put back", "not isinstance(error, FenceLost)", "True"),
     ],
-    "coordinator/queue_pins.py": [
+    "coordinator/landing/queue_pins.py": [
         (
             "a pin outlives its change's stored ending",
             "undo.\n            await self._engine.stored()",
@@ -156,7 +156,7 @@ LISTED = {
         ("a pin counts only under the gate's own fence", "if approvals:", "if False:"),
         ("a dry run pins nothing", "if self._dry_run:", "if False:"),
     ],
-    "coordinator/takeover.py": [
+    "coordinator/landing/takeover.py": [
         (
             "a new leader moves the fence",
             "self._origin.move_fence(self._engine.mark, self._replacing)",
@@ -173,13 +173,13 @@ LISTED = {
         ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
         ("only a restored copy replaces its original", "self._restored and holder.gate", "holder.gate"),
     ],
-    "coordinator/recovery.py": [
+    "coordinator/landing/recovery.py": [
         ("a restore has a pause of its own", ", restored=True", ""),
         ("a pin's merged parents are not waited for", " if id not in merged", ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
         ("without a fence, it skips ids of changes", "next_change + gap", "next_change"),
     ],
-    "coordinator/snapshots.py": [
+    "coordinator/storage/snapshots.py": [
         ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
         (
             "a snapshot is not ahead of the record",
@@ -188,7 +188,7 @@ LISTED = {
         ),
         ("a gap in the record is refused", "index != state.index + 1", "False"),
     ],
-    "git/origin.py": [
+    "git/origin/origin.py": [
         (
             "a push needs the fence as it was",
             '{ref: seen.commit or ""}',
@@ -203,7 +203,7 @@ LISTED = {
         ("a landing needs its base", "if main.commit != base:", "if False:"),
         ("a pin with no answer stays known", "find them.\n                self.pins.apply(edits)", ""),
     ],
-    "git/forks.py": [
+    "git/merge/merge_base.py": [
         ("a change that may be stacked has no known base", "shared is None or len(own)", "len(own)"),
         (
             "a base is in that main",
@@ -213,35 +213,35 @@ LISTED = {
         ("a rewind forgets what had landed", "if rewound or not", "if not"),
         ("two unrelated forks give no base", "len(bases) == 1", "bases"),
     ],
-    "git/trivial_merge.py": [
+    "git/merge/in_memory.py": [
         ("a merged directory is sorted", "if not in_order:", "if False:"),
         ("an emptied directory goes to git", "not entries or ", ""),
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
     ],
-    "git/attributes.py": [
+    "git/merge/attributes.py": [
         ("changed attributes are read again", "NAME in names or ", ""),
     ],
-    "git/merger.py": [
+    "git/merge/merger.py": [
         ("a future without main may hold any commit", "shared if main else None", "shared"),
         ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
         ("a sweep forgets which trees are written", "self._written.clear()", "pass"),
         ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
     ],
-    "git/merge_processes.py": [
+    "git/merge/merge_tree.py": [
         ("a git process serves one set of attributes", " if each.work_tree is work_tree", ""),
         ("a lost commit is no conflict", " and _UNREADABLE not in said", ""),
     ],
-    "git/upkeep.py": [
+    "git/mirror/maintenance.py": [
         ("a sweep spares what is newer", " and path.stat().st_mtime < before", ""),
     ],
-    "git/mirror.py": [
+    "git/mirror/mirror.py": [
         ("what was pushed outlasts a sweep", 'upkeep.in_use["pushed"] = self._pushed.values', "pass"),
         ("a failed fetch leaves no pack", "self.upkeep.remove_partial_packs()", "pass"),
     ],
-    "git/intake.py": [
+    "git/mirror/fetcher.py": [
         ("approved objects are checked", '"--strict", ', ""),
     ],
 }

@@ -9,7 +9,7 @@ NEWER = "tests/forge/test_newer_gitea.py"
 # The file, the check's name, its code, what stands there without it, and the test that answers for it.
 LISTED = (
     (
-        "coordinator/desk.py",
+        "coordinator/leadership/service.py",
         "a token's approval is vetted",
         "pull = await self.vet(request)",
         "pass",

@@ -7,7 +7,7 @@ CLUSTER = "tests/cluster/test_isolation.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
-    "worker/sandbox.py": (
+    "worker/sandbox/sandbox.py": (
         (SANDBOX, SHELL),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
         ("no variable holds a token", "set(_tokens_in(tokens_dir))", "set()"),
@@ -27,15 +27,15 @@ LISTED = {
         ("control groups are read-only", ', Path("/sys/fs/cgroup")', ""),
         ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
     ),
-    "worker/mounts.py": (
+    "worker/sandbox/mounts.py": (
         (SANDBOX,),
         ("a hidden path's folders can't be renamed", "if not self._emptied(parent):", "if False:"),
     ),
-    "worker/reaper.py": (
+    "worker/shell/reaper.py": (
         (SANDBOX,),
         ("a failed sandbox is no verdict", " or announced.read(1) else NOT_STARTED", " else ending"),
     ),
-    "git/server.py": (
+    "local/git_server.py": (
         (CLUSTER,),
         ("a job can't push over HTTP", "[_refuse_jobs] if", "[] if"),
     ),

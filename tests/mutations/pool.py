@@ -97,7 +97,7 @@ LISTED = {
         ("three quarters stay in service", "return room and ", "return "),
         ("enough workers stay in service", " and self.live - own >= least_workers", ""),
     ),
-    "pool/health.py": (
+    "pool/machine_health.py": (
         "tests/pool/test_health.py",
         (
             "one change can't explain a sour machine",
@@ -166,7 +166,7 @@ LISTED = {
             "self.lease_seconds, int)",
         ),
     ),
-    "worker/shell.py": (
+    "worker/shell/runner.py": (
         "tests/worker/test_shell.py",
         (
             "an interrupted job has no verdict",
@@ -181,7 +181,7 @@ LISTED = {
         ("an earlier worker's job is killed", "if self._running_flag.exists():", "if False:"),
         ("a running job is flagged", "self._running_flag.touch()", "pass"),
     ),
-    "worker/reaper.py": (
+    "worker/shell/reaper.py": (
         "tests/worker/test_shell.py",
         ("only status 0 passes", "if child[1] == 0 else", "if child[1] < 256 else"),
         ("only the shell's status counts", "if child[0] == job:", "if True:"),
@@ -194,7 +194,7 @@ LISTED = {
             "    if not message:\n        os._exit(0)",
         ),
     ),
-    "worker/sweep.py": (
+    "worker/checkout/clean.py": (
         "tests/worker/test_checkout.py",
         (
             "a changed directory is listed",
@@ -211,7 +211,7 @@ LISTED = {
         ("a link is no directory", "entry.is_dir(follow_symlinks=False)", "entry.is_dir()"),
         ("a directory's mode is restored", "if found.st_mode != self._mode:", "if False:"),
     ),
-    "packs/folder.py": (
+    "worker/cache/folder.py": (
         "tests/packs",
         (
             "a small pack has its checksum",
@@ -230,7 +230,7 @@ LISTED = {
             "ids := object_ids(pack.idx)",
         ),
     ),
-    "packs/cache.py": (
+    "worker/cache/cache.py": (
         "tests/packs",
         ("a ticket needs its root", "return ticket.root in holdings.roots and holdings", "return holdings"),
         ("a ticket needs its parcels", " and has_parcels", ""),
@@ -240,7 +240,7 @@ LISTED = {
             "ticket.stream in holdings.streams",
         ),
     ),
-    "packs/shared.py": (
+    "worker/cache/repository.py": (
         "tests/packs",
         (
             "damage empties the cache once",

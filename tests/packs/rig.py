@@ -8,14 +8,14 @@ import aiohttp
 from aiohttp import web
 
 from tests.git.rig import Host, Leaders, open_leaders, run_git
-from tollgate.config import Checkout, Security
+from tollgate.base.config import Checkout, Security
+from tollgate.cell.relay import Relay
 from tollgate.local.ports import reserve_url
-from tollgate.net import client_session, json_errors, serve
-from tollgate.packs.cache import ObjectCache
-from tollgate.packs.publisher import Publisher
-from tollgate.packs.relay import Relay
+from tollgate.packs.publish.publisher import Publisher
 from tollgate.packs.ticket import Supply, Ticket
-from tollgate.tokens import Tokens
+from tollgate.runtime.net import client_session, json_errors, serve
+from tollgate.runtime.tokens import Tokens
+from tollgate.worker.cache.cache import ObjectCache
 
 
 class Network:

@@ -8,11 +8,13 @@ import pytest
 from tests.git.rig import LINES, damage, full_disk, run_git
 from tests.packs.rig import files_of
 from tollgate.git.command import GitFailed
-from tollgate.git.mirror import Main
+from tollgate.git.mirror.mirror import Main
 from tollgate.local.ports import reserve_ports
-from tollgate.packs import cache as cache_module
-from tollgate.packs import folder, lock, packer, publisher, shared
+from tollgate.packs.publish import packer, publisher
 from tollgate.packs.ticket import FetchFailed
+from tollgate.worker.cache import cache as cache_module
+from tollgate.worker.cache import folder, lock
+from tollgate.worker.cache import repository as shared
 
 
 def noise(size: int) -> str:

@@ -6,8 +6,8 @@ import secrets
 import pytest
 
 from tests.packs.rig import files_of
-from tollgate.packs import parcels, publisher
-from tollgate.packs.packer import Packer
+from tollgate.packs.publish import parcels, publisher
+from tollgate.packs.publish.packer import Packer
 
 LARGE = 200_000
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.lab.sim import Delays
-from tollgate.lab.workload import Fault, Withdraw
+from tollgate.lab.workloads.workload import Fault, Withdraw
 from tollgate.policy.scouted import policy
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 900, 37)}

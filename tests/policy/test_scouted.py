@@ -4,12 +4,13 @@ import msgspec
 import pytest
 
 from tests.policy.traffic import RUN, Play, changes, defect
-from tollgate.config import Queue
+from tollgate.base.config import Queue
 from tollgate.core import records as r
 from tollgate.lab.sim import Delays
-from tollgate.lab.workload import Fault, FlakeRate, OutsidePush, Withdraw
-from tollgate.policy.scouted import observe, policy
-from tollgate.policy.scouted.rates import Rates
+from tollgate.lab.workloads.workload import Fault, FlakeRate, OutsidePush, Withdraw
+from tollgate.policy.scouted import policy
+from tollgate.policy.scouted.inference import evidence as observe
+from tollgate.policy.scouted.inference.rates import Rates
 
 
 def windows(play: Play) -> list[int]:

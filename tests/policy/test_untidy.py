@@ -4,12 +4,13 @@ import msgspec
 import pytest
 
 from tests.policy.traffic import RUN, Play, changes, defect
-from tollgate.config import Queue
+from tollgate.base.config import Queue
+from tollgate.base.projects import projects_of
 from tollgate.lab.sim import Delays
-from tollgate.lab.workload import Defect, Fault, Withdraw
-from tollgate.policy.scouted import explain, infer
-from tollgate.policy.scouted.projects import projects_of
-from tollgate.policy.scouted.rates import Rates, Share
+from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
+from tollgate.policy.scouted.inference import blame as infer
+from tollgate.policy.scouted.inference import hypotheses as explain
+from tollgate.policy.scouted.inference.rates import Rates, Share
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 450, 37)}
 JOBS = {

@@ -1,5 +1,5 @@
 from tests.policy.traffic import Play, changes, defect
-from tollgate.config import Queue
+from tollgate.base.config import Queue
 
 WIDE = Queue(policy="wide")
 

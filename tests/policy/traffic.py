@@ -1,10 +1,10 @@
 """Hand-written traffic for the simulator. Times are in runs, and change N is called "cN"."""
 
-from tollgate.config import Queue
+from tollgate.base.config import Queue
 from tollgate.core.model import Build
 from tollgate.core.records import Planned, Record
 from tollgate.lab.sim import Delays, Simulation, sim_config
-from tollgate.lab.workload import Approve, Defect, Event, Header, Workload
+from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Workload
 
 RUN = 600.0
 

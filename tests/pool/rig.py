@@ -16,14 +16,14 @@ from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
 from tests.pool.pids import NAME_SELF, pids_in
-from tollgate.config import Cluster, Config, Job, Repo, Security
+from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.core.effects import Dispatch
 from tollgate.local.ports import reserve_url
-from tollgate.net import client_session, serve
 from tollgate.packs.format import FRAME, VERSION
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import Pool
-from tollgate.tokens import Tokens
+from tollgate.runtime.net import client_session, serve
+from tollgate.runtime.tokens import Tokens
 
 LEASE = 5.0
 # Waits for `Rig.end`, in a child of the shell, and notes that child's pid.

@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 from tests.pool.rig import until
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 from tollgate.local.ports import reserve_url
 from tollgate.worker.main import run_workers
-from tollgate.worker.sandbox import Isolation
+from tollgate.worker.sandbox.sandbox import Isolation
 
 
 async def test_a_cell_refuses_bad_requests_and_goes_on_working(rig):

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from tests.pool.test_scheduler import World
 from tollgate.core.effects import Dispatch
-from tollgate.pool.health import DOUBTFUL_STREAK, Health
-from tollgate.pool.protocol import Ending
+from tollgate.pool.machine_health import DOUBTFUL_STREAK, Health
+from tollgate.protocol.messages import Ending
 
 MACHINES = [f"m{number}" for number in range(20)]
 RUN = 30

@@ -3,8 +3,8 @@ import time
 
 import pytest
 
-from tollgate.pool.link import patience
-from tollgate.tasks import race
+from tollgate.protocol.connection import patience
+from tollgate.runtime.tasks import race
 
 
 async def test_patience_runs_out_on_a_peer_that_never_answers():

@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
-from tollgate.config import Config, Job, Repo
+from tollgate.base.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Symptom
-from tollgate.pool.protocol import Ending, Limit, Report, Start
 from tollgate.pool.quarantine import FIRST_QUARANTINE_SECONDS
 from tollgate.pool.scheduler import Scheduler
+from tollgate.protocol.messages import Ending, Limit, Report, Start
 
 LEASE = 10
 TREE = "a" * 40

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
-from tollgate.config import Config, Job, Repo
+from tollgate.base.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
-from tollgate.pool.protocol import Ending, Report, Start
 from tollgate.pool.scheduler import Scheduler
+from tollgate.protocol.messages import Ending, Report, Start
 
 CONFIG = Config(repo=Repo(url="x"), jobs=(Job(command="x", shards=2),))
 CELLS = ("c1", "c2")

@@ -4,13 +4,13 @@ import random
 from collections.abc import Callable
 from contextlib import suppress
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
+from tollgate.core.policy import Memory
 from tollgate.core.records import Record
 from tollgate.core.rules import Refused
 from tollgate.core.state import State
-from tollgate.policy.base import Memory
 from tollgate.policy.classic import Classic
 
 

@@ -14,12 +14,12 @@ from structlog.testing import capture_logs
 from tests.simulation.hostile import Hostile
 from tests.simulation.origin import Patch
 from tests.simulation.world import World
-from tollgate.config import Config, Queue, Repo
-from tollgate.config import Job as JobConfig
+from tollgate.base.config import Config, Queue, Repo
+from tollgate.base.config import Job as JobConfig
+from tollgate.base.errors import TollgateError
 from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.core.model import ShardResult, Symptom
 from tollgate.core.records import MAIN, Planned, Record
-from tollgate.errors import TollgateError
 from tollgate.lab.sim.workers import Job, Run
 from tollgate.lab.sim.world import Leader
 from tollgate.policy.registry import POLICIES

@@ -2,11 +2,11 @@
 
 from tests.simulation.hostile import Sabotage
 from tests.simulation.origin import Origin, Patch
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core.model import Outcome, ShardResult
+from tollgate.core.policy import MakePolicy
 from tollgate.lab.sim import world
 from tollgate.lab.sim.workers import Job, Run
-from tollgate.policy.base import MakePolicy
 
 
 class World(world.World):

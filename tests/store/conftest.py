@@ -1,7 +1,7 @@
 import pytest
 
 from tests.store.rig import Trio, config_with, running
-from tollgate.config import Cluster
+from tollgate.base.config import Cluster
 from tollgate.store.connect import open_store
 
 LEASE_SECONDS = 0.5

@@ -15,13 +15,13 @@ import msgspec
 import psutil
 from yarl import URL
 
-from tollgate.config import Cluster, Config, Job, Repo, Security
+from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.local.ports import reserve_url
+from tollgate.runtime.tokens import create_tokens
 from tollgate.store.etcd import Members
 from tollgate.store.guard.peers import survey
 from tollgate.store.guard.rules import Report
 from tollgate.store.interface import Store, StoreUnavailable, Term
-from tollgate.tokens import create_tokens
 
 NAMES = ("a", "b", "c")
 

@@ -12,7 +12,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
 
 from tests.store.rig import NAMES, eventually
-from tollgate import net
+from tollgate.runtime import net
 from tollgate.store.etcd import Header, MemberError
 from tollgate.store.guard import peers, tunnel
 from tollgate.store.guard.member import Member

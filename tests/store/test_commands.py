@@ -14,10 +14,10 @@ import pytest
 import trustme
 
 from tests.store.rig import NAMES, Trio, Writer, eventually, lead, read_all, running
+from tollgate.runtime.tokens import Tokens
 from tollgate.store import backup
 from tollgate.store.connect import open_backend
 from tollgate.store.interface import RESTORED_KEY, Deposed, StoreUnavailable
-from tollgate.tokens import Tokens
 
 
 async def command(*arguments, **environment) -> subprocess.CompletedProcess:

@@ -8,7 +8,7 @@ import pytest
 import pytest_asyncio
 
 from tests.store.rig import Trio, config_with, eventually, lead, read_all, running
-from tollgate.config import Cluster
+from tollgate.base.config import Cluster
 from tollgate.store import layout
 from tollgate.store.backend import EVERY_KEY, MAX_VALUE_BYTES, Write
 from tollgate.store.connect import open_backend

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from tests.store.rig import NAMES, Writer, config_with, eventually, lead
-from tollgate.config import Cluster
+from tollgate.base.config import Cluster
 from tollgate.local.ports import reserve_url
 from tollgate.store.interface import StoreUnavailable
 

@@ -7,7 +7,7 @@ import os
 import pytest
 
 from tests.store.rig import lead, read_all
-from tollgate.errors import Conflict, TollgateError
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.store import backup, layout
 from tollgate.store.backend import EVERY_KEY, MAX_VALUE_BYTES, Write
 from tollgate.store.connect import open_backend

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from tests.store.rig import config_with, eventually, is_alive, lead, read_all
-from tollgate.config import Cluster
+from tollgate.base.config import Cluster
 from tollgate.store import sqlite_engine
 from tollgate.store.connect import open_backend
 from tollgate.store.interface import StoreUnavailable

@@ -12,12 +12,12 @@ import msgspec
 
 from tests.simulation.origin import Patch
 from tests.simulation.world import World
-from tollgate.config import Config, Job, Queue, Repo
+from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core.model import Build, Change, Outcome
 from tollgate.core.planner import Planner
+from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, record_decoder
 from tollgate.lab.sim.workers import Run
-from tollgate.policy.base import MakePolicy
 from tollgate.policy.registry import POLICIES
 
 

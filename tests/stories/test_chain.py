@@ -2,9 +2,9 @@
 
 import pytest
 
-from tollgate.config import Queue
+from tollgate.base.config import Queue
+from tollgate.base.errors import Conflict
 from tollgate.core import records as r
-from tollgate.errors import Conflict
 
 
 def test_changes_are_built_in_parallel_and_land_in_order(gate):

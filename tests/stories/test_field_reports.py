@@ -5,8 +5,8 @@ import random
 import msgspec
 import pytest
 
+from tollgate.base.errors import Conflict, Unavailable
 from tollgate.core import records as r
-from tollgate.errors import Conflict, Unavailable
 
 
 @pytest.mark.parametrize("method", ["merge", "squash"])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tollgate.config import Job
+from tollgate.base.config import Job
 from tollgate.core import records as r
 from tollgate.core.main_health import likely_fix
 from tollgate.core.requests import LandingUnderWay

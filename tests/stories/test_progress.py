@@ -7,7 +7,7 @@ from tollgate.core import apply, ledger, main_health, rules
 from tollgate.core import records as r
 from tollgate.core.hangs import UNLEARNT
 from tollgate.core.ledger import BrokenInvariant
-from tollgate.core.losses import DEADLY_LOSSES
+from tollgate.core.lost_builds import DEADLY_LOSSES
 from tollgate.policy.classic import Classic
 
 

@@ -9,7 +9,7 @@ import pytest
 
 from tests.cluster.harness import Gate, Project, run, tollgate, until
 from tests.upgrade.make_fixture import FIXTURES, METHODS
-from tollgate.config import load_config
+from tollgate.base.config import load_config
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.store import backup

@@ -3,11 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
-from tollgate.config import Job
+from tollgate.base.config import Job
 from tollgate.packs.ticket import Supply, Ticket
 from tollgate.worker.runner import Assignment
-from tollgate.worker.sandbox import Isolation, Sandbox
-from tollgate.worker.shell import ShellRunner
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.shell.runner import ShellRunner
 
 ISOLATED = Isolation()
 

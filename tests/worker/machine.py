@@ -8,7 +8,7 @@ import msgspec
 
 from tests.git.rig import run_git
 from tests.packs.rig import files_of
-from tollgate.worker.checkout import check_out
+from tollgate.worker.checkout.checkout import check_out
 
 _WORKER = """
 import asyncio, msgspec, pathlib, sys

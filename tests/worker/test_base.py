@@ -5,7 +5,7 @@ import time
 import pytest
 
 from tests.worker.machine import Machine
-from tollgate.config import Checkout
+from tollgate.base.config import Checkout
 from tollgate.packs.ticket import Supply
 
 

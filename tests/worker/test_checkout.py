@@ -13,7 +13,7 @@ import pytest
 from tests.git.rig import full_disk
 from tests.worker.machine import Machine, next_second
 from tollgate.packs.ticket import FetchFailed, Unbuildable
-from tollgate.worker import checkout, worktree
+from tollgate.worker.checkout import checkout, worktree
 
 
 @pytest.mark.parametrize("large_index_bytes", [0, worktree.LARGE_INDEX_BYTES])

@@ -1,7 +1,7 @@
 import os
 
-from tollgate.config import Job
-from tollgate.worker.failures import FailureWatch, first_junit_failure
+from tollgate.base.config import Job
+from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
 
 REPORT = """<testsuites><testsuite><testcase classname="a" name="fine"/>
 <testcase classname="a" name="skipped"><skipped/></testcase>

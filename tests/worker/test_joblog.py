@@ -3,7 +3,7 @@ import asyncio
 import aiohttp
 import pytest
 
-from tollgate.worker.joblog import JobLog
+from tollgate.worker.job_log import JobLog
 
 
 async def shipped(log, failures=0):

@@ -7,9 +7,9 @@ import subprocess
 import pytest
 
 from tests.worker.machine import Machine
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 from tollgate.packs.ticket import DiskFull, FetchFailed
-from tollgate.worker.checkout import after_job
+from tollgate.worker.checkout.checkout import after_job
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from tests.pool.rig import until
-from tollgate.config import Job
+from tollgate.base.config import Job
 from tollgate.core.hangs import HangLimit
 from tollgate.core.model import MAX_SYMPTOMS
-from tollgate.pool.protocol import Held, Limit, Start, Stop
+from tollgate.protocol.messages import Held, Limit, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.node import Node
 from tollgate.worker.runner import Runner, Verdict

@@ -9,10 +9,10 @@ import pytest
 
 from tests.pool.rig import until
 from tests.worker.jobs import shell_runner
-from tollgate.config import Job
-from tollgate.worker.failures import FailureWatch, first_junit_failure
-from tollgate.worker.presets import PRESETS
+from tollgate.base.config import Job
 from tollgate.worker.runner import Verdict
+from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
+from tollgate.worker.shell.presets import PRESETS
 
 GO = {"TestSum", "TestTable", "TestPanics", "example.com/m/c"}
 BAZEL = {f"//pkg:{name}" for name in ("sum_test", "sharded", "slow", "retried", "unbuilt")}

@@ -11,12 +11,12 @@ import pytest
 import tollgate
 from tests.pool.rig import until
 from tests.worker.jobs import shell_runner, start
-from tollgate.config import load_config
-from tollgate.errors import TollgateError
+from tollgate.base.config import load_config
+from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment
-from tollgate.private import gate_paths, outermost, private_paths
+from tollgate.runtime.private_paths import gate_paths, outermost, private_paths
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox import Isolation
+from tollgate.worker.sandbox.sandbox import Isolation
 
 SECRET = "hush-0123456789abcdef"
 

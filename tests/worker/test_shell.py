@@ -14,10 +14,11 @@ import pytest
 from tests.pool.pids import NAME_SELF, pids_in
 from tests.pool.rig import alive, until
 from tests.worker.jobs import shell_runner, start
-from tollgate.errors import TollgateError
-from tollgate.worker import reaper, shell
+from tollgate.base.errors import TollgateError
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox import Isolation
+from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.shell import reaper
+from tollgate.worker.shell import runner as shell
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
 BROOD = f"""

@@ -12,12 +12,12 @@ import pytest
 from tests.git.rig import Host, damage, run_git
 from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
 from tests.worker.machine import Machine, next_second
-from tollgate.config import Checkout
-from tollgate.packs import shared
+from tollgate.base.config import Checkout
+from tollgate.packs.publish import supplier
 from tollgate.packs.ticket import FetchFailed, Unbuildable
-from tollgate.private import declare_private
-from tollgate.sources import supplier
-from tollgate.worker import lfs_files
+from tollgate.runtime.private_paths import declare_private
+from tollgate.worker.cache import repository as shared
+from tollgate.worker.checkout import lfs_files
 
 MODEL = os.urandom(300_000)
 

@@ -9,12 +9,12 @@ import pytest
 
 from tests.git.rig import damage
 from tests.worker.machine import next_second
-from tollgate.packs import cache as cache_module
-from tollgate.packs import publisher
 from tollgate.packs.format import object_ids
+from tollgate.packs.publish import publisher
 from tollgate.packs.ticket import FetchFailed, Unbuildable
-from tollgate.worker import checkout, verify
-from tollgate.worker.checkout import after_job
+from tollgate.worker.cache import cache as cache_module
+from tollgate.worker.checkout import checkout, verify
+from tollgate.worker.checkout.checkout import after_job
 
 
 def redirect(objects_dir, oid, other):
@@ -132,7 +132,7 @@ async def test_wrong_content_from_the_leaders_mirror_makes_the_leader_mend_it(ma
             part.unlink()
         subprocess.run(["git", "-C", fetched, "unpack-objects"], input=content, check=True)  # noqa: ASYNC221
     forge_loose(fetched, blob)
-    monkeypatch.setattr("tollgate.packs.shared.RETRY_SECONDS", 0)
+    monkeypatch.setattr("tollgate.worker.cache.repository.RETRY_SECONDS", 0)
     with pytest.raises(FetchFailed):
         await machine.build(commit)
     await machine.build(commit)

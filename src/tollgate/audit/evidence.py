@@ -8,10 +8,10 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
+from tollgate.api.client import Client
 from tollgate.audit.shell import Git
-from tollgate.client import Client
-from tollgate.errors import TollgateError
-from tollgate.sign_in import sign_in
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.git_auth import sign_in
 
 # The files of a saved run.
 EVENTS, CLIENTS, ORIGIN, WORKERS = "events.jsonl", "clients.jsonl", "origin.bundle", "workers"

@@ -8,7 +8,7 @@ import msgspec
 from tollgate.audit.attributes import AttributeTree
 from tollgate.audit.evidence import Event
 from tollgate.audit.shell import Git
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 
 _GATES, _FENCE = "refs/tollgate/branches/", "/@fence"
 _TRAILER = "%(trailers:key={},valueonly,unfold,separator=%x2C)"

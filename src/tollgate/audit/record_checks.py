@@ -6,7 +6,7 @@ from itertools import islice
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import Build, History
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 
 TRIMMED = "the record's start was trimmed"
 LEAST_ABORTS = 3

@@ -5,8 +5,8 @@ import subprocess
 from pathlib import Path
 from typing import Self
 
-from tollgate.errors import TollgateError
-from tollgate.sign_in import SignIn
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.git_auth import SignIn
 
 TIMEOUT_SECONDS = 1800
 _ENVIRONMENT = {

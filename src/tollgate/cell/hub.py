@@ -8,11 +8,11 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from tollgate.config import Url
-from tollgate.errors import Conflict, TollgateError, Unavailable
-from tollgate.pool.link import LINK_ERRORS, MAX_BATCH_BYTES, Link, describe, hang_up
-from tollgate.pool.protocol import Forward, Gone, Report, Synced, Welcome
-from tollgate.tokens import Tokens
+from tollgate.base.config import Url
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.protocol.connection import LINK_ERRORS, MAX_BATCH_BYTES, Link, describe, hang_up
+from tollgate.protocol.messages import Forward, Gone, Report, Synced, Welcome
+from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
 _reports = msgspec.msgpack.Decoder(list[Report])

@@ -10,11 +10,11 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from tollgate.config import Name, Retention
-from tollgate.errors import TollgateError, Unavailable
-from tollgate.net import json_response
-from tollgate.pool.protocol import LOG_CHUNK_BYTES
-from tollgate.tokens import Tokens
+from tollgate.base.config import Name, Retention
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.protocol.messages import LOG_CHUNK_BYTES
+from tollgate.runtime.net import json_response
+from tollgate.runtime.tokens import Tokens
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 BLOCK_BYTES = 4096

@@ -8,16 +8,16 @@ import structlog
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, ProcessCollector, generate_latest
 
-from tollgate.cell.health import Health, is_led
+from tollgate.base.config import Config
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
-from tollgate.config import Config
-from tollgate.net import client_session, json_errors, json_response, serve
-from tollgate.packs.relay import Relay
-from tollgate.pool.link import BEATS_PER_LEASE
-from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, WORKER_PATH
-from tollgate.tasks import race
-from tollgate.tokens import Tokens
+from tollgate.cell.relay import Relay
+from tollgate.protocol.cell_status import Health, is_led
+from tollgate.protocol.connection import BEATS_PER_LEASE
+from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, WORKER_PATH
+from tollgate.runtime.net import client_session, json_errors, json_response, serve
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
 

@@ -8,11 +8,11 @@ import click
 from tollgate.audit import checks, evidence
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import CHECKS, PROMISES, Findings
+from tollgate.base.config import CONFIG_FILE, load_config
+from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, find_gate
 from tollgate.cli.options import FOLDER, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import CONFIG_FILE, load_config
-from tollgate.errors import TollgateError
 from tollgate.forge.registry import git_credentials
 
 MOST_SHOWN = 50

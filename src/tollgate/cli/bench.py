@@ -14,18 +14,19 @@ import uvloop
 from msgspec.structs import replace
 from rich.console import Console
 
+from tollgate.base.config import Queue
+from tollgate.base.errors import TollgateError
 from tollgate.cli.audit import print_findings
 from tollgate.cli.connection import find_gate
 from tollgate.cli.options import FOLDER
 from tollgate.cli.output import print_json, progress, say
-from tollgate.config import Queue
-from tollgate.errors import TollgateError
-from tollgate.lab.bench import LocalBench, Target, Watcher, default_shape, play_on_running, work_folder
-from tollgate.lab.faults import cuttable, plan_faults
-from tollgate.lab.figures import Result
-from tollgate.lab.network import enter_private_network
-from tollgate.lab.repository import Repository
-from tollgate.lab.workload import Workload, load_workload
+from tollgate.lab.bench.faults import cuttable, plan_faults
+from tollgate.lab.bench.figures import Result
+from tollgate.lab.bench.network import enter_private_network
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.bench.run import LocalBench, Target, Watcher, default_shape, play_on_running, work_folder
+from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.workload import Workload
 from tollgate.local.cluster import LocalCluster
 
 COUNT = click.IntRange(min=1)

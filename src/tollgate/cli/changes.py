@@ -12,11 +12,11 @@ from typing import Any
 
 import click
 
+from tollgate.api.client import Client, Reply
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.cli.connection import POLL_SECONDS, Gate, change_argument, gate_command
 from tollgate.cli.output import print_json, progress, say
 from tollgate.cli.wording import standing
-from tollgate.client import Client, Reply
-from tollgate.errors import TollgateError, Unavailable
 
 FULL_ID = re.compile(r"[0-9a-fA-F]{40}")
 

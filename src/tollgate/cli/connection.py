@@ -10,10 +10,10 @@ from typing import Any, NamedTuple, TypeVar
 
 import click
 
+from tollgate.api.client import Client, NoAnswer, Refused
+from tollgate.base.errors import TollgateError
 from tollgate.cli.options import json_option
-from tollgate.client import Client, NoAnswer, Refused
-from tollgate.errors import TollgateError
-from tollgate.tokens import Tokens
+from tollgate.runtime.tokens import Tokens
 
 POLL_SECONDS = 0.25
 T = TypeVar("T")

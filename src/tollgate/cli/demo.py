@@ -5,12 +5,12 @@ from pathlib import Path
 
 import click
 
+from tollgate.base.config import Queue
 from tollgate.cli.bench import print_result, run_to_end, watching
 from tollgate.cli.output import say
-from tollgate.config import Queue
-from tollgate.lab.bench import LocalBench, Watcher, work_folder
-from tollgate.lab.figures import Result
-from tollgate.lab.workload import Approve, Defect, Event, Fault, Header, Withdraw, Workload
+from tollgate.lab.bench.figures import Result
+from tollgate.lab.bench.run import LocalBench, Watcher, work_folder
+from tollgate.lab.workloads.workload import Approve, Defect, Event, Fault, Header, Withdraw, Workload
 from tollgate.local.manifest import Shape
 from tollgate.local.trial import merge_one_change
 

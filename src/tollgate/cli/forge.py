@@ -6,15 +6,15 @@ from pathlib import Path
 
 import click
 
+from tollgate.base.config import load_config
+from tollgate.base.errors import TollgateError
 from tollgate.cli.options import config_option
 from tollgate.cli.output import say
-from tollgate.config import load_config
-from tollgate.errors import TollgateError
 from tollgate.forge.interface import ForgeError, Standing
 from tollgate.forge.registry import open_forge
 from tollgate.forge.webhooks import secret_file
-from tollgate.net import client_session
-from tollgate.tokens import Tokens, write_token
+from tollgate.runtime.net import client_session
+from tollgate.runtime.tokens import Tokens, write_token
 
 
 @click.command()

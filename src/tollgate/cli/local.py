@@ -12,10 +12,7 @@ import click
 import msgspec
 import pygit2
 
-from tollgate import preflight
-from tollgate.cli.options import FOLDER, branch_option, json_option
-from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import (
+from tollgate.base.config import (
     CONFIG_FILE,
     SQLITE_FILE,
     Config,
@@ -25,15 +22,18 @@ from tollgate.config import (
     parse_config,
     resolve_repo,
 )
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
+from tollgate.cli.options import FOLDER, branch_option, json_option
+from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.git.command import redact
+from tollgate.local import preflight
 from tollgate.local.cluster import BranchTaken, LocalCluster, Report
 from tollgate.local.manifest import Shape
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
-from tollgate.process import log_to_stderr
+from tollgate.runtime.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
-from tollgate.worker.presets import PRESETS
-from tollgate.worker.sandbox import origin_secret
+from tollgate.worker.sandbox.sandbox import origin_secret
+from tollgate.worker.shell.presets import PRESETS
 
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
 # Beyond this, processes of their own would cost many GiB.

@@ -6,11 +6,11 @@ from typing import Any, NamedTuple
 
 import click
 
+from tollgate.api.client import Client
+from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import POLL_SECONDS, Gate, gate_command
 from tollgate.cli.output import harmless, print_json, say
 from tollgate.cli.wording import standing
-from tollgate.client import Client
-from tollgate.errors import TollgateError
 
 Build = dict[str, Any]
 

@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 
 # Section -> command -> (module, summary). The summaries are here so that --help imports nothing.
 SECTIONS = {

@@ -9,13 +9,13 @@ from pathlib import Path
 import click
 import msgspec
 
+from tollgate.base.config import Config, Name, Security, Url, load_config
+from tollgate.base.errors import TollgateError
+from tollgate.base.validation import explain
 from tollgate.cli.options import FOLDER, config_option
-from tollgate.config import Config, Name, Security, Url, load_config
-from tollgate.errors import TollgateError
-from tollgate.forms import explain
-from tollgate.private import declare_private, gate_paths
-from tollgate.process import run_role
-from tollgate.tokens import Tokens
+from tollgate.runtime.private_paths import declare_private, gate_paths
+from tollgate.runtime.process import run_role
+from tollgate.runtime.tokens import Tokens
 
 ANY_PATH = click.Path(resolve_path=True, readable=False, path_type=Path)
 name_option = click.option("--name", required=True, help="This node's name under [cluster] in that file.")
@@ -95,9 +95,9 @@ def worker(
     A node runs one shard at a time. The nodes of a machine share one object cache. On SIGTERM each node
     finishes its shard, and then stops. SIGINT stops them at once.
     """
-    from tollgate.supervisor import supervise
+    from tollgate.runtime.supervisor import supervise
     from tollgate.worker.main import run_workers
-    from tollgate.worker.sandbox import Isolation
+    from tollgate.worker.sandbox.sandbox import Isolation
 
     urls = [url.strip().rstrip("/") for given in cells for url in given.split(",")]
     for url in urls:
@@ -130,7 +130,7 @@ def worker(
 @click.option("--config", "config_file", type=click.Path(path_type=Path), help="For its [security].")
 def git(repo: Path, listen: str, config_file: Path | None) -> None:
     """Serve a bare repository over HTTP, as the origin of a trial."""
-    from tollgate.git.server import serve_origin
+    from tollgate.local.git_server import serve_origin
 
     _require_form(listen, Url, "--listen")
     security = load_config(config_file).security if config_file else Security()

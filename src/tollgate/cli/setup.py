@@ -15,14 +15,14 @@ import click
 import tomlkit
 from yarl import URL
 
+from tollgate.base.config import Config, load_config, parse_config, resolve_repo
+from tollgate.base.errors import TollgateError
 from tollgate.cli.options import FOLDER, branch_option, config_option, json_option
 from tollgate.cli.output import print_json, print_table, say
-from tollgate.config import Config, load_config, parse_config, resolve_repo
-from tollgate.errors import TollgateError
-from tollgate.net import is_loopback
-from tollgate.preflight import check_all
-from tollgate.process import log_to_stderr
-from tollgate.tokens import create_tokens
+from tollgate.local.preflight import check_all
+from tollgate.runtime.net import is_loopback
+from tollgate.runtime.process import log_to_stderr
+from tollgate.runtime.tokens import create_tokens
 
 PORTS = {"store": 7420, "cell": 7410, "coordinator": 7400}
 HOSTS = "HOST[:PORT],..."

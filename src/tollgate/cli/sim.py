@@ -5,11 +5,11 @@ from pathlib import Path
 import click
 from rich.console import Console
 
+from tollgate.base.config import Queue
 from tollgate.cli.output import print_table, say
-from tollgate.config import Queue
-from tollgate.lab.generate import RECIPES, generate
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workload import load_workload, save_workload
+from tollgate.lab.workloads.catalog import RECIPES, generate, load_workload
+from tollgate.lab.workloads.workload import save_workload
 from tollgate.policy.registry import POLICIES
 
 seed_option = click.option("--seed", default=1, help="The seed of a named workload. A file has its own.")

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import click
 
+from tollgate.base.config import Config, load_config
+from tollgate.base.errors import TollgateError
 from tollgate.cli.options import FOLDER, config_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.config import Config, load_config
-from tollgate.errors import TollgateError
-from tollgate.private import declare_private, gate_paths
-from tollgate.process import run_role
+from tollgate.runtime.private_paths import declare_private, gate_paths
+from tollgate.runtime.process import run_role
 from tollgate.store import backup as backups
 from tollgate.store.backend import Backend
 from tollgate.store.connect import open_backend

@@ -4,8 +4,8 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from tollgate.base.wording import FAILURES
 from tollgate.cli.output import duration
-from tollgate.reasons import FAILURES
 
 
 def standing(change: Mapping[str, Any]) -> str:

@@ -5,18 +5,18 @@ import contextlib
 import gc
 from pathlib import Path
 
-from tollgate.config import Config
-from tollgate.coordinator.api import Api
-from tollgate.coordinator.election import Election
-from tollgate.coordinator.leader import Premises
-from tollgate.coordinator.metrics import Metrics
+from tollgate.base.config import Config
+from tollgate.coordinator.http.server import Api
+from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.leader import Premises
+from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.forge.registry import git_credentials
-from tollgate.git.merger import Merger
-from tollgate.git.mirror import Mirror
-from tollgate.net import client_session, serve
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.runtime.net import client_session, serve
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
 from tollgate.store.connect import open_store
-from tollgate.tasks import race
-from tollgate.tokens import Tokens
 
 COLLECT_SECONDS = 600.0
 NEVER = 2**30

@@ -5,7 +5,7 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import losses
+from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
 from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult

@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
+from tollgate.base.wording import listed, named_changes
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
-from tollgate.reasons import listed, named_changes
 
 # An explanation is stored for good, so it is bounded.
 MOST_CAUSES, MOST_SENTENCES, MOST_CHARACTERS = 20, 12, 500

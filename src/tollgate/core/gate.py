@@ -9,18 +9,19 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 
-from tollgate.config import Config
-from tollgate.core import losses, main_health, rules, stalls
+from tollgate.base.config import Config
+from tollgate.core import lost_builds as losses
+from tollgate.core import main_health, rules, stalls
 from tollgate.core import records as r
-from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Seat, ShardResult, Symptom
+from tollgate.core.pauses import Brakes
 from tollgate.core.planner import Planner
+from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
-from tollgate.policy.base import MakePolicy
 
 RECORDS_BETWEEN_MEMORIES = 500
 # The last builds of bare main stay at hand, to say why it is red.

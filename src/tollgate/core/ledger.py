@@ -6,7 +6,8 @@ from collections.abc import Callable
 from itertools import takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
-from tollgate.core import losses
+from tollgate.base.errors import TollgateError
+from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, Effect, Release
@@ -14,7 +15,6 @@ from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
 from tollgate.core.model import Build, Reason
 from tollgate.core.rules import Refused, hung_machine
 from tollgate.core.state import State
-from tollgate.errors import TollgateError
 
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3

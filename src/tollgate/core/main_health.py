@@ -1,8 +1,8 @@
 """Tells a broken change from a broken main, and looks for the fix while main is red."""
 
 from tollgate.core import rules
-from tollgate.core.brakes import Brakes
 from tollgate.core.model import Build, Candidate, Change
+from tollgate.core.pauses import Brakes
 from tollgate.core.planner import Planner
 from tollgate.core.state import RED_AFTER_FAILURES, State
 

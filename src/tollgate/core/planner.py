@@ -2,15 +2,15 @@
 
 from collections.abc import Collection, Sequence
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core import rules
-from tollgate.core.brakes import Brakes
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
-from tollgate.core.view import StateView
+from tollgate.core.pauses import Brakes
+from tollgate.core.state_view import StateView
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000

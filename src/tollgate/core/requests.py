@@ -2,10 +2,10 @@
 
 import msgspec
 
+from tollgate.base.errors import Conflict
 from tollgate.core import records as r
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Approval, Change
-from tollgate.errors import Conflict
 
 
 class LandingUnderWay(Conflict):

@@ -5,7 +5,7 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 
 from collections.abc import Sequence
 
-from tollgate.core import losses
+from tollgate.core import lost_builds as losses
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
 from tollgate.core.state import State
 

@@ -12,17 +12,17 @@ import aiohttp
 import structlog
 from aiohttp import web
 
-from tollgate.config import Config
-from tollgate.errors import NotFound, TollgateError, Unavailable
+from tollgate.api.schemas import ApprovalRequest
+from tollgate.base.config import Config
+from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.forge.interface import Deferred, Desk, ForgeError
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.reporter import Reporter
 from tollgate.forge.ticker import Ticker
-from tollgate.net import json_response
-from tollgate.tokens import Tokens
-from tollgate.views import ApprovalRequest
+from tollgate.runtime.net import json_response
+from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
 

@@ -5,9 +5,9 @@ from typing import Any, Literal, Protocol
 
 from msgspec import Struct
 
-from tollgate.errors import Unavailable
-from tollgate.tokens import Caller
-from tollgate.views import ApprovalRequest, ChangePage, ChangeView, Status, Story
+from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status, Story
+from tollgate.base.errors import Unavailable
+from tollgate.runtime.tokens import Caller
 
 # The name of the gate's own status or check run.
 CONTEXT = "tollgate"

@@ -3,10 +3,10 @@
 import re
 import time
 
-from tollgate.config import ForgeSettings
+from tollgate.api.schemas import ChangeView, Story
+from tollgate.base.config import ForgeSettings
+from tollgate.base.wording import failure_cause, named_changes
 from tollgate.forge.interface import CommitStatus, Event
-from tollgate.reasons import failure_cause, named_changes
-from tollgate.views import ChangeView, Story
 
 MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40

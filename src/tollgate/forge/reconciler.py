@@ -8,13 +8,13 @@ import asyncio
 import re
 import weakref
 
-from tollgate.config import ForgeSettings
-from tollgate.errors import Conflict, TollgateError, Unavailable
+from tollgate.api.schemas import ApprovalRequest, ChangeView
+from tollgate.base.config import ForgeSettings
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.forge.interface import Desk, Forge, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.timeline import Signal, Timeline
-from tollgate.tokens import Caller
-from tollgate.views import ApprovalRequest, ChangeView
+from tollgate.runtime.tokens import Caller
 
 
 class Reconciler:

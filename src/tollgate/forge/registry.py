@@ -2,15 +2,15 @@
 
 import aiohttp
 
-from tollgate.config import Config, ForgeSettings
-from tollgate.errors import TollgateError
+from tollgate.base.config import Config, ForgeSettings
+from tollgate.base.errors import TollgateError
 from tollgate.forge.gitea.forge import GiteaForge
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.app import App
 from tollgate.forge.github.forge import GitHubForge
 from tollgate.forge.interface import Forge
-from tollgate.git.remote import Credentials
-from tollgate.tokens import Tokens
+from tollgate.git.mirror.remote import Credentials
+from tollgate.runtime.tokens import Tokens
 
 
 def settings_of(config: Config) -> ForgeSettings:

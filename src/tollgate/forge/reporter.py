@@ -5,10 +5,10 @@ from collections.abc import Awaitable, Set
 
 from msgspec import Struct
 
+from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import CommitStatus, Deferred, Desk, Event, Forge, Pull
 from tollgate.forge.messages import Messages, answer_marker, marker
 from tollgate.forge.timeline import Signal, is_command
-from tollgate.views import ChangeView
 
 # An answer to an older `/merge` would only puzzle.
 ANSWER_SECONDS = 86_400

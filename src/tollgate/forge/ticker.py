@@ -6,10 +6,10 @@ would cost the square of the queue's length. Instead one is set again once it is
 
 import time
 
+from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import Desk, Forge
 from tollgate.forge.messages import Messages, stage
 from tollgate.forge.reconciler import Reconciler
-from tollgate.views import ChangeView
 
 PAGE = 1000
 DRIFT = 0.2

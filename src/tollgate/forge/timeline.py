@@ -5,7 +5,7 @@ from collections.abc import Set
 
 from msgspec import Struct
 
-from tollgate.config import ForgeSettings
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.interface import Event, Pull
 
 _MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)

@@ -2,7 +2,7 @@
 
 import ssl
 
-from tollgate.config import Security
+from tollgate.base.config import Security
 
 
 def forge_context(security: Security) -> ssl.SSLContext:

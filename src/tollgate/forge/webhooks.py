@@ -2,7 +2,7 @@
 
 import hmac
 
-from tollgate.tokens import Tokens, Unauthorized
+from tollgate.runtime.tokens import Tokens, Unauthorized
 
 
 def secret_file(forge: str) -> str:

@@ -14,8 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
-from tollgate.errors import Unavailable
-from tollgate.sign_in import as_variables
+from tollgate.base.errors import Unavailable
+from tollgate.runtime.git_auth import as_variables
 
 LOCAL_TIMEOUT_SECONDS = 1800.0
 # Variables that say how to reach a host. Git's others could redirect it to another repository.

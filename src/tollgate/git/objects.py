@@ -9,7 +9,7 @@ from pathlib import Path
 import pygit2
 from pygit2.enums import RepositoryOpenFlag
 
-from tollgate.config import Repo
+from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, write_loose
 from tollgate.git.trees import split_tree
 

@@ -14,15 +14,15 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from tollgate.client import Client, NoAnswer
-from tollgate.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
-from tollgate.errors import TollgateError, Unavailable
+from tollgate.api.client import Client, NoAnswer
+from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.git.command import redact
 from tollgate.local import layout, processes
 from tollgate.local.config_file import save_config
 from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Manifest, Node, Role, Shape
-from tollgate.tokens import Right, Tokens, create_tokens
+from tollgate.runtime.tokens import Right, Tokens, create_tokens
 
 # `up` gives up after this long without any sign of progress.
 STALL_SECONDS = 120.0

@@ -6,8 +6,8 @@ from typing import Any
 import msgspec
 import tomlkit
 
-from tollgate.config import Config, load_config
-from tollgate.errors import TollgateError
+from tollgate.base.config import Config, load_config
+from tollgate.base.errors import TollgateError
 from tollgate.local.manifest import write_private
 
 HEADING = "# `tollgate up --dir DIR` applies your edits. It keeps the lists of nodes itself.\n"

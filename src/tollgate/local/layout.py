@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from tollgate.config import CONFIG_FILE, Config
+from tollgate.base.config import CONFIG_FILE, Config
 from tollgate.local.manifest import Node, Role, Shape
 from tollgate.local.ports import reserve_ports
 

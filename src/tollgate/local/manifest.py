@@ -6,7 +6,7 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 
 Role = Literal["git", "store", "cell", "coordinator", "worker"]
 WORKERS_PER_CELL = 500

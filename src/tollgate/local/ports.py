@@ -8,7 +8,7 @@ import socket
 import tempfile
 from pathlib import Path
 
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 
 FIRST, LAST = 10_000, 32_000
 # The kernel picks from this range for outgoing connections. It usually lies above `LAST`.

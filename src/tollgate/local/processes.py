@@ -14,7 +14,7 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 from tollgate.local.manifest import Node
 
 STOP_SECONDS = 15.0
@@ -31,7 +31,7 @@ class Launch(NamedTuple):
 def spawn(launches: Sequence[Launch]) -> list[int]:
     """Runs each as a daemon that outlives the caller. Returns their pids."""
     done = subprocess.run(
-        [sys.executable, "-P", "-m", "tollgate.local.launch"],
+        [sys.executable, "-P", "-m", "tollgate.cli.launch"],
         input=msgspec.json.encode(launches),
         capture_output=True,
         start_new_session=True,

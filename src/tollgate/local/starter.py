@@ -5,7 +5,7 @@ from pathlib import Path
 import pygit2
 from pygit2.enums import FileMode
 
-from tollgate.config import Repo
+from tollgate.base.config import Repo
 
 STARTER_JOB = "sh test.sh"
 FILES = {

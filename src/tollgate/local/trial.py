@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pygit2
 
-from tollgate import preflight
-from tollgate.config import Config, Job, Repo
-from tollgate.errors import TollgateError
+from tollgate.base.config import Config, Job, Repo
+from tollgate.base.errors import TollgateError
+from tollgate.local import preflight
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.local.processes import last_words

@@ -7,7 +7,10 @@ a tree of main, its *root*. A build's ticket says how much of the stream its tre
 
     streams/NAME?start=S&need=N     the log from byte S to its end, which is at least N
     trees/ID[?have=OTHER]           all of a tree or of one commit, or what it adds to another
-    sources?ask=REQUEST             a submodule's commit, history, tags or LFS content (`tollgate.sources`)
+    sources?ask=REQUEST             a submodule's commit, history, tags or LFS content (`requests.py`)
 
 A new leader, or a full log, starts a new stream. A machine reaches the new root from the one that it has.
+
+A worker finds what else it lacks while it checks a tree out, and asks for it through its cell. Only the
+leader talks to other servers, so no worker holds a credential or needs a route to them.
 """

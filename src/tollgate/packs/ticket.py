@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from tollgate.config import Checkout
-from tollgate.errors import TollgateError, Unavailable
+from tollgate.base.config import Checkout
+from tollgate.base.errors import TollgateError, Unavailable
 
 # Takes a cell's URL.
 Fetch = Callable[[str], Awaitable[None]]

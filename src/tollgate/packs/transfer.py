@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
-from tollgate.errors import NotFound, Unavailable
+from tollgate.base.errors import NotFound, Unavailable
 from tollgate.packs.ticket import Unbuildable
 
 CHUNK_BYTES = 2**17

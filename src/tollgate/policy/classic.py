@@ -1,11 +1,11 @@
 """The plain speculative queue: one chain, cut at the first failure, under Zuul's window rules."""
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
-from tollgate.core.view import StateView
-from tollgate.policy.base import Memory
+from tollgate.core.policy import Memory
+from tollgate.core.state_view import StateView
 
 WINDOW_START = 20
 

@@ -1,6 +1,6 @@
 """The policies that `queue.policy` can name."""
 
-from tollgate.policy.base import MakePolicy
+from tollgate.core.policy import MakePolicy
 from tollgate.policy.classic import Classic
 from tollgate.policy.scouted.policy import Scouted
 from tollgate.policy.wide import Wide

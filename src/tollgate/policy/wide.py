@@ -5,13 +5,13 @@ A change leaves the chain when the build behind it has failed too, and is failed
 
 import math
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
-from tollgate.core.view import StateView
-from tollgate.policy.base import Memory
-from tollgate.policy.front import cancel_other_futures, land_front
+from tollgate.core.policy import Memory
+from tollgate.core.state_view import StateView
+from tollgate.policy.landing import cancel_other_futures, land_front
 
 FAILURES_TO_REJECT = 2
 WALKS_PER_RUN, SHORT_QUEUE = 64, 64

@@ -8,9 +8,9 @@ import aiohttp
 import msgspec
 import structlog
 
-from tollgate.config import Cluster
-from tollgate.errors import Unavailable
-from tollgate.pool.link import (
+from tollgate.base.config import Cluster
+from tollgate.base.errors import Unavailable
+from tollgate.protocol.connection import (
     LINK_ERRORS,
     MAX_BATCH_BYTES,
     Link,
@@ -20,8 +20,8 @@ from tollgate.pool.link import (
     patience,
     silence_seconds,
 )
-from tollgate.pool.protocol import LEADER_PATH, LOG_PATH, Forward, Gone, Order, Report, Synced
-from tollgate.tokens import Tokens
+from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, Forward, Gone, Order, Report, Synced
+from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
 # None: the link to the cell has ended.

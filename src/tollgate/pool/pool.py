@@ -8,17 +8,17 @@ from collections.abc import Iterable
 import aiohttp
 from msgspec import Struct
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Build
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.cells import Cells, News
 from tollgate.pool.interface import PoolListener
-from tollgate.pool.protocol import LOG_CHUNK_BYTES, Gone, Report, Synced
 from tollgate.pool.roster import MachineSummary
 from tollgate.pool.scheduler import Scheduler
-from tollgate.tasks import race
-from tollgate.tokens import Tokens
+from tollgate.protocol.messages import LOG_CHUNK_BYTES, Gone, Report, Synced
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
 
 TICK_SECONDS = 0.1
 # How long a new leader waits to hear from every cell before it goes on with those that answered.

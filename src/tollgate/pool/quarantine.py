@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import structlog
 
-from tollgate.pool.health import Reading, Visit, being_slow, failing_like
+from tollgate.pool.machine_health import Reading, Visit, being_slow, failing_like
 from tollgate.pool.roster import Roster
 
 log = structlog.get_logger()

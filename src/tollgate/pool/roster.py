@@ -7,7 +7,7 @@ from itertools import chain, islice, zip_longest
 
 from msgspec import Struct
 
-from tollgate.pool.protocol import Report
+from tollgate.protocol.messages import Report
 
 
 class MachineSummary(Struct, frozen=True, kw_only=True):

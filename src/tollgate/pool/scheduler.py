@@ -11,16 +11,16 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Build, Seat, ShardResult
 from tollgate.packs.ticket import Ticket
-from tollgate.pool.health import Health, Visit
 from tollgate.pool.interface import PoolListener
-from tollgate.pool.link import silence_seconds
-from tollgate.pool.protocol import Held, Limit, Order, Report, Start, Stop
+from tollgate.pool.machine_health import Health, Visit
 from tollgate.pool.quarantine import Quarantine
 from tollgate.pool.roster import Roster, Worker
+from tollgate.protocol.connection import silence_seconds
+from tollgate.protocol.messages import Held, Limit, Order, Report, Start, Stop
 
 # As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5

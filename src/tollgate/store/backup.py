@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from tollgate.errors import Conflict, TollgateError
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.store import layout
 from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after, spans_to_delete
 from tollgate.store.disk import sync

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.store.backend import Backend
 from tollgate.store.etcd import EtcdBackend, Members
 from tollgate.store.fenced import FencedStore

@@ -8,12 +8,12 @@ from typing import Protocol, TypeVar
 import aiohttp
 import msgspec
 
-from tollgate.config import Security
-from tollgate.net import client_session
+from tollgate.base.config import Security
+from tollgate.runtime.net import client_session
+from tollgate.runtime.tokens import Tokens
 from tollgate.store.backend import EVERY_KEY, Row, Write, every_page, just_after
 from tollgate.store.interface import StoreUnavailable
 from tollgate.store.layout import BARRIER
-from tollgate.tokens import Tokens
 
 T = TypeVar("T")
 

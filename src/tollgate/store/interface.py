@@ -5,7 +5,7 @@ from typing import Protocol
 
 import msgspec
 
-from tollgate.errors import Unavailable
+from tollgate.base.errors import Unavailable
 
 
 class StoreUnavailable(Unavailable):

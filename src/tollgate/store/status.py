@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.store import layout
 from tollgate.store.connect import open_backend
 from tollgate.store.etcd import Members

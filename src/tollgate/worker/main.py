@@ -7,13 +7,13 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
-from tollgate.errors import TollgateError
-from tollgate.net import client_session
-from tollgate.packs.cache import ObjectCache
-from tollgate.tokens import Tokens
-from tollgate.worker.checkout import CHECKOUT, make_room
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.net import client_session
+from tollgate.runtime.tokens import Tokens
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.checkout import CHECKOUT, make_room
 from tollgate.worker.node import Node
-from tollgate.worker.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 from tollgate.worker.shard import Host
 from tollgate.worker.uplink import ranked
 

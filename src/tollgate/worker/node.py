@@ -8,13 +8,13 @@ from collections.abc import Sequence
 import structlog
 from msgspec.structs import replace
 
+from tollgate.base.errors import Unavailable
 from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Symptom
-from tollgate.errors import Unavailable
-from tollgate.pool.link import describe
-from tollgate.pool.protocol import Held, Limit, Order, Report, Start
-from tollgate.tasks import race
-from tollgate.worker.history import History
+from tollgate.protocol.connection import describe
+from tollgate.protocol.messages import Held, Limit, Order, Report, Start
+from tollgate.runtime.tasks import race
+from tollgate.worker.run_log import History
 from tollgate.worker.shard import Host, Shard
 from tollgate.worker.uplink import Uplink
 

@@ -12,11 +12,11 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from tollgate.config import Job
-from tollgate.errors import TollgateError
-from tollgate.packs.cache import ObjectCache
+from tollgate.base.config import Job
+from tollgate.base.errors import TollgateError
 from tollgate.packs.ticket import Supply
-from tollgate.worker.sandbox import Sandbox
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.sandbox.sandbox import Sandbox
 
 LogSink = Callable[[bytes], None]
 

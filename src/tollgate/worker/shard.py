@@ -9,19 +9,19 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from tollgate.base.errors import TollgateError
 from tollgate.core.model import Outcome, Symptom
-from tollgate.errors import TollgateError
-from tollgate.packs.cache import ObjectCache
 from tollgate.packs.ticket import DiskFull, Fetch, FetchFailed, Supply
-from tollgate.pool.link import jittered
-from tollgate.pool.protocol import LOG_PATH, Ending, Start
-from tollgate.tasks import race
-from tollgate.tokens import Tokens
-from tollgate.worker.checkout import CHECKOUT, make_room
-from tollgate.worker.history import History
-from tollgate.worker.joblog import JobLog
+from tollgate.protocol.connection import jittered
+from tollgate.protocol.messages import LOG_PATH, Ending, Start
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.checkout import CHECKOUT, make_room
+from tollgate.worker.job_log import JobLog
+from tollgate.worker.run_log import History
 from tollgate.worker.runner import Assignment, Runner, runner_named
-from tollgate.worker.sandbox import Sandbox
+from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.uplink import Uplink
 from tollgate.worker.watchdog import Watchdog

@@ -10,9 +10,9 @@ import aiohttp
 import msgspec
 import structlog
 
-from tollgate.cell.health import is_led
-from tollgate.errors import TollgateError
-from tollgate.pool.link import (
+from tollgate.base.errors import TollgateError
+from tollgate.protocol.cell_status import is_led
+from tollgate.protocol.connection import (
     BEATS_PER_LEASE,
     LINK_ERRORS,
     MAX_BATCH_BYTES,
@@ -23,9 +23,9 @@ from tollgate.pool.link import (
     patience,
     silence_seconds,
 )
-from tollgate.pool.protocol import WORKER_PATH, Order, Report, Welcome
-from tollgate.tasks import race
-from tollgate.tokens import Tokens
+from tollgate.protocol.messages import WORKER_PATH, Order, Report, Welcome
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
 _orders = msgspec.msgpack.Decoder(list[Order])

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT, HangLimit
-from tollgate.pool.protocol import Start
+from tollgate.protocol.messages import Start
 
 # After a stall of this process, output that is waiting gets this long to be read.
 RECHECK_SECONDS = 0.1

@@ -31,7 +31,7 @@ from tests.forge.github.limits import Limits
 from tests.forge.github.model import APP, APP_ID, REPO, Clock, Repository
 from tests.forge.github.rest import ENDPOINTS, Endpoint, Refusal
 from tollgate.local.ports import reserve_url
-from tollgate.net import is_loopback
+from tollgate.runtime.net import is_loopback
 
 RESOURCE = web.RequestKey("resource", str)
 PROTECTION = """#!/bin/sh

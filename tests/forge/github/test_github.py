@@ -7,7 +7,7 @@ import pytest
 from tests.cluster.harness import tollgate, until
 from tests.forge.github import model, schemas
 from tests.forge.github.team import checks_rule, next_second, reviews_rule, rule
-from tollgate.config import parse_config
+from tollgate.base.config import parse_config
 from tollgate.forge.github.client import addresses
 
 

@@ -15,13 +15,13 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from tollgate.config import Queue
-from tollgate.coordinator.archive import BuildRow, kept_paths
-from tollgate.coordinator.describe import because_of
+from tollgate.base.config import Queue
+from tollgate.base.errors import Unavailable
+from tollgate.base.projects import projects_of
+from tollgate.coordinator.status.describe import because_of
+from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.core.model import Change
 from tollgate.core.trend import has_hung, worker_seconds
-from tollgate.errors import Unavailable
-from tollgate.policy.scouted.projects import projects_of
 
 T = TypeVar("T")
 Table = Literal["endings", "builds"]

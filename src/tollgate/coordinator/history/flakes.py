@@ -6,8 +6,8 @@ change in the build went on to merge as it was. No policy's opinion is asked.
 
 import sqlite3
 
+from tollgate.api.schemas import Flake
 from tollgate.core.state import RED_AFTER_FAILURES
-from tollgate.views import Flake
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0

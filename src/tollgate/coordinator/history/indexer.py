@@ -9,12 +9,12 @@ from typing import NoReturn
 
 import structlog
 
-from tollgate.config import Config
-from tollgate.coordinator.archive import Archive, BuildRow, ChangeRow, unpack
+from tollgate.base.config import Config
+from tollgate.base.errors import TollgateError
 from tollgate.coordinator.history.catalog import Catalog, CatalogError, Table
-from tollgate.coordinator.snapshots import load_snapshot
+from tollgate.coordinator.storage.archive import Archive, BuildRow, ChangeRow, unpack
+from tollgate.coordinator.storage.snapshots import load_snapshot
 from tollgate.core.state import State
-from tollgate.errors import TollgateError
 from tollgate.store.interface import Store
 
 log = structlog.get_logger()

@@ -4,13 +4,13 @@ import sqlite3
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
+from tollgate.api.schemas import Delay, Flakes, Report
+from tollgate.base.errors import Unavailable
 from tollgate.coordinator.history.catalog import DAY_SECONDS, DIGITS, CatalogError
 from tollgate.coordinator.history.flakes import flaky_tests
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.search import Search
 from tollgate.coordinator.history.usage import usage
-from tollgate.errors import Unavailable
-from tollgate.views import Delay, Flakes, Report
 
 T = TypeVar("T")
 

@@ -7,8 +7,8 @@ from collections import defaultdict
 
 import msgspec
 
+from tollgate.api.schemas import Usage, WorkerTime
 from tollgate.coordinator.history.catalog import DAY_SECONDS
-from tollgate.views import Usage, WorkerTime
 
 NO_PROJECT, TOP_LEVEL, MAIN_ALONE = "(not known)", "(top level)", "(main alone)"
 

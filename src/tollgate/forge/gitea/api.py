@@ -10,11 +10,11 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from tollgate.config import Gitea, Security
-from tollgate.errors import TollgateError
+from tollgate.base.config import Gitea, Security
+from tollgate.base.errors import TollgateError
 from tollgate.forge.interface import ForgeError, Refused
 from tollgate.forge.tls import forge_context
-from tollgate.tokens import Tokens
+from tollgate.runtime.tokens import Tokens
 
 T = TypeVar("T")
 Item = TypeVar("Item")

@@ -7,13 +7,13 @@ from typing import Literal, NamedTuple
 import aiohttp
 import msgspec
 
-from tollgate.config import Config, Gitea
+from tollgate.api.schemas import ChangeView
+from tollgate.base.config import Config, Gitea
 from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi
 from tollgate.forge.interface import CONTEXT, CommitStatus, Event, Pull, Refused, Ruling, Standing
 from tollgate.forge.webhooks import require_signature
-from tollgate.tokens import Tokens
-from tollgate.views import ChangeView
+from tollgate.runtime.tokens import Tokens
 
 # Gitea's times are whole seconds, and one is taken before its transaction commits.
 OVERLAP_SECONDS = 3

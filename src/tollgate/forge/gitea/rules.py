@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from tollgate.config import Gitea
+from tollgate.base.config import Gitea
 from tollgate.forge.gitea.globs import matches
 from tollgate.forge.gitea.wire import Check, Protection, PullRequest, Review
 from tollgate.forge.interface import CONTEXT

@@ -4,7 +4,7 @@ from urllib.parse import quote
 
 from yarl import URL
 
-from tollgate.config import Gitea
+from tollgate.base.config import Gitea
 from tollgate.forge.gitea import rights, rules, wire
 from tollgate.forge.gitea.api import GiteaApi, segment
 from tollgate.forge.interface import WEBHOOKS, ForgeError, Refused, Standing

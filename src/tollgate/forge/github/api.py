@@ -8,7 +8,7 @@ import aiohttp
 import gidgethub
 import msgspec
 
-from tollgate.config import GitHub, Security
+from tollgate.base.config import GitHub, Security
 from tollgate.forge.github.app import App
 from tollgate.forge.github.client import Client
 from tollgate.forge.github.limits import Need, Resource

@@ -8,11 +8,11 @@ import jwt
 import msgspec
 from gidgethub.apps import get_jwt
 
-from tollgate.config import GitHub, Security
+from tollgate.base.config import GitHub, Security
 from tollgate.forge.github import wire
 from tollgate.forge.github.client import Client
 from tollgate.forge.interface import ForgeError, Refused
-from tollgate.net import client_session
+from tollgate.runtime.net import client_session
 
 KEY_FILE = "github.pem"
 # A token is replaced once this much of its life is over. New permissions come with the next one.

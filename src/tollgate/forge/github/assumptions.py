@@ -10,14 +10,14 @@ import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
-from tollgate.config import Config, GitHub
-from tollgate.errors import TollgateError
+from tollgate.base.config import Config, GitHub
+from tollgate.base.errors import TollgateError
 from tollgate.forge.github import events, queries, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.forge import GitHubForge
 from tollgate.forge.interface import CommitStatus
-from tollgate.git.mirror import Mirror
-from tollgate.tokens import Tokens
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.runtime.tokens import Tokens
 
 # More than any push of the gate's holds.
 REFS = 40

@@ -10,7 +10,7 @@ import gidgethub.abc
 import msgspec
 from yarl import URL
 
-from tollgate.config import GitHub, Security
+from tollgate.base.config import GitHub, Security
 from tollgate.forge.github.limits import Limits, Resource
 from tollgate.forge.interface import ForgeError, Refused
 from tollgate.forge.tls import forge_context

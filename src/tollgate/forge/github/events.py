@@ -4,7 +4,7 @@ import functools
 from collections.abc import Mapping
 from urllib.parse import quote
 
-from tollgate.config import GitHub
+from tollgate.base.config import GitHub
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import Event

@@ -6,7 +6,8 @@ from typing import Literal
 
 import msgspec
 
-from tollgate.config import Config, GitHub
+from tollgate.api.schemas import ChangeView
+from tollgate.base.config import Config, GitHub
 from tollgate.forge.github import queries, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.events import read_events
@@ -24,8 +25,7 @@ from tollgate.forge.interface import (
     Standing,
 )
 from tollgate.forge.webhooks import require_signature
-from tollgate.tokens import Tokens
-from tollgate.views import ChangeView
+from tollgate.runtime.tokens import Tokens
 
 # How long GitHub is given to notice that a pull request's head is in main.
 NOTICE_SECONDS = 120

@@ -1,6 +1,6 @@
 """Picks the pull requests that are worth a call, from webhooks and from lists. Most events are only talk."""
 
-from tollgate.config import GitHub
+from tollgate.base.config import GitHub
 from tollgate.forge.github import queries, rules, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.timeline import addresses_the_gate, is_the_label

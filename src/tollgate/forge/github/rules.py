@@ -6,7 +6,7 @@ from urllib.parse import quote
 
 from msgspec import Struct, field
 
-from tollgate.config import Repo
+from tollgate.base.config import Repo
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import CONTEXT, ForgeError, Pull

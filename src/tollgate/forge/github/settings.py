@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from tollgate.config import Repo
+from tollgate.base.config import Repo
 from tollgate.forge.github import queries, rules, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, Standing

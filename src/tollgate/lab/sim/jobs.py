@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.core.model import Outcome
-from tollgate.lab.sickness import plan_spells, sickness_of
 from tollgate.lab.sim.workers import Job, Node, Run
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
-from tollgate.lab.truth import Fate, Truth
-from tollgate.lab.workload import Fault, Workload
-from tollgate.pool.link import BEATS_PER_LEASE, silence_seconds
+from tollgate.lab.workloads.sickness import plan_spells, sickness_of
+from tollgate.lab.workloads.truth import Fate, Truth
+from tollgate.lab.workloads.workload import Fault, Workload
+from tollgate.protocol.connection import BEATS_PER_LEASE, silence_seconds
 from tollgate.worker.symptoms import Symptoms
 
 Schedule = Callable[[float, Callable[[], object]], None]

@@ -12,19 +12,28 @@ from typing import NamedTuple
 
 from structlog.testing import capture_logs
 
-from tollgate.config import Config, Job, Queue, Repo
+from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
 from tollgate.core.main_health import likely_fix
+from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
-from tollgate.lab.report import Ending, Report, make_report
 from tollgate.lab.sim.jobs import WorkloadJobs
 from tollgate.lab.sim.referee import Breach
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
-from tollgate.lab.truth import Truth
-from tollgate.lab.workload import Approve, Event, Fault, FlakeRate, OutsidePush, Withdraw, Workload, file_path
-from tollgate.policy.base import MakePolicy
+from tollgate.lab.workloads.report import Ending, Report, make_report
+from tollgate.lab.workloads.truth import Truth
+from tollgate.lab.workloads.workload import (
+    Approve,
+    Event,
+    Fault,
+    FlakeRate,
+    OutsidePush,
+    Withdraw,
+    Workload,
+    file_path,
+)
 from tollgate.policy.registry import POLICIES
 
 REPLICAS = 3

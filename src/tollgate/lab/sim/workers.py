@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tollgate.core.model import Outcome, Seat, ShardResult, Symptom
-from tollgate.pool.protocol import Ending, Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 
 
 @dataclass(eq=False, slots=True)

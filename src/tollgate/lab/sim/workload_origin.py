@@ -3,8 +3,8 @@
 from collections import defaultdict
 
 from tollgate.lab.sim.origin import Content, Origin, Patch
-from tollgate.lab.truth import OwnedDefect, Truth
-from tollgate.lab.workload import Approve, Edit, OutsidePush, Workload, file_path
+from tollgate.lab.workloads.truth import OwnedDefect, Truth
+from tollgate.lab.workloads.workload import Approve, Edit, OutsidePush, Workload, file_path
 
 
 class WorkloadOrigin(Origin[Patch]):

@@ -5,23 +5,23 @@ from typing import Any
 
 import msgspec
 
-from tollgate.config import Config
+from tollgate.base.config import Config
+from tollgate.base.errors import Conflict, Unavailable
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain, Release
 from tollgate.core.gate import Gate
 from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Approval, Candidate, Change, Landing, Seat, ShardResult, Symptom
+from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import same_approval
 from tollgate.core.state import State
-from tollgate.errors import Conflict, Unavailable
 from tollgate.lab.sim.origin import Fence, Origin
 from tollgate.lab.sim.referee import Referee, Terms, promise
 from tollgate.lab.sim.workers import Node, Workers
 from tollgate.packs.ticket import Ticket
-from tollgate.policy.base import MakePolicy
-from tollgate.pool.protocol import Order
 from tollgate.pool.scheduler import Scheduler
+from tollgate.protocol.messages import Order
 
 CELL = "cell"
 NO_TICKET = Ticket("", "", "", 0, "")

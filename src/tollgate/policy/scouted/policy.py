@@ -9,25 +9,25 @@ import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
-from tollgate.config import Config
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core.model import Change
 from tollgate.core.planner import Planner
-from tollgate.core.view import StateView
-from tollgate.policy.base import Memory
-from tollgate.policy.front import land_front
-from tollgate.policy.scouted import verdicts
-from tollgate.policy.scouted.allocate import Allocator
-from tollgate.policy.scouted.cuts import cut
-from tollgate.policy.scouted.infer import Blame
-from tollgate.policy.scouted.learn import Learner
-from tollgate.policy.scouted.observe import Evidence, Table
-from tollgate.policy.scouted.partners import PartnerSearch
-from tollgate.policy.scouted.plan import Link, Outlook
-from tollgate.policy.scouted.rates import Rates
-from tollgate.policy.scouted.scouts import Scouts
+from tollgate.core.policy import Memory
+from tollgate.core.state_view import StateView
+from tollgate.policy.landing import land_front
+from tollgate.policy.scouted.inference.blame import Blame
+from tollgate.policy.scouted.inference.evidence import Evidence, Table
+from tollgate.policy.scouted.inference.learn import Learner
+from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.planning import verdicts
+from tollgate.policy.scouted.planning.allocate import Allocator
+from tollgate.policy.scouted.planning.cancel import cut
+from tollgate.policy.scouted.planning.futures import Link, Outlook
+from tollgate.policy.scouted.planning.partners import PartnerSearch
+from tollgate.policy.scouted.planning.scouts import Scouts
+from tollgate.policy.scouted.planning.window import Window
 from tollgate.policy.scouted.tuning import Tuning
-from tollgate.policy.scouted.window import Window
 
 # The arrays are small, so more threads would only spin.
 threadpool_limits(1)

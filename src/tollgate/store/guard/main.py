@@ -7,15 +7,15 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from tollgate import net
-from tollgate.config import Config
-from tollgate.errors import TollgateError, Unavailable
+from tollgate.base.config import Config
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.runtime import net
+from tollgate.runtime.tokens import Tokens
 from tollgate.store.backend import MAX_VALUE_BYTES
 from tollgate.store.etcd import MemberError, Members
 from tollgate.store.guard import peers, tunnel
 from tollgate.store.guard.member import Member
 from tollgate.store.guard.process import check_members, find_etcd, lock_folder
-from tollgate.tokens import Tokens
 
 # The only parts of etcd's API that can be reached from outside the member's directory.
 FORWARDED = ("kv/range", "kv/txn", "kv/deleterange", "maintenance/status", "maintenance/transfer-leadership")

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 from tollgate.store.backend import MAX_VALUE_BYTES
 from tollgate.store.disk import sync
 from tollgate.store.guard.rules import Log

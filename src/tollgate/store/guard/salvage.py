@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from tollgate.errors import TollgateError
+from tollgate.base.errors import TollgateError
 from tollgate.store.backend import Backend
 from tollgate.store.etcd import EtcdBackend
 from tollgate.store.guard import process

@@ -12,10 +12,10 @@ from functools import partial
 import aiohttp
 from aiohttp import web
 
-from tollgate.errors import TollgateError, Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.runtime.tasks import race
 from tollgate.store.etcd import Members
 from tollgate.store.guard.process import peer_socket
-from tollgate.tasks import race
 
 PATH = "/guard/tunnel"
 CHUNK_BYTES = 256 * 2**10

@@ -1,0 +1,179 @@
+"""A client of the API that outlasts a failover."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple, Self
+
+import aiohttp
+import msgspec
+
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.runtime.net import client_session
+
+# A request that is this late makes us ask whether its coordinator is alive at all.
+SUSPECT_SECONDS = 0.5
+PROBE_SECONDS = 1.0
+ATTEMPT_SECONDS = 90.0
+NO_ANSWER = (aiohttp.ClientError, TimeoutError)
+
+Query = Mapping[str, str | int | None]
+
+
+class Reply(NamedTuple):
+    """One attempt's outcome. `status` is 0 if there was no answer: the request may still have been done."""
+
+    url: str
+    status: int
+    body: bytes
+
+    def json(self) -> Any:
+        try:
+            return msgspec.json.decode(self.body)
+        except msgspec.DecodeError:
+            raise TollgateError(
+                f"{self.url} answered {self.status} without JSON: is it a coordinator?"
+            ) from None
+
+    def result(self) -> Any:
+        """The decoded answer. Raises `Refused` for an error."""
+        if self.status >= 300:
+            raise Refused(self)
+        return self.json()
+
+    @property
+    def definite(self) -> bool:
+        return self.status not in (0, 502, 503, 504)
+
+    @property
+    def error(self) -> str:
+        with contextlib.suppress(TollgateError, KeyError, TypeError):
+            return str(self.json()["error"])
+        return f"{self.url}: {self.status or 'no answer'}: {self.body[:200].decode(errors='replace')}"
+
+
+class Refused(TollgateError):
+    def __init__(self, reply: Reply) -> None:
+        super().__init__(reply.error)
+        self.status = reply.status
+
+
+class NoAnswer(Unavailable):
+    """No coordinator could be reached."""
+
+
+class Client:
+    """Sends a request again, unchanged, after no answer or a 503, for up to `patience` seconds."""
+
+    def __init__(
+        self, urls: Sequence[str], token: str, tls_ca: str | None = None, patience: float = 20
+    ) -> None:
+        self.urls = [url.rstrip("/") for url in urls]
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._patience = patience
+        self._session = client_session(tls_ca)
+        self._current: str | None = None
+        self._probes: dict[str, asyncio.Task[bool]] = {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
+        await self._session.close()
+
+    async def call(self, method: str, path: str, body: object = None, query: Query | None = None) -> Any:
+        """The decoded answer. Raises `Refused` for an error, and `Unavailable` when out of patience."""
+        return (await self.request(method, path, body, query)).result()
+
+    async def get(self, path: str, **query: str | int | None) -> Any:
+        return await self.call("GET", path, query=query)
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        query: Query | None = None,
+        on_attempt: Callable[[Reply], None] = lambda reply: None,
+    ) -> Reply:
+        """The first definite answer, whatever its status."""
+        deadline = time.monotonic() + self._patience
+        url = self._current = self._current or await self._first_alive()
+        failures: list[Reply] = []
+        while True:
+            reply = await self._attempt(url, method, path, body, query or {})
+            on_attempt(reply)
+            if reply.definite:
+                self._current = url
+                return reply
+            failures.append(reply)
+            rounds, partial_round = divmod(len(failures), len(self.urls))
+            if not partial_round:
+                if time.monotonic() >= deadline:
+                    # A coordinator's own reason says more than a refused connection.
+                    best = max(failures[-len(self.urls) :], key=lambda each: each.status)
+                    raise (Unavailable if best.status else NoAnswer)(best.error)
+                await asyncio.sleep(min(0.05 * rounds, 0.5))
+            url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+
+    async def _attempt(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
+        exchange = asyncio.create_task(self._exchange(url, method, path, body, query))
+        try:
+            while not (await asyncio.wait([exchange], timeout=SUSPECT_SECONDS))[0]:
+                probe = self._probe(url)
+                await asyncio.wait([exchange, probe], return_when=asyncio.FIRST_COMPLETED)
+                if not exchange.done() and not probe.result():
+                    return Reply(url, 0, b"it is paused or cut off")
+            return exchange.result()
+        finally:
+            exchange.cancel()
+
+    async def _exchange(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
+        try:
+            async with (
+                asyncio.timeout(ATTEMPT_SECONDS),
+                self._session.request(
+                    method,
+                    url + path,
+                    data=None if body is None else msgspec.json.encode(body),
+                    params={name: value for name, value in query.items() if value is not None},
+                    headers=self._headers,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                return Reply(url, response.status, await response.read())
+        except NO_ANSWER as error:
+            return Reply(url, 0, (str(error) or "timed out").encode())
+
+    async def _first_alive(self) -> str:
+        """Keeps the first request from waiting in a paused coordinator, which would act on it much later."""
+        probes = {self._probe(url): url for url in self.urls} if len(self.urls) > 1 else {}
+        while probes:
+            done, _ = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+            for probe in done:
+                url = probes.pop(probe)
+                if probe.result():
+                    return url
+        return self.urls[0]
+
+    def _probe(self, url: str) -> asyncio.Task[bool]:
+        """Whether `url` answers at all. Requests that wait on one coordinator share one probe."""
+
+        async def answers() -> bool:
+            # With nowhere else to go, a slow coordinator is worth waiting for.
+            limit = PROBE_SECONDS if len(self.urls) > 1 else 10 * PROBE_SECONDS
+            try:
+                async with asyncio.timeout(limit), self._session.get(f"{url}/healthz"):
+                    return True
+            except NO_ANSWER:
+                return False
+
+        if url not in self._probes or self._probes[url].done():
+            self._probes[url] = asyncio.create_task(answers())
+        return self._probes[url]

@@ -1,0 +1,287 @@
+"""The one TOML file that configures every role."""
+
+import hashlib
+import os
+import re
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta, field
+
+from tollgate.base.errors import TollgateError
+from tollgate.base.validation import explain, form
+
+Count = Annotated[int, Meta(ge=1)]
+Seconds = Annotated[float, Meta(gt=0, le=10**9)]
+Name = Annotated[
+    str,
+    form(r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z", "a name of up to 63 ASCII letters, digits, dots and dashes"),
+]
+Url = Annotated[str, form(r"^https?://[^/\s]+\Z", "an address with no path, such as https://host:7410")]
+Link = Annotated[str, form(r"^https?://\S+\Z", "a URL that starts with http:// or https://")]
+Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with a letter and has no < or >")]
+Overrides = Mapping[str, Mapping[str, object]]
+
+CONFIG_FILE = "tollgate.toml"
+SQLITE_FILE = "store.sqlite"
+GITHUB_PUSHES_PER_MINUTE = 6.0
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Repo(Section, frozen=True, kw_only=True):
+    url: Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
+    branch: Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")] = "main"
+    merge_method: Literal["merge", "squash"] = "merge"
+    dry_run: bool = False
+    poll_seconds: Seconds = 1.0
+    timeout_seconds: Seconds = 60.0
+    pushes_per_minute: Annotated[float, Meta(ge=1, le=10**6)] | None = None
+    committer_name: Identity = "Tollgate"
+    committer_email: Identity = "tollgate@localhost"
+
+
+class Job(Section, frozen=True, kw_only=True):
+    name: Name = "test"
+    # A blank one would pass every change.
+    command: Annotated[str, form(r"\S", "a shell command")]
+    shards: Annotated[int, Meta(ge=1, le=256)] = 1
+    # Unset: a limit for hangs is learnt from recent passes, up to two hours.
+    timeout_seconds: Seconds | None = None
+    # A log line that matches fails the shard at once. The group `test`, if any, names the test.
+    failure_pattern: str | None = None
+    # Whose output names each test as it fails, while the job goes on. Those reports are only hints.
+    test_output: Literal["pytest", "bazel", "go", "gradle"] | None = None
+    # The same for any other output. The group `test` names the test.
+    test_pattern: str | None = None
+    # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
+    junit: str | None = None
+    runner: Name = "shell"
+
+    def __post_init__(self) -> None:
+        for key in ("failure_pattern", "test_pattern"):
+            try:
+                re.compile(getattr(self, key) or "")
+            except re.error as error:
+                raise ValueError(f"{key} is not a regular expression: {error}") from None
+        if self.test_pattern is not None and "test" not in re.compile(self.test_pattern).groupindex:
+            raise ValueError("test_pattern needs a group that names the test, as in FAILED (?P<test>.+)")
+
+
+class Checkout(Section, frozen=True, kw_only=True):
+    """What a job's checkout holds, beyond the tree and the commit of main that it is on."""
+
+    lfs: bool = True
+    submodules: bool = True
+    # All of main's history, and the origin's tags.
+    history: bool = False
+    # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
+    local_folders: tuple[str, ...] = ()
+
+
+class Queue(Section, frozen=True, kw_only=True):
+    policy: Literal["classic", "wide", "scouted"] = "scouted"
+    max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
+    # `scouted` builds only what landing needs, and those builds carry the other changes.
+    thin_chain: bool = False
+    # Unset: one build's worth.
+    min_workers: Count | None = None
+    # Unset: the policy's own start.
+    window_start: Count | None = None
+    window_floor: Count = 3
+    window_ceiling: Count | None = None
+    window_increase: Annotated[int, Meta(ge=0)] = 1
+    window_divisor: Count = 2
+    # Globs of project directories. Other files belong to their directory, cut at `project_depth`.
+    projects: tuple[str, ...] = ()
+    project_depth: Count = 3
+
+    def __post_init__(self) -> None:
+        if self.window_ceiling and self.window_ceiling < max(self.window_floor, self.window_start or 0):
+            raise ValueError("window_ceiling is below window_floor or window_start")
+
+
+class Cluster(Section, frozen=True, kw_only=True):
+    """Every long-lived process by name, with the address at which the others reach it."""
+
+    coordinators: dict[Name, Url] = field(default_factory=dict)
+    cells: dict[Name, Url] = field(default_factory=dict)
+    # Empty: the embedded SQLite store.
+    stores: dict[Name, Url] = field(default_factory=dict)
+    sqlite_file: str = SQLITE_FILE
+    store_quota_mib: Annotated[int, Meta(ge=16)] = 8192
+    lease_seconds: Seconds = 2.0
+    worker_lease_seconds: Seconds = 10.0
+    # For a worker to fetch and check out a tree. After that the build is lost, and nobody is blamed.
+    prepare_seconds: Seconds = 900.0
+
+    def __post_init__(self) -> None:
+        urls = [
+            urlsplit(url) for nodes in (self.coordinators, self.cells, self.stores) for url in nodes.values()
+        ]
+        if len({(url.hostname, url.port, url.scheme) for url in urls}) < len(urls):
+            raise ValueError("two nodes have the same address")
+        if len(self.stores) not in (0, 3):
+            raise ValueError("stores must list three members, or none for SQLite")
+        # Each would keep a queue of its own, unless `sqlite_file` names a file that they share.
+        hosts = {urlsplit(url).hostname for url in self.coordinators.values()}
+        if len(hosts) > 1 and not self.stores and self.sqlite_file == SQLITE_FILE:
+            raise ValueError("coordinators on several hosts can't share SQLite: list three stores")
+
+
+class Security(Section, frozen=True, kw_only=True):
+    tokens_dir: str = "tokens"
+    tls_ca: str | None = None
+    tls_cert: str | None = None
+    tls_key: str | None = None
+    allow_plain: bool = False
+    # The rest is for the workers that `up` starts. Others take options.
+    isolate_jobs: bool = True
+    hide_from_jobs: tuple[str, ...] = ()
+    show_to_jobs: tuple[str, ...] = ()
+    # The account that jobs run as. Unset: the worker's.
+    job_user: str | None = None
+
+
+class Retention(Section, frozen=True, kw_only=True):
+    """Verdicts and their deciding builds are kept for good. These bound everything else."""
+
+    records: Annotated[int, Meta(ge=10_000)] = 1_000_000
+    builds: Annotated[int, Meta(ge=1000)] = 200_000
+    log_days: Seconds = 14.0
+    log_bytes_per_shard: Count = 8 * 2**20
+    log_bytes_per_cell: Count = 20 * 2**30
+
+
+class ForgeSettings(Section, frozen=True, kw_only=True):
+    url: Link
+    repo: Annotated[str, form(r"^[\w.-]+/[\w.-]+(?<!\.git)\Z", "OWNER/NAME, without .git")]
+    # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
+    dashboard_url: Link | None = None
+    sync_seconds: Seconds = 5.0
+    # With "command", an approving review alone queues nothing.
+    queue_on: Literal["review", "command"] = "review"
+    # Adding it counts as /merge, and removing it as /cancel.
+    label: Annotated[str, Meta(min_length=1)] | None = None
+
+
+class Gitea(ForgeSettings, frozen=True, kw_only=True):
+    # The status patterns of the workflows that an owner requires. Gitea's API does not show them.
+    required_workflows: tuple[str, ...] | None = None
+    # A release newer than the gate knows, which the operator has found to have no new rule for merging.
+    accepted_version: Annotated[str, form(r"^\d+\.\d+\Z", "a release such as 29.0")] | None = None
+
+
+class GitHub(ForgeSettings, frozen=True, kw_only=True):
+    app_id: Count
+    sync_seconds: Seconds = 15.0
+
+
+class Config(Section, frozen=True, kw_only=True):
+    repo: Repo
+    jobs: Annotated[tuple[Job, ...], Meta(min_length=1)]
+    checkout: Checkout = Checkout()
+    queue: Queue = Queue()
+    cluster: Cluster = field(default_factory=Cluster)
+    security: Security = Security()
+    retention: Retention = Retention()
+    gitea: Gitea | None = None
+    github: GitHub | None = None
+
+    def __post_init__(self) -> None:
+        if len({job.name for job in self.jobs}) < len(self.jobs):
+            raise ValueError("two jobs have the same name")
+        if self.gitea and self.github:
+            raise ValueError("a gate has one forge: keep [gitea] or [github]")
+        if self.github and not self.repo.pushes_per_minute:
+            paced = msgspec.structs.replace(self.repo, pushes_per_minute=GITHUB_PUSHES_PER_MINUTE)
+            msgspec.structs.force_setattr(self, "repo", paced)
+
+    @property
+    def forge(self) -> ForgeSettings | None:
+        return self.gitea or self.github
+
+    @property
+    def shards(self) -> int:
+        """Workers that one build holds."""
+        return sum(job.shards for job in self.jobs)
+
+    @property
+    def dashboard_url(self) -> str:
+        """Where people reach the gate. Empty until it has a coordinator."""
+        given = self.forge.dashboard_url if self.forge else None
+        return given or next(iter(self.cluster.coordinators.values()), "")
+
+    @property
+    def job_digest(self) -> str:
+        """Names the job definitions. A build counts only under the digest that it ran with."""
+        contents = msgspec.structs.replace(self.checkout, local_folders=())
+        definition = self.jobs if contents == Checkout() else (self.jobs, contents)
+        return hashlib.sha256(msgspec.json.encode(definition, order="sorted")).hexdigest()[:16]
+
+
+def _located(name: str, folder: Path) -> str:
+    # Path.expanduser raises for an unknown user.
+    return str(folder / os.path.expanduser(name))  # noqa: PTH111
+
+
+def resolve_repo(repo: str, folder: Path = Path()) -> str:
+    """A path is made absolute, since the gate's processes run elsewhere. A URL stays as it is."""
+    if ":" in repo.partition("/")[0] or repo[:1] in ("", "-", "/"):
+        return repo
+    return str(Path(_located(repo, folder)).resolve())
+
+
+def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
+    """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
+    try:
+        tables = tomllib.loads(text)
+        if isinstance(tables.get("jobs"), dict):
+            raise TollgateError(f"{source}: start each job with [[jobs]], in two brackets")
+        for name, values in (overrides or {}).items():
+            table = tables.setdefault(name, [{}] if name == "jobs" else {})
+            if values and isinstance(table, list):
+                if len(table) != 1:
+                    raise TollgateError(f"{source} has several jobs: set their {', '.join(values)} there")
+                table = table[0]
+            if isinstance(table, dict):
+                table.update(values)
+        return msgspec.convert(tables, Config)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise TollgateError(f"{source}: {explain(error)}") from None
+
+
+def load_config(path: Path, overrides: Overrides | None = None) -> Config:
+    """Reads `path`. Relative file names in it are taken from its directory."""
+    try:
+        config = parse_config(path.read_text(encoding="utf-8-sig"), path, overrides)
+    except OSError as error:
+        raise TollgateError(f"{path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise TollgateError(f"{path}: save it as UTF-8") from None
+    folder = path.resolve().parent
+    files: dict[str, object] = {
+        name: _located(value, folder)
+        for name in ("tokens_dir", "tls_ca", "tls_cert", "tls_key")
+        if (value := getattr(config.security, name))
+    }
+    for name in ("hide_from_jobs", "show_to_jobs"):
+        files[name] = tuple(_located(path, folder) for path in getattr(config.security, name))
+    return msgspec.structs.replace(
+        config,
+        repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder)),
+        checkout=msgspec.structs.replace(
+            config.checkout,
+            local_folders=tuple(_located(each, folder) for each in config.checkout.local_folders),
+        ),
+        security=msgspec.structs.replace(config.security, **files),
+        cluster=msgspec.structs.replace(
+            config.cluster, sqlite_file=_located(config.cluster.sqlite_file, folder)
+        ),
+    )

@@ -1,0 +1,129 @@
+"""A cell's copy of the leader's packs, so that each crosses to the cell once."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+from prometheus_client import Counter
+
+from tollgate.base.errors import Unavailable
+from tollgate.packs.transfer import (
+    CHUNK_BYTES,
+    KEPT_STREAMS,
+    Log,
+    Shelf,
+    SourceRequest,
+    TreeRequest,
+    download,
+    parse,
+    wants_fresh,
+)
+from tollgate.runtime.tokens import Tokens
+
+WATCH_SECONDS = 0.5
+
+
+def _byte_counter(direction: str, meaning: str) -> Counter:
+    counter = Counter(f"tollgate_cell_pack_bytes_{direction}", meaning, ["kind"], registry=None)
+    for kind in ("trees", "streams", "sources"):
+        counter.labels(kind)
+    return counter
+
+
+def _kind(path: str) -> str:
+    return path.partition("?")[0].partition("/")[0]
+
+
+class _Copy:
+    """As much of one stream as this cell has."""
+
+    def __init__(self, folder: Path) -> None:
+        self.log = Log(folder)
+        self.extending: asyncio.Task[None] | None = None
+
+
+class Relay:
+    def __init__(
+        self,
+        folder: Path,
+        session: aiohttp.ClientSession,
+        tokens: Tokens,
+        leader_url: Callable[[], str | None],
+    ) -> None:
+        self._folder = folder
+        self._session = session
+        self._tokens = tokens
+        self._leader_url = leader_url
+        self._streams: dict[str, _Copy] = {}
+        self._trees = Shelf[TreeRequest](self._download_whole)
+        self._sources = Shelf[SourceRequest](self._download_whole)
+        self.received = _byte_counter("received", "Bytes of packs from the leader.")
+        self.sent = _byte_counter(
+            "sent", "Bytes of packs to machines. An answer that breaks off counts in full."
+        )
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        """Serves `/packs/{tail:.*}` to workers."""
+        self._tokens.require(request.headers.get("Authorization"), "worker")
+        wanted = parse(request)
+        try:
+            if isinstance(wanted, TreeRequest):
+                log, start = await self._trees.get(wanted, wants_fresh(request)), 0
+            elif isinstance(wanted, SourceRequest):
+                log, start = await self._sources.get(wanted, wants_fresh(request)), 0
+            else:
+                copy = self._copy(wanted.name)
+                while copy.log.length < wanted.need:
+                    await asyncio.shield(self._extend(wanted.name, copy, wanted.need))
+                log, start = copy.log, wanted.start
+        except OSError as error:
+            raise Unavailable(f"the cell can't store a pack: {error}") from None
+        self.sent.labels(_kind(request.match_info["tail"])).inc(max(log.length - start, 0))
+        return await log.send(request, start)
+
+    def _copy(self, name: str) -> _Copy:
+        copy = self._streams.pop(name) if name in self._streams else _Copy(self._folder)
+        self._streams[name] = copy
+        if len(self._streams) > KEPT_STREAMS:
+            del self._streams[next(iter(self._streams))]
+        return copy
+
+    def _extend(self, name: str, copy: _Copy, need: int) -> asyncio.Task[None]:
+        if not copy.extending or copy.extending.done():
+            path = f"streams/{name}?start={copy.log.length}&need={need}"
+            copy.extending = asyncio.create_task(self._download(path, copy.log))
+            # Those who asked may have left before it fails.
+            copy.extending.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return copy.extending
+
+    async def _download_whole(self, wanted: TreeRequest | SourceRequest, fresh: bool) -> Log:
+        log = Log(self._folder)
+        await self._download(wanted.path, log, fresh)
+        return log
+
+    async def _download(self, path: str, log: Log, fresh: bool = False) -> None:
+        if not (leader := self._leader_url()):
+            raise Unavailable("this cell has no leader to fetch from")
+
+        async def counted(frames: aiohttp.StreamReader) -> AsyncIterator[bytes]:
+            async for chunk in frames.iter_chunked(CHUNK_BYTES):
+                self.received.labels(_kind(path)).inc(len(chunk))
+                yield chunk
+
+        async def copy() -> None:
+            url, headers = f"{leader}/internal/packs/{path}", self._tokens.header("cluster")
+            async with download(self._session, url, headers, fresh) as (frames, _):
+                await log.append(counted(frames))
+
+        copying = asyncio.create_task(copy())
+        try:
+            # A frozen leader keeps the connection open long after it has been replaced.
+            while not copying.done():
+                if self._leader_url() not in (leader, None):
+                    raise Unavailable("the leader changed during a download")
+                await asyncio.wait([copying], timeout=WATCH_SECONDS)
+            await copying
+        finally:
+            copying.cancel()

@@ -1,0 +1,267 @@
+"""Takes approvals in batches: inspect the commits, pin them on the origin, then record them."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tollgate.api.schemas import ApprovalRequest
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.coordinator.landing.lander import Lander
+from tollgate.coordinator.landing.queue_pins import QueuePins
+from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.storage.archive import Archive
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.model import Approval, Change
+from tollgate.core.requests import same_approval
+from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
+from tollgate.git.mirror.inspection import Inspected
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.path_check import survey_whole
+from tollgate.runtime.tasks import Background, race
+
+BATCH = 500
+# A batch costs about as much as one approval. So while several are in hand, batches begin this far apart.
+BATCH_SECONDS = 0.45
+# With this many in hand, they are large enough without that.
+CROWD = 50
+MOST_WAITING = 20_000
+MOST_QUEUED = 50_000
+
+
+@dataclass(eq=False)
+class _Applicant:
+    request: ApprovalRequest
+    by: str
+    pull: int | None
+    # The change, and whether this request made it.
+    answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
+    parent: Change | None = None
+    # Why it can't be compared with the origin's main. A repeat is answered all the same.
+    obstacle: TollgateError | None = None
+    # Of a large change, once it has been checked.
+    paths: tuple[str, ...] | None = None
+
+    def accept(self, change: Change, *, created: bool) -> None:
+        if not self.answer.done():
+            self.answer.set_result((change, created))
+
+    def refuse(self, error: TollgateError) -> None:
+        if not self.answer.done():
+            self.answer.set_exception(error)
+
+
+class _Line:
+    def __init__(self) -> None:
+        self._waiting: list[_Applicant] = []
+        self._joined = asyncio.Event()
+
+    def join(self, applicants: list[_Applicant]) -> None:
+        self._waiting += applicants
+        self._joined.set()
+
+    async def take(self) -> list[_Applicant]:
+        while not self._waiting:
+            self._joined.clear()
+            await self._joined.wait()
+        return self.take_ready(BATCH)
+
+    def take_ready(self, most: int) -> list[_Applicant]:
+        batch, self._waiting = self._waiting[:most], self._waiting[most:]
+        return batch
+
+
+class Admission:
+    def __init__(
+        self,
+        engine: Engine,
+        archive: Archive,
+        mirror: Mirror,
+        assembler: Assembler,
+        pins: QueuePins,
+        lander: Lander,
+    ) -> None:
+        self._engine, self._state, self._requests = engine, engine.state, engine.gate.requests
+        self._archive, self._mirror, self._assembler = archive, mirror, assembler
+        self._pins, self._lander = pins, lander
+        self._to_fetch, self._to_admit = _Line(), _Line()
+        self._aside = Background()
+        # In order of arrival.
+        self._fetching: dict[_Applicant, asyncio.Task[None]] = {}
+        self._unanswered: set[_Applicant] = set()
+        # Ids of failed pins are not used again in this term.
+        self._next_id = 0
+
+    async def submit(self, request: ApprovalRequest, by: str, pull: int | None) -> tuple[Change, bool]:
+        """The answer is no acknowledgement until the engine has stored it."""
+        if len(self._unanswered) >= MOST_WAITING:
+            raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
+        self._unanswered.add(applicant := _Applicant(request, by, pull))
+        self._to_fetch.join([applicant])
+        try:
+            return await applicant.answer
+        finally:
+            self._unanswered.discard(applicant)
+
+    async def run(self) -> None:
+        try:
+            await race(self._keep_fetching(), self._keep_admitting(), self._aside.run())
+        finally:
+            for applicant in self._unanswered:
+                applicant.refuse(Unavailable("this coordinator no longer leads: try again"))
+
+    async def _keep_fetching(self) -> None:
+        """Gets the next batch's commits while the last one is pinned, but does not wait out a slow fetch."""
+        while True:
+            batch, began = await self._to_fetch.take(), time.monotonic()
+            patience = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
+            await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=patience)
+            if 1 < len(self._unanswered.difference(self._fetching)) < CROWD:
+                await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
+
+    async def _fetch(self, batch: list[_Applicant]) -> None:
+        """Makes sure of main too. Each goes on as soon as its own commit is here."""
+        fetches = {}
+        try:
+            if why := self._engine.gate.brakes.origin_down:
+                raise Unavailable(why)
+            fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
+            await self._lander.confirm_main()
+        except TollgateError as error:
+            for applicant in batch:
+                applicant.obstacle = error
+            self._to_admit.join(batch)
+            return
+        self._fetching |= fetches
+        while awaited := [self._fetching[each] for each in batch if each in self._fetching]:
+            await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
+            # A parent whose commit came with its child's must not be overtaken by that child.
+            ready = [
+                each
+                for each, fetch in self._fetching.items()
+                if fetch.done() or self._mirror.has(each.request.commit)
+            ]
+            for applicant in ready:
+                del self._fetching[applicant]
+            self._to_admit.join(ready)
+
+    async def _fetch_one(self, applicant: _Applicant) -> None:
+        try:
+            for problem in (await self._mirror.fetch([applicant.request.commit])).values():
+                raise problem
+        except TollgateError as error:
+            applicant.obstacle = applicant.obstacle or error
+
+    async def _survey(self, applicant: _Applicant, base: str) -> None:
+        """A change to very many files is checked outside its batch, and then joins another."""
+        try:
+            applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
+        except TollgateError as error:
+            applicant.obstacle = error
+        self._to_admit.join([applicant])
+
+    async def _keep_admitting(self) -> None:
+        while True:
+            batch = await self._to_admit.take()
+            while batch := [each for each in batch if not each.answer.done()]:
+                try:
+                    async with self._mirror.pace.turn(), self._lander.main_turn:
+                        # Those that came while it waited for its turn share the push.
+                        batch += self._to_admit.take_ready(BATCH - len(batch))
+                        await self._admit(batch)
+                except TollgateError as error:
+                    for applicant in batch:
+                        applicant.refuse(error)
+                self._engine.stir()
+
+    async def _admit(self, batch: list[_Applicant]) -> None:
+        """Those left without an answer overlap with another of the batch, and go in the next.
+
+        A change that needs a longer check is taken out of `batch`.
+        """
+        await self._answer_from_record(batch)
+        if not (unanswered := [each for each in batch if not each.answer.done()]):
+            return
+        if not (main := self._assembler.main):
+            raise Unavailable(self._engine.gate.brakes.origin_down or "main is being read: try again")
+        if len(self._state.queue) >= MOST_QUEUED:
+            raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
+        results = await self._mirror.inspect([each.request.commit for each in unanswered], main)
+        accepted: list[tuple[_Applicant, Approval]] = []
+        keys: set[str] = set()
+        commits: set[str] = set()
+        for applicant, result in zip(unanswered, results, strict=True):
+            key = applicant.request.key
+            if key in keys or key in self._state.keys or applicant.request.commit in commits:
+                continue
+            if isinstance(result, TollgateError):
+                applicant.refuse(result)
+            elif result.paths is None and applicant.paths is None:
+                batch.remove(applicant)
+                self._aside.start(self._survey(applicant, result.base))
+            elif not applicant.answer.done():
+                keys.add(key)
+                commits.update(result.covers)
+                accepted.append((applicant, self._approval(applicant, result)))
+        await self._pin_and_record(accepted)
+
+    async def _answer_from_record(self, batch: list[_Applicant]) -> None:
+        earlier = await self._archive.by_keys([each.request.key for each in batch])
+        named = [each.request.after for each in batch if each.request.after is not None]
+        parents = {change.id: change for change in await self._archive.changes(named)}
+        for applicant in batch:
+            request = applicant.request
+            try:
+                if change := earlier.get(request.key):
+                    applicant.accept(same_approval(change, request.commit), created=False)
+                elif request.after is not None and request.after not in parents:
+                    raise TollgateError(f"`after` names change {request.after}, which does not exist")
+                elif change := self._requests.repeat(
+                    self._engine.now(), request.commit, request.key, applicant.by
+                ):
+                    applicant.accept(change, created=False)
+                elif applicant.obstacle:
+                    raise applicant.obstacle
+            except TollgateError as error:
+                applicant.refuse(error)
+            applicant.parent = parents.get(request.after or 0)
+
+    def _approval(self, applicant: _Applicant, found: Inspected) -> Approval:
+        request, id = applicant.request, max(self._next_id, self._state.next_change)
+        self._next_id = id + 1
+        return Approval(
+            id=id,
+            commit=request.commit,
+            key=request.key,
+            author=request.author or found.author,
+            title=request.title or found.title,
+            ref=request.ref,
+            after=request.after,
+            by=applicant.by,
+            pull=applicant.pull,
+            covers=found.covers,
+            paths=found.paths or applicant.paths or (),
+            needs=_unmet(applicant.parent),
+        )
+
+    def _with_needs(self, approvals: list[Approval]) -> list[Approval]:
+        """For the pins. After a restore, only they can tell that a child's parent did not land."""
+        ids = {approval.commit: approval.id for approval in approvals}
+        return [
+            msgspec.structs.replace(
+                each, needs=(*self._requests.needs(each), *(ids[c] for c in each.covers[1:] if c in ids))
+            )
+            for each in approvals
+        ]
+
+    async def _pin_and_record(self, accepted: list[tuple[_Applicant, Approval]]) -> None:
+        await self._pins.add(self._with_needs([approval for _, approval in accepted]))
+        for applicant, approval in accepted:
+            # The parent may have landed while the pins were pushed.
+            current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))
+            applicant.accept(self._requests.approve(self._engine.now(), current), created=True)
+
+
+def _unmet(parent: Change | None) -> tuple[int, ...]:
+    return (parent.id,) if parent and parent.state != "merged" else ()

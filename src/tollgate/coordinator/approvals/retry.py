@@ -1,0 +1,173 @@
+"""Approves ended changes again, each with the rest of the stack that failed with it."""
+
+import asyncio
+import graphlib
+from collections.abc import Awaitable, Callable, Sequence
+
+from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
+from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
+from tollgate.coordinator.history.service import History
+from tollgate.coordinator.storage.archive import Archive
+from tollgate.core.model import Change
+from tollgate.core.state import State
+
+Approve = Callable[[ApprovalRequest], Awaitable[tuple[ChangeView, bool]]]
+
+
+class Retry:
+    """One request. It goes by commits, so a change stands for the latest approval of its commit."""
+
+    def __init__(self, request: RetryRequest, state: State, archive: Archive, history: History) -> None:
+        self._request, self._state, self._archive, self._history = request, state, archive, history
+        # By commit: what is to be approved again, and the changes that this made.
+        self._chosen: dict[str, Change] = {}
+        self._made: dict[str, ChangeView] = {}
+        self._refusals: list[TollgateError] = []
+        self._read: dict[int, Change] = {}
+
+    async def choose(self) -> None:
+        """Raises if a change that was named can't be retried. Nothing has been approved by then."""
+        named = await self._changes(ids := sorted(self._request.changes))
+        if unknown := set(ids) - self._read.keys():
+            raise NotFound(f"there is no change {min(unknown)}")
+        await self._history.require_changes_from(min(ids))
+        for change in named:
+            if change.state == "queued":
+                raise Conflict(f"change {change.id} has not ended: it is still queued")
+            latest = await self._latest(change)
+            if not self._is_ours(latest) and (merged := await self._merged_in(change)):
+                how = "it has merged" if merged == change.id else f"its commit has merged, in change {merged}"
+                raise Conflict(f"change {change.id} needs no retry: {how}")
+            self._chosen[change.commit] = change
+        await self._add_parents()
+        if not self._request.alone:
+            await self._add_children()
+
+    async def approve(self, approve: Approve) -> Retried:
+        """They go side by side, except that one waits for the id of the change that it names as `after`."""
+        wave: dict[str, ApprovalRequest] = {}
+        for change in await self._parents_first():
+            parents = await self._after(change)
+            if any(parent.commit in wave for parent in parents):
+                await self._send(wave, approve)
+            try:
+                wave[change.commit] = await self._approval(change, *parents)
+            except Conflict as error:
+                self._refusals.append(error)
+        await self._send(wave, approve)
+        if not self._made:
+            raise self._refusals[0]
+        return Retried(changes=list(self._made.values()), skipped=list(map(str, self._refusals)))
+
+    async def _changes(self, ids: Sequence[int]) -> list[Change]:
+        """Each member of a stack needs all those below it, so each is read only once."""
+        unread = await self._archive.changes([id for id in ids if id not in self._read])
+        self._read |= {change.id: change for change in unread}
+        return [self._read[id] for id in ids if id in self._read]
+
+    async def _after(self, change: Change) -> list[Change]:
+        return await self._changes([change.after] if change.after else [])
+
+    async def _parents_first(self) -> list[Change]:
+        order = graphlib.TopologicalSorter[str]()
+        for change in sorted(self._chosen.values(), key=lambda each: each.id):
+            below = {*change.covers, *(parent.commit for parent in await self._after(change))}
+            order.add(change.commit, *below.intersection(self._chosen) - {change.commit})
+        try:
+            return [self._chosen[commit] for commit in order.static_order()]
+        except graphlib.CycleError:
+            raise Conflict("these changes must each land after the other: approve them anew") from None
+
+    async def _add_parents(self) -> None:
+        waiting = list(self._chosen.values())
+        for child in waiting:
+            for parent in await self._unmet_parents(child):
+                if parent.state == "withdrawn":
+                    raise Conflict(
+                        f"change {child.id} depends on change {parent.id}, which was withdrawn:"
+                        " name that one too, if it is to land"
+                    )
+                self._choose(parent, waiting)
+
+    async def _add_children(self) -> None:
+        waiting, seen = list(self._chosen.values()), set[int]()
+        for parent in waiting:
+            ids = sorted(set((await self._history.attempts(parent.commit)).children) - seen)
+            for child in await self._changes(ids):
+                latest = await self._latest(child)
+                orphaned = latest.reason == "parent" and not await self._is_met(child)
+                if child.commit in self._chosen or not (orphaned or self._is_ours(latest)):
+                    seen.add(child.id)
+                # One that has another failed parent would only fail again.
+                elif not await self._unmet_parents(child):
+                    self._choose(child, waiting)
+
+    def _choose(self, change: Change, waiting: list[Change]) -> None:
+        if len(self._chosen) >= MOST_RETRIED:
+            raise TollgateError(
+                f"that would retry more than {MOST_RETRIED} changes: name fewer, with --alone"
+            )
+        self._chosen[change.commit] = change
+        waiting.append(change)
+
+    async def _unmet_parents(self, child: Change) -> list[Change]:
+        parents = await self._changes(child.needs)
+        missing = [
+            each for each in parents if each.commit not in self._chosen and not await self._is_met(each)
+        ]
+        return [await self._latest(each) for each in missing]
+
+    async def _latest(self, change: Change) -> Change:
+        for id in self._state.holders.get(change.commit, ()):
+            if self._state.changes[id].commit == change.commit:
+                return self._state.changes[id]
+        later = [id for id in (await self._history.attempts(change.commit)).ids if id > change.id]
+        return [change, *await self._changes(later[-1:])][-1]
+
+    async def _merged_in(self, change: Change) -> int | None:
+        return (
+            change.id if change.state == "merged" else (await self._history.attempts(change.commit)).merged_in
+        )
+
+    async def _is_met(self, change: Change) -> bool:
+        """Whether its commit is queued or has merged, by itself or inside another change."""
+        return change.commit in self._state.holders or bool(await self._merged_in(change))
+
+    def _key(self, change: Change) -> str:
+        return f"retry-{self._request.key}-{change.commit}"
+
+    def _is_ours(self, change: Change) -> bool:
+        """Whether an earlier copy of this request made it."""
+        return self._key(change) in (change.key, *change.other_keys)
+
+    async def _approval(self, change: Change, parent: Change | None = None) -> ApprovalRequest:
+        after = None
+        # An `after` that names an earlier approval of the same commit has no more to say.
+        parent = parent if parent and parent.commit != change.commit else None
+        if parent and parent.commit in self._made:
+            after = self._made[parent.commit].id
+        elif parent and parent.commit in self._state.holders:
+            after = self._state.holders[parent.commit][0]
+        elif parent and not await self._merged_in(parent):
+            raise Conflict(f"change {change.id} was not retried: it must land after change {parent.id}")
+        return ApprovalRequest(
+            commit=change.commit,
+            key=self._key(change),
+            author=change.author,
+            title=change.title,
+            ref=change.ref,
+            after=after,
+        )
+
+    async def _send(self, wave: dict[str, ApprovalRequest], approve: Approve) -> None:
+        answers = await asyncio.gather(*map(approve, wave.values()), return_exceptions=True)
+        for commit, answer in zip(wave, answers, strict=True):
+            if not isinstance(answer, BaseException):
+                self._made[commit] = answer[0]
+            elif isinstance(answer, TollgateError) and not isinstance(answer, Unavailable):
+                self._refusals.append(
+                    type(answer)(f"change {self._chosen[commit].id} was not retried: {answer}")
+                )
+            else:
+                raise answer
+        wave.clear()

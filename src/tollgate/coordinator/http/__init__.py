@@ -1,0 +1,1 @@
+"""The HTTP API: tokens, routes, and forwarding to the leader."""

@@ -1,0 +1,188 @@
+"""The HTTP side of a coordinator. The leader answers, and a standby forwards to it."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from tollgate.api.schemas import Status, Workers
+from tollgate.base.errors import NotFound, TollgateError, Unavailable
+from tollgate.base.validation import explain
+from tollgate.coordinator.http.openapi import openapi
+from tollgate.coordinator.http.routes import ROUTES, Created, Route, get_status
+from tollgate.coordinator.leadership.connectivity import REACH_PATH, reaches_everything
+from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.standbys import CoordinatorHealth
+from tollgate.dashboard.routes import add_routes
+from tollgate.forge.interface import WEBHOOKS
+from tollgate.runtime.net import json_errors, json_response
+from tollgate.runtime.tasks import race
+from tollgate.store.interface import Term
+
+MOST_BODY_BYTES = 2**16
+MOST_WEBHOOK_BYTES = 2**20
+FORWARDED = "Tollgate-Forwarded"
+# A request that arrives during a failover waits this long for the new leader.
+ELECTION_SECONDS = 3.0
+STATUS_SECONDS = 6.0
+ANSWER_SECONDS = 80.0
+_NOT_FORWARDED = {"host", "connection", "content-length", "content-encoding", "transfer-encoding", "expect"}
+
+OnLeader = Callable[[Leader], Coroutine[Any, Any, web.StreamResponse]]
+
+
+class Api:
+    def __init__(self, premises: Premises, election: Election) -> None:
+        self._premises, self._election = premises, election
+        self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
+        for route in ROUTES:
+            self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
+        self.app.router.add_get(REACH_PATH, self._reach)
+        self.app.router.add_get("/healthz", self._health)
+        self.app.router.add_get("/metrics", self._metrics)
+        self.app.router.add_get("/openapi.json", self._openapi)
+        self.app.router.add_get("/internal/packs/{tail:.*}", self._packs)
+        self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
+        add_routes(self.app, premises.config.cluster.coordinators.values())
+
+    async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+        caller = self._premises.tokens.identify(request.headers.get("Authorization"), *route.rights)
+        try:
+            parameters = msgspec.convert(
+                {**request.query, **request.match_info}, route.parameters, strict=False
+            )
+        except msgspec.ValidationError as error:
+            if "$.id" in str(error):
+                raise NotFound("there is nothing with that id: an id is a whole number") from None
+            raise TollgateError(f"bad parameter: {explain(error)}") from None
+        try:
+            body = route.body and msgspec.json.decode(await request.read() or b"{}", type=route.body)
+        except (UnicodeDecodeError, RecursionError):
+            raise TollgateError("the body is not plain JSON in UTF-8") from None
+
+        async def answer(leader: Leader) -> web.Response:
+            reply = await route.answer(leader.desk, parameters, body, *[caller] * route.takes_caller)
+            return json_response(reply.body, 201) if isinstance(reply, Created) else json_response(reply)
+
+        with self._premises.metrics.requests.labels(f"{route.method} {route.path}").time():
+            if route.answer is not get_status:
+                return await self.via_leader(request, answer)
+            try:
+                return await self._dispatch(request, answer, STATUS_SECONDS)
+            except Unavailable as error:
+                return json_response(self._leaderless(str(error)))
+
+    def _leaderless(self, why: str) -> Status:
+        config = self._premises.config
+        return Status(
+            leader=None,
+            paused=why,
+            workers=Workers(),
+            policy=config.queue.policy,
+            branch=config.repo.branch,
+            api=config.cluster.coordinators,
+        )
+
+    async def via_leader(self, request: web.Request, answer: OnLeader) -> web.StreamResponse:
+        election = self._election
+        if not (election.leader or election.other):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(election.changed.wait(), ELECTION_SECONDS)
+        return await self._dispatch(request, answer, ANSWER_SECONDS)
+
+    async def _dispatch(self, request: web.Request, answer: OnLeader, seconds: float) -> web.StreamResponse:
+        election = self._election
+        if election.leader:
+            work = answer(election.leader)
+        elif election.other and FORWARDED not in request.headers:
+            work = self._forward(request, election.other)
+        else:
+            raise Unavailable(election.why_leaderless)
+        return await race(work, self._give_up(election.leader, election.other, seconds))
+
+    async def _give_up(self, leader: Leader | None, other: Term | None, seconds: float) -> web.StreamResponse:
+        election = self._election
+        try:
+            async with asyncio.timeout(seconds):
+                while (leader, other) == (election.leader, election.other):
+                    await election.changed.wait()
+        except TimeoutError:
+            raise Unavailable(f"the leader gave no answer in {seconds:.0f} s") from None
+        raise Unavailable(election.why_leaderless)
+
+    async def _forward(self, request: web.Request, term: Term) -> web.Response:
+        headers = {
+            name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
+        }
+        try:
+            async with self._premises.session.request(
+                request.method,
+                term.url + request.raw_path,
+                data=await request.read(),
+                headers=headers | {FORWARDED: "1"},
+                allow_redirects=False,
+            ) as reply:
+                return web.Response(
+                    body=await reply.read(), status=reply.status, content_type=reply.content_type
+                )
+        except aiohttp.ClientSSLError as error:
+            raise Unavailable(f"TLS with the leader, {term.name}, failed: {error.os_error}") from None
+        except (aiohttp.ClientError, TimeoutError):
+            raise Unavailable(f"the leader, {term.name}, does not answer at {term.url}") from None
+
+    async def _webhook(self, request: web.Request) -> web.StreamResponse:
+        """It has a signature, which the bridge checks, in place of a token."""
+        request = request.clone(client_max_size=MOST_WEBHOOK_BYTES)
+
+        async def answer(leader: Leader) -> web.Response:
+            if not leader.bridge:
+                raise NotFound("this gate's configuration has no [gitea] or [github] table")
+            return await leader.bridge.handle(request)
+
+        return await self.via_leader(request, answer)
+
+    async def _packs(self, request: web.Request) -> web.StreamResponse:
+        if not self._election.leader:
+            raise Unavailable("this coordinator does not lead")
+        return await self._election.leader.publisher.handle(request)
+
+    async def _reach(self, request: web.Request) -> web.Response:
+        self._premises.tokens.require(request.headers.get("Authorization"), "cluster")
+        if not await reaches_everything(self._premises):
+            raise Unavailable("this coordinator can't reach the origin, or any cell")
+        return json_response({})
+
+    async def _sounded_leader(self) -> Leader | None:
+        """An idle leader would never find that the store is gone. This makes it try, for the next asker."""
+        if (leader := self._election.leader) and not leader.engine.trouble:
+            with contextlib.suppress(TimeoutError, Unavailable):
+                async with asyncio.timeout(0):
+                    await leader.engine.stored()
+        return self._election.leader
+
+    async def _health(self, _: web.Request) -> web.Response:
+        """200 while this coordinator can serve requests, itself or through the leader."""
+        leader = await self._sounded_leader()
+        if leader and leader.engine.trouble:
+            raise Unavailable(leader.engine.trouble)
+        if not (leader or self._election.other):
+            raise Unavailable(self._election.why_leaderless)
+        config = self._premises.config
+        return json_response(
+            CoordinatorHealth("leader" if leader else "standby", config.job_digest, config.repo.merge_method)
+        )
+
+    async def _metrics(self, _: web.Request) -> web.Response:
+        leader = await self._sounded_leader()
+        body = self._premises.metrics.render(leader.readings() if leader else {})
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _openapi(self, _: web.Request) -> web.Response:
+        return json_response(openapi())

@@ -1,0 +1,240 @@
+"""The leader's one conversation with the origin: watch main, push landings, clean up after endings."""
+
+import asyncio
+import contextlib
+import time
+
+import structlog
+
+from tollgate.base.config import Repo
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.coordinator.landing.queue_pins import PACED_TURNS, QueuePins
+from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.model import Landing
+from tollgate.git.mirror.inspection import Span
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.origin import Fenced, FenceLost, LandingStep, MainMoved, Origin, PushRefused
+
+log = structlog.get_logger()
+
+RETRY_SECONDS = 0.5
+REFUSED_SECONDS = 10.0
+STUCK_SECONDS = 4.0
+CONFIRM_SECONDS = 30.0
+
+
+class Lander:
+    def __init__(
+        self,
+        repo: Repo,
+        engine: Engine,
+        mirror: Mirror,
+        origin: Origin,
+        assembler: Assembler,
+        takeover: Takeover,
+        pins: QueuePins,
+    ) -> None:
+        self._repo, self._engine, self._gate, self._state = repo, engine, engine.gate, engine.state
+        self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
+        self._pins = pins
+        # Held while approvals are compared with main, so that none slips past a move of it.
+        self.main_turn = asyncio.Lock()
+        # Pulses when the outcome of a push becomes known.
+        self.outcome_known = asyncio.Event()
+        self._due = asyncio.Event()
+        pins.on_wait = self._due.set
+        # False until the takeover is done, and again whenever the fence must be moved anew.
+        self._holds_branch = False
+        # The latest landing whose intent is stored, and whether its push has begun.
+        self._to_push: Landing | None = None
+        self._is_landing = False
+        self._intended_index = 0
+        # A landing counts as a read, since it succeeds only on the main that the gate knows.
+        self._reads = self._last_heeded_read = 0
+        self._main_heard = asyncio.Event()
+        self._turn_began = time.monotonic()
+
+    @property
+    def is_stuck(self) -> bool:
+        """A cut that drops packets gives no error until git's long timeout."""
+        usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.gap_seconds
+        return time.monotonic() - self._turn_began > usual + STUCK_SECONDS
+
+    def push(self, landing: Landing) -> None:
+        self._to_push, self._intended_index = landing, self._state.index
+        self._due.set()
+
+    def read_main(self) -> None:
+        self._due.set()
+
+    def call_off_landing(self, why: str = "a request came before its push") -> bool:
+        """A landing that only waits for its turn must not hold up a request. It is proposed again."""
+        if not (self._state.landing and self._holds_branch) or self._is_landing:
+            return False
+        self._gate.not_landed(self._engine.now(), why)
+        self._settled(reread=False)
+        return True
+
+    async def run(self) -> None:
+        while True:
+            self._due.clear()
+            self._turn_began = time.monotonic()
+            try:
+                await self._turn()
+                pause = self._repo.poll_seconds
+            except Fenced:
+                raise
+            except Unavailable as error:
+                if str(error) != self._gate.brakes.origin_down:
+                    log.warning("trouble with the origin", error=str(error))
+                self._holds_branch &= not isinstance(error, FenceLost)
+                self._gate.origin_failed(str(error))
+                self._engine.stir()
+                self._takeover.go_on_without_origin()
+                pause = REFUSED_SECONDS if self._takeover.refusal else RETRY_SECONDS
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(pause):
+                    await self._due.wait()
+
+    async def _turn(self) -> None:
+        if not self._holds_branch:
+            await self._takeover.run()
+            await self._read()
+            self._holds_branch = True
+            self._takeover.may_answer.set()
+            self._settled(reread=False)
+            return
+        is_urgent = self._to_push or (self._pins.is_awaited and self._pins.needs_push)
+        if is_urgent and await self._push():
+            return
+        await self._read()
+        # A landing that this read has let go cleans up too, and must not wait for that.
+        if not (self._due.is_set() or self._state.landing):
+            await self._pins.sweep()
+            if self._pins.needs_push:
+                await self._push()
+
+    async def _push(self) -> bool:
+        """Returns whether it was a landing. That is decided only when the pace allows a push."""
+        async with self._mirror.pace.turn():
+            await self._renew_intent()
+            landing, self._to_push = self._to_push, None
+            if landing and landing == self._state.landing:
+                self._is_landing = True
+                try:
+                    await self._land(landing)
+                finally:
+                    self._is_landing = False
+                return True
+            if not self._state.landing:
+                await self._pins.clean_up()
+            return False
+
+    async def _renew_intent(self) -> None:
+        """Under a pace, what has passed while a landing waited for its turn goes in the same push."""
+        is_outdated = self._mirror.pace.gap_seconds and self._state.last_pass_index > self._intended_index
+        if is_outdated and self.call_off_landing("more builds passed while it waited for its turn"):
+            self._engine.step()
+            await self._engine.stored()
+
+    async def confirm_main(self) -> None:
+        """Returns once the gate knows of every push to main that was made before the call."""
+        before = self._state.main
+        tip = await self._mirror.peek_main()
+        reads = self._reads
+        try:
+            async with asyncio.timeout(CONFIRM_SECONDS):
+                while tip not in (before, self._state.main) and self._last_heeded_read <= reads:
+                    if not self._state.landing:
+                        self._due.set()
+                    await self._main_heard.wait()
+        except TimeoutError:
+            raise Unavailable("main has moved, and is being read: try again") from None
+
+    async def _read(self) -> None:
+        self._reads += 1
+        main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
+        if main.commit == self._state.main:
+            self._report(main, [], {})
+            return
+        async with self.main_turn:
+            queued = [self._state.changes[id] for id in self._state.queue]
+            found = await self._mirror.spans([change.commit for change in queued], main)
+            arrived = [change.id for change in queued if isinstance(found[change.commit], Conflict)]
+            covers = {
+                change.id: span.covers
+                for change in queued
+                if isinstance(span := found[change.commit], Span) and span.covers != change.covers
+            }
+            if self._state.main and main.commit != self._state.recovered_landing:
+                log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
+            self._report(main, arrived, covers)
+
+    def _report(self, main: Main, arrived: list[int], covers: dict[int, tuple[str, ...]]) -> None:
+        self._gate.main_read(self._engine.now(), main.commit, main.tree, arrived, covers)
+        self._heed(main)
+        self._engine.step()
+
+    def _heed(self, main: Main) -> None:
+        if main.commit == self._state.main:
+            self._assembler.set_main(main)
+            self._last_heeded_read = self._reads
+        _pulse(self._main_heard)
+
+    async def _land(self, landing: Landing) -> None:
+        state, gate, now = self._state, self._gate, self._engine.now
+        try:
+            steps = await self._steps(landing)
+        except TollgateError as error:
+            gate.not_landed(now(), str(error))
+            self._settled(reread=True)
+            await self._check_trees(landing)
+            return
+        try:
+            cleanup = await self._pins.cleanup(landing)
+            self._reads += 1
+            commits, main = await self._origin.land(
+                self._engine.mark, landing.id, landing.base, steps, *cleanup
+            )
+        except Fenced:
+            raise
+        except PushRefused as refusal:
+            gate.not_landed(now(), str(refusal), refused=not isinstance(refusal, MainMoved))
+            self._settled(reread=isinstance(refusal, MainMoved))
+        except Unavailable:
+            # It may yet happen. Moving the fence settles that, just as for a new leader.
+            self._holds_branch = False
+            raise
+        else:
+            gate.landed(now(), commits)
+            self._pins.cleaned(cleanup)
+            self._heed(main)
+            self._settled(reread=main.commit != state.main)
+
+    async def _steps(self, landing: Landing) -> list[LandingStep]:
+        state, steps = self._state, []
+        for step in landing.steps:
+            if await self._assembler.tree_of(state.builds[step.build].candidate) != step.tree:
+                raise TollgateError(f"merging again did not give the tree that build {step.build} tested")
+            steps.append(LandingStep(step.build, step.tree, [state.changes[id] for id in step.changes]))
+        return steps
+
+    async def _check_trees(self, landing: Landing) -> None:
+        """The gate can void a candidate whose merge has changed only while no landing is under way."""
+        for step in landing.steps:
+            await self._assembler.tree_of(self._state.builds[step.build].candidate)
+
+    def _settled(self, *, reread: bool) -> None:
+        if reread:
+            self._gate.doubt_main()
+            self._due.set()
+        _pulse(self.outcome_known)
+        _pulse(self._main_heard)
+        self._engine.stir()
+
+
+def _pulse(event: asyncio.Event) -> None:
+    event.set()
+    event.clear()

@@ -1,0 +1,1 @@
+"""Elects a leader, and joins the parts that run for its term."""

@@ -1,0 +1,246 @@
+"""One term as leader: wires the gate to the store, git and the pool, until the term is lost.
+
+approval ─> Desk ─> Admission ─> Gate ─> Engine (store) ─┬─> Assembler ─> Pool ─> results ─> Gate
+                                                         └─> Lander ─> origin
+"""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import assert_never
+
+import aiohttp
+import structlog
+
+from tollgate.base.config import Config
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.reverts import Reverts
+from tollgate.coordinator.history.indexer import Indexer
+from tollgate.coordinator.history.service import History
+from tollgate.coordinator.landing.lander import Lander
+from tollgate.coordinator.landing.queue_pins import QueuePins
+from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.leadership.service import Desk
+from tollgate.coordinator.leadership.standbys import Standbys
+from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.storage.archive import Archive
+from tollgate.coordinator.storage.engine import Clock, Engine
+from tollgate.coordinator.storage.snapshots import Snapshots
+from tollgate.core import effects
+from tollgate.core.gate import Gate
+from tollgate.core.hangs import HangLimit
+from tollgate.core.model import Seat, ShardResult, Symptom
+from tollgate.core.records import Drained, Record
+from tollgate.core.state import State
+from tollgate.forge.bridge import Bridge
+from tollgate.forge.registry import git_credentials
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.origin import Origin, PushRefused
+from tollgate.packs.publish.publisher import Publisher
+from tollgate.policy.registry import POLICIES
+from tollgate.pool.pool import Pool
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens
+from tollgate.store.interface import Store, Term
+
+log = structlog.get_logger()
+
+OUTSIDE_PUSH_NOTICE_SECONDS = 3600
+HOST_CHECK_DELAY_SECONDS = 5.0
+HOST_RECHECK_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class Premises:
+    """What a coordinator keeps from one term to the next."""
+
+    config: Config
+    folder: Path
+    tokens: Tokens
+    session: aiohttp.ClientSession
+    store: Store
+    mirror: Mirror
+    merger: Merger
+    metrics: Metrics
+
+
+class _PoolReports:
+    def __init__(self, engine: Engine) -> None:
+        self._engine, self._gate = engine, engine.gate
+
+    def pool_changed(self, live_workers: int, machines: int) -> None:
+        self._engine.stir()
+        self._gate.pool_changed(live_workers, machines)
+
+    def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
+        self._engine.stir()
+        return self._gate.build_started(self._engine.now(), build, seats)
+
+    def symptom_seen(self, build: int, symptom: Symptom) -> None:
+        self._engine.stir()
+        self._gate.symptom_seen(self._engine.now(), build, symptom)
+
+    def shard_ended(self, build: int, result: ShardResult) -> None:
+        self._engine.stir()
+        self._gate.shard_ended(self._engine.now(), build, result)
+
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        self._engine.stir()
+        self._gate.build_lost(self._engine.now(), build, why, machine)
+
+    def build_aborted(self, build: int, why: str, machine: str) -> None:
+        self._engine.stir()
+        self._gate.build_aborted(self._engine.now(), build, why, machine)
+
+    def hang_limit(self, shard: int) -> HangLimit:
+        return self._gate.hang_limit(shard)
+
+    def changes_in(self, build: int) -> set[int] | None:
+        return self._gate.changes_in(build)
+
+    async def stored(self) -> None:
+        await self._engine.stored()
+
+
+class Leader:
+    def __init__(self, premises: Premises, term: Term, state: State) -> None:
+        config, store, mirror = premises.config, premises.store, premises.mirror
+        now, last_epoch, last_index = Clock(), state.epoch, state.index
+        gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name)
+        self.engine = engine = Engine(store, term, gate, last_index, now)
+        self.pool = Pool(
+            config, premises.tokens, premises.session, term.epoch, term.url, _PoolReports(engine)
+        )
+        self.pool.adopt(state.builds[id] for id in state.live_builds)
+        self.pool.set_drained(set(state.drained))
+        self.publisher = Publisher(
+            mirror, premises.folder, premises.tokens, term.epoch, config.checkout, git_credentials(config)
+        )
+        self._origin = origin = Origin(mirror)
+        self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
+        archive = Archive(store, state)
+        self._pins = pins = QueuePins(engine, archive, mirror, origin)
+        self._takeover = Takeover(store, term, engine, mirror, origin, pins, last_epoch)
+        self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover, pins)
+        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
+        self._snapshots = Snapshots(store, term, engine, archive, config.retention)
+        self._indexer = Indexer(config, premises.folder, store, state)
+        self._standbys = Standbys(config, premises.session, term.name)
+        self._metrics = premises.metrics
+        self._host_problem: str | None = None
+        self.desk = Desk(
+            config,
+            term,
+            engine,
+            archive,
+            self._admission,
+            self.pool,
+            History(self._indexer),
+            Reverts(archive, self._assembler, mirror, premises.merger),
+            takeover=self._takeover,
+            lander=self._lander,
+            pins=pins,
+            notices=self._notices,
+            stall=self._stall,
+        )
+        self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.forge else None
+
+    async def run(self) -> None:
+        """Only ends by raising."""
+        await self._takeover.load()
+        await race(
+            self.engine.run(self._act),
+            self.pool.run(),
+            self._lander.run(),
+            self._admission.run(),
+            self._assembler.keep_merging(),
+            self._assembler.keep_dispatching(),
+            self._snapshots.run(),
+            self._indexer.run(),
+            self._check_host(),
+            self._standbys.run(),
+            *([self.bridge.run()] if self.bridge else []),
+        )
+
+    def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
+        self._metrics.count(self.engine.state, records)
+        self.desk.forecast.observe(self.engine.now())
+        if any(isinstance(record, Drained) for record in records):
+            self.pool.set_drained(set(self.engine.state.drained))
+        for effect in due:
+            match effect:
+                case effects.Release():
+                    self.pool.release(effect.build)
+                case effects.Assemble():
+                    self._assembler.assemble(effect.candidate)
+                case effects.Dispatch():
+                    self._assembler.dispatch(effect)
+                case effects.Push():
+                    self._lander.push(effect.landing)
+                case effects.ReadMain():
+                    self._lander.read_main()
+                case _:
+                    assert_never(effect)
+
+    async def _check_host(self) -> None:
+        """Tells the operator before the first landing does. It waits, to stay out of a failover's way."""
+        await asyncio.sleep(HOST_CHECK_DELAY_SECONDS)
+        while True:
+            try:
+                # Moving the fence has shown that it takes custom refs.
+                await self._origin.check_landing()
+            except Unavailable as error:
+                log.warning("the host failed its check", error=str(error))
+                self._host_problem = str(error) if isinstance(error, PushRefused) else None
+                await asyncio.sleep(HOST_RECHECK_SECONDS)
+            else:
+                self._host_problem = None
+                await asyncio.Event().wait()
+
+    def is_cut_off(self) -> bool:
+        return bool(self.engine.gate.brakes.origin_down) or self._lander.is_stuck or not self.pool.connected
+
+    def readings(self) -> dict[str, float]:
+        """For `metrics.GAUGES`."""
+        engine, state = self.engine, self.engine.state
+        return {
+            "leader": 1,
+            "paused": bool(engine.trouble or engine.gate.brakes.reason),
+            "store_up": not engine.trouble,
+            "main_red": state.health == "red",
+            "queued": len(state.queue),
+            "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
+            "stalled": bool(self._stall()),
+            "window": engine.gate.policy.window,
+            "live_builds": len(state.live_builds),
+            "workers_live": self.pool.live,
+            "workers_busy": self.pool.busy,
+            "workers_wanted": engine.gate.workers_wanted,
+            "machines_slow": sum(bool(machine.slow) for machine in self.pool.summary()),
+            "machines_quarantined": sum(bool(machine.quarantined) for machine in self.pool.summary()),
+            "merges": self._assembler.merges,
+            "slowest_step_seconds": engine.slowest_step_seconds,
+        }
+
+    def _stall(self) -> str | None:
+        return self.engine.gate.stall(self.engine.now(), self.engine.trouble or self._assembler.trouble)
+
+    def _notices(self) -> list[str]:
+        notices = [
+            self._host_problem,
+            self._pins.notice,
+            self._assembler.trouble,
+            *(self.bridge.notices if self.bridge else ()),
+        ]
+        notices += [*self._standbys.notices, *self.pool.notices]
+        if push := self.engine.state.outside_push:
+            commit, at = push
+            if self.engine.now() - at < OUTSIDE_PUSH_NOTICE_SECONDS:
+                notices.append(
+                    f"main was moved to {commit[:12]} from outside the gate, which voided every build"
+                )
+        return [notice for notice in notices if notice]

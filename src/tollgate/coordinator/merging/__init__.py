@@ -1,0 +1,1 @@
+"""Turns the candidates that the core asks for into merge commits and packs."""

@@ -1,0 +1,293 @@
+"""Turns candidates into real merges, and builds into tickets for the pool."""
+
+import asyncio
+import time
+from weakref import WeakValueDictionary
+
+import structlog
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.effects import Dispatch
+from tollgate.core.model import Candidate, Change
+from tollgate.git.command import GitFailed
+from tollgate.git.merge.conflicts import Rivals
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.packs.publish.publisher import Publisher
+from tollgate.pool.pool import Pool
+from tollgate.runtime.tasks import race
+
+log = structlog.get_logger()
+
+RETRY_SECONDS = 1.0
+# The chain can only be merged in order. Scouts don't depend on each other, and must not hold it up.
+SCOUT_LANES = 3
+TURN_SECONDS = 0.01
+# A merge that nothing builds is not saved, but for one in so many, from which the others are made again.
+SAVED_EVERY = 64
+FEW_MERGES = 500
+# The most urgent builds of a storm share a pack, and start while the others are packed.
+BUILDS_A_PACK = 400
+# After a failover, the workers of an older scout have its tree.
+FETCH_SECONDS = 30.0
+
+
+class Assembler:
+    def __init__(
+        self, engine: Engine, mirror: Mirror, merger: Merger, publisher: Publisher, pool: Pool
+    ) -> None:
+        self._engine, self._gate, self._state = engine, engine.gate, engine.state
+        self._mirror, self._merger, self._publisher, self._pool = mirror, merger, publisher, pool
+        # Why merging or packing fails, while it does.
+        self.trouble: str | None = None
+        self.merges = 0
+        self._main: Main | None = None
+        self._main_known = asyncio.Event()
+        self._generation = mirror.generation
+        self._merged: dict[int, Merged] = {}
+        # Where each lane has got to. These may not be saved.
+        self._in_hand: WeakValueDictionary[int, Merged] = WeakValueDictionary()
+        self._last_kept, self._turn_ends = FEW_MERGES, 0.0
+        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
+        self._rivals = Rivals(mirror, merger)
+        # A new leader has none of the merges that the live builds and their successors stand on.
+        for build in self._state.live():
+            if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
+                self.assemble(build.candidate)
+        self._to_dispatch: list[Dispatch] = []
+        self._dispatches_due = asyncio.Event()
+
+    @property
+    def main(self) -> Main | None:
+        """The state's main, unless it has yet to be read into the mirror."""
+        known = self._main and self._main.commit == self._state.main
+        return self._main if known and self._generation == self._mirror.generation else None
+
+    def set_main(self, main: Main) -> None:
+        """Call together with telling the gate, with no wait in between."""
+        if self._generation != self._mirror.generation:
+            self._generation, self._merged = self._mirror.generation, {}
+            self._in_hand.clear()
+        self._main = main
+        if not (root := self._merged.get(self._state.root_id)) or root.heads != (main.history,):
+            self._merged[self._state.root_id] = self._merger.start_from(main.history)
+        if len(self._merged) > 2 * self._last_kept:
+            self._let_go()
+        self._main_known.set()
+
+    def _let_go(self) -> None:
+        """Of the merges that nothing will be built on, so that the mirror may delete them."""
+        candidates = self._state.candidates
+        needed = {self._path_to(candidates[build.candidate])[0] for build in self._state.live()}
+        self._merged = {
+            id: merged
+            for id, merged in self._merged.items()
+            if merged in needed or (id in candidates and not candidates[id].void)
+        }
+        self._last_kept = max(len(self._merged), FEW_MERGES)
+
+    def assemble(self, candidate_id: int) -> None:
+        """One that no build waits for is as urgent as its place in the queue."""
+        if candidate := self._state.candidates.get(candidate_id):
+            builds = [build for build in self._state.builds_of(candidate) if build.live]
+            place = candidate.depth - self._state.root.depth - 1
+            lane = self._scout_lane if {build.kind for build in builds} == {"scout"} else self._chain_lane
+            lane.add(min((build.priority for build in builds), default=place), candidate_id)
+
+    def dispatch(self, dispatch: Dispatch) -> None:
+        self._to_dispatch.append(dispatch)
+        self._dispatches_due.set()
+
+    async def tree_of(self, candidate_id: int) -> str | None:
+        """Merges what is missing above the candidate, then itself. None if it conflicts or is not wanted."""
+        self.require_main()
+        candidate = self._state.candidates.get(candidate_id)
+        if candidate is None:
+            return None
+        merged, steps = self._path_to(candidate)
+        while merged and steps:
+            step = steps.pop()
+            turn = self._turns.setdefault(step.id, asyncio.Lock())
+            # While this lane waits, another may get further along the same path.
+            waits = turn.locked()
+            async with turn:
+                # In a storm, a second failure makes the rest of the first one's merges pointless.
+                if self._abandoned(candidate):
+                    return None
+                if not waits:
+                    if not (merged := self._known(step) or await self._merge(merged, step)):
+                        return None
+                    self._in_hand[step.id] = merged
+                    if step.depth % SAVED_EVERY == 0 or self._is_awaited(step):
+                        self._save(step, merged)
+            if await self._take_turns() or waits:
+                merged, steps = self._path_to(candidate)
+        if merged and candidate.id not in self._merged:
+            self._save(candidate, merged)
+        if merged and merged.tree != candidate.tree:
+            self._gate.assembled(self._engine.now(), candidate_id, merged.tree)
+            self._engine.stir()
+        return merged.tree if merged else None
+
+    def require_main(self) -> Main:
+        if main := self.main:
+            return main
+        raise Unavailable("main has not been read from the origin yet")
+
+    def _path_to(self, candidate: Candidate) -> tuple[Merged | None, list[Candidate]]:
+        """The nearest merge at or above it, and the steps from there, last first."""
+        steps: list[Candidate] = []
+        while not (merged := self._known(candidate)):
+            steps.append(candidate)
+            if not (parent := self._state.candidates.get(candidate.parent or 0)):
+                return None, []
+            candidate = parent
+        return merged, steps
+
+    def _known(self, candidate: Candidate) -> Merged | None:
+        return self._merged.get(candidate.id) or self._in_hand.get(candidate.id)
+
+    def _save(self, candidate: Candidate, merged: Merged) -> None:
+        self._merger.save(merged)
+        self._merged.setdefault(candidate.id, merged)
+
+    def _is_awaited(self, candidate: Candidate) -> bool:
+        return any(build.state == "waiting" for build in self._state.builds_of(candidate))
+
+    async def _take_turns(self) -> bool:
+        """A trivial merge never waits. Yielding after each would put a planning pass between any two."""
+        if is_over := time.monotonic() > self._turn_ends:
+            await asyncio.sleep(0)
+            self._turn_ends = time.monotonic() + TURN_SECONDS
+        return is_over
+
+    async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
+        main, change = self.require_main(), self._state.changes.get(candidate.change or 0)
+        if candidate.broken or change is None:
+            return None
+        # A void candidate may lack what has landed since, so main is no ancestor of it.
+        history, shared = (None, None) if candidate.void else (main.history, self._shared(candidate, change))
+        result = await self._merger.merge(onto, change.commit, history, shared=shared)
+        self.merges += 1
+        self._engine.stir()
+        if isinstance(result, Conflicted):
+            rivals = await self._find_rivals(onto, candidate, change, result)
+            self._gate.conflicted(self._engine.now(), candidate.id, result.paths, rivals)
+            self._engine.stir()
+            return None
+        self._gate.assembled(self._engine.now(), candidate.id, result.tree)
+        return result
+
+    async def _find_rivals(
+        self, onto: Merged, candidate: Candidate, change: Change, conflict: Conflicted
+    ) -> tuple[int, ...]:
+        state, main = self._state, self.main
+        if candidate.void or not main:
+            return ()
+        _, *above = state.lineage(candidate, state.root.depth)
+        ahead = [state.changes[each.change or 0] for each in reversed(above)]
+        return await self._rivals.find(change, conflict.paths, onto, main, ahead)
+
+    def _shared(self, candidate: Candidate, change: Change) -> set[str]:
+        """The change's commits that the changes ahead of it in this candidate have brought already."""
+        state = self._state
+        holders = {id for commit in change.covers for id in state.holders.get(commit, ())}
+        ahead, shared = {id for id in holders if state.changes[id].place < change.place}, set[str]()
+        for above in state.lineage(candidate, state.root.depth):
+            if not ahead:
+                break
+            if above.change in ahead:
+                ahead.remove(above.change)
+                shared.update(state.changes[above.change].covers)
+        return shared
+
+    async def keep_merging(self) -> None:
+        await self._main_known.wait()
+        await race(self._chain_lane.run(), self._scout_lane.run())
+
+    async def _serve(self, candidate_id: int) -> None:
+        try:
+            if not await self.tree_of(candidate_id):
+                self._give_up(candidate_id)
+            self.trouble = None
+        except Unavailable as error:
+            await self._back_off(error)
+            self.assemble(candidate_id)
+
+    def _abandoned(self, candidate: Candidate) -> bool:
+        """A cut also cancels builds whose candidates are not void. A new build asks for its merge anew."""
+        builds = list(self._state.builds_of(candidate))
+        cancelled = bool(builds) and not candidate.tree
+        return bool(candidate.void or cancelled) and not any(build.live for build in builds)
+
+    async def keep_dispatching(self) -> None:
+        await self._main_known.wait()
+        while True:
+            await self._dispatches_due.wait()
+            self._dispatches_due.clear()
+            due = sorted(self._to_dispatch, key=lambda dispatch: dispatch.priority)
+            batch, self._to_dispatch = due[:BUILDS_A_PACK], due[BUILDS_A_PACK:]
+            if self._to_dispatch:
+                self._dispatches_due.set()
+            try:
+                await self._dispatch(batch)
+                self.trouble = None
+            except Unavailable as error:
+                self._to_dispatch[:0] = batch
+                self._dispatches_due.set()
+                await self._back_off(error)
+
+    async def _dispatch(self, batch: list[Dispatch]) -> None:
+        state, ready, pairs = self._state, [], []
+        for dispatch in batch:
+            if dispatch.build in state.live_builds:
+                candidate = state.candidates[state.builds[dispatch.build].candidate]
+                if await self.tree_of(candidate.id) == dispatch.tree:
+                    ready.append(dispatch)
+                    parent = self._nearest_built_tree(candidate) or dispatch.tree
+                    pairs.append((candidate.depth, parent, dispatch.tree))
+                else:
+                    self._give_up(candidate.id)
+        await self._publisher.publish(self.require_main(), [pair[1:] for pair in sorted(pairs)])
+        for dispatch in ready:
+            if dispatch.build not in state.live_builds:
+                continue
+            build = state.builds[dispatch.build]
+            # A scout outlives the main that it is on, even one that was rewritten and is gone.
+            if not self._mirror.has(build.base):
+                self._give_up(build.candidate)
+                continue
+            ticket = await self._publisher.ticket(
+                self.require_main(), dispatch.tree, build.base, build.planned_at
+            )
+            if dispatch.build in state.live_builds:
+                self._pool.dispatch(dispatch, ticket)
+
+    def _nearest_built_tree(self, candidate: Candidate) -> str | None:
+        """Workers have most of it already, so only the difference is packed."""
+        while parent := self._state.candidates.get(candidate.parent or 0):
+            if parent.builds and parent.id in self._merged:
+                return parent.tree
+            candidate = parent
+        return None
+
+    def _give_up(self, candidate_id: int) -> None:
+        candidate = self._state.candidates.get(candidate_id)
+        for build in self._state.builds_of(candidate) if candidate else ():
+            if build.state == "waiting":
+                self._gate.build_lost(self._engine.now(), build.id, "its tree could not be made again", None)
+                self._engine.stir()
+
+    async def _back_off(self, error: Unavailable) -> None:
+        self.trouble = f"can't prepare builds: {error}"
+        log.warning("can't prepare builds", error=str(error))
+        if isinstance(error, GitFailed):
+            # If an object has gone missing, merging again writes it again.
+            self._merged = {id: each for id, each in self._merged.items() if id == self._state.root_id}
+            self._in_hand.clear()
+            self._merger.forget()
+        await asyncio.sleep(RETRY_SECONDS)

@@ -1,0 +1,1 @@
+"""Describes the queue, its changes and their expected times to users."""

@@ -1,0 +1,94 @@
+"""Why the queue is slow now: where the time of the changes in it has gone, ranked by cause."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from tollgate.api.schemas import Delay
+from tollgate.coordinator.status.progress import current_build, overdue_at
+from tollgate.core.gate import Gate
+from tollgate.core.model import Build, Change
+from tollgate.core.trend import has_hung
+
+# Of a longer queue, an even sample is looked at.
+MOST_CHANGES = 2000
+
+CAUSES = {
+    "paused": "Merging is paused: {paused}",
+    "tests": "Their builds are running",
+    "overdue": "Their builds are overdue: they run longer than recent passes did",
+    "workers": "Their builds waited to start, as they do with too few workers. The pool has {workers:,}",
+    "window": "Only the first {window:,} changes are built at once",
+    "scouting": "They wait for early results, to learn who will fail",
+    "order": "They have passed, and wait for those ahead. Change {head} is first",
+    "rebuilds": "Builds were started again because what was ahead of them changed",
+    "failures": "Builds failed, and had to be checked or to wait for their turn",
+    "hangs": "Builds hung",
+    "losses": "Builds were lost with their workers",
+}
+
+
+def slow_now(gate: Gate, paused: str | None, now: float) -> list[Delay]:
+    """A pause comes first, since nothing else matters until it ends."""
+    state = gate.state
+    sample = range(0, len(state.queue), len(state.queue) // MOST_CHANGES + 1)
+    seconds, changes = defaultdict[str, float](float), Counter[str]()
+    for ahead in sample:
+        spent = defaultdict[str, float](float)
+        for cause, length in _spans(gate, state.changes[state.queue[ahead]], ahead, now):
+            spent[cause] += length
+        for cause in filter(spent.__getitem__, spent):
+            seconds[cause] += spent[cause] * sample.step
+            changes[cause] += sample.step
+    if paused:
+        changes["paused"] = len(state.queue)
+    facts = {"paused": paused, "workers": gate.brakes.workers, "window": gate.policy.window}
+    facts["head"] = state.queue[0] if state.queue else None
+    total = sum(seconds.values()) or 1.0
+    return [
+        Delay(
+            cause=cause,
+            summary=CAUSES[cause].format_map(facts),
+            changes=min(changes[cause], len(state.queue)),
+            wait_seconds=seconds[cause],
+            share=seconds[cause] / total,
+        )
+        for cause in sorted(changes, key=lambda cause: (cause != "paused", -seconds[cause]))
+    ]
+
+
+def _spans(gate: Gate, change: Change, ahead: int, now: float) -> Iterator[tuple[str, float]]:
+    """Cuts a change's wait so far into stretches, from now backwards, each with its cause."""
+    state, current = gate.state, current_build(gate, change, ahead)
+    marks: list[tuple[float | None, str]] = []
+    if current and current.live and current.started_at is not None:
+        marks = [(overdue_at(gate, current.started_at), "overdue"), (current.started_at, "tests")]
+    elif current and not current.live:
+        result = "order" if current.state == "passed" else _why_repeated(current)
+        marks = [(current.ended_at, result), (current.started_at, "tests")]
+    if gate.brakes.reason and state.shown_pause and not (current and current.live):
+        # A build goes on during a pause, so only the time after it is the pause's.
+        marks.insert(0, (max(state.paused_at, (current and current.ended_at) or 0), "paused"))
+    earlier = [each for each in state.builds_of(change) if each.kind == "chain" and each is not current]
+    if current:
+        marks.append((current.planned_at, "workers"))
+    marks += [(each.started_at, _why_repeated(each)) for each in reversed(earlier) if not each.live]
+    marks.append((change.approved_at, _why_unbuilt(gate, change, ahead)))
+    for start, cause in marks:
+        if start is not None and (start := max(start, change.approved_at)) < now:
+            yield cause, now - start
+            now = start
+
+
+def _why_repeated(build: Build) -> str:
+    if has_hung(build):
+        return "hangs"
+    return {"lost": "losses", "failed": "failures"}.get(build.state, "rebuilds")
+
+
+def _why_unbuilt(gate: Gate, change: Change, ahead: int) -> str:
+    """The record does not say why a build was not planned, so this goes by how things stand."""
+    if any(each.kind == "scout" and each.started_at is not None for each in gate.state.builds_of(change)):
+        return "scouting"
+    if gate.planner.room <= 0:
+        return "workers"
+    return "window" if ahead >= gate.policy.window or change.builds else "scouting"

@@ -1,0 +1,135 @@
+"""Puts the state into the API's words: where a change stands, and what it waits for."""
+
+from tollgate.api.schemas import BuildView, ChangeView, MainFailure, ShardView
+from tollgate.base.config import Config
+from tollgate.base.wording import failure_cause
+from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.status.progress import current_build, overdue_at, standing
+from tollgate.coordinator.storage.archive import BuildRow
+from tollgate.core.gate import Gate
+from tollgate.core.model import Build, Change
+from tollgate.core.state import State
+
+
+def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Change, now: float) -> ChangeView:
+    view = ChangeView(
+        id=change.id,
+        seq=change.id,
+        commit=change.commit,
+        key=change.key,
+        author=change.author,
+        title=change.title,
+        ref=change.ref,
+        after=change.after,
+        covers=change.covers,
+        state=change.state,
+        urgent=change.urgent,
+        approved_at=change.approved_at,
+        ended_at=change.ended_at,
+        build=change.build,
+        reason=change.reason,
+        merged_as=change.merged_as,
+        note=change.note,
+        pull=change.pull,
+        approved_by=change.by,
+        promoted_by=change.promoted_by,
+        withdrawn_by=change.withdrawn_by,
+    )
+    if change.state != "queued":
+        view.because_of, view.evidence = because_of(change), change.evidence
+        view.verdict = _verdict(change)
+        return view
+    ahead = gate.state.position(change)
+    build = current_build(gate, change, ahead)
+    view.position, view.current_build = ahead + 1, build.id if build else None
+    # While main is red, a failure says nothing about a change.
+    view.evidence = tuple(gate.policy.suspicion(change)) if gate.state.health != "red" else ()
+    view.suspect = bool(view.evidence)
+    if not (change.urgent and gate.brakes.may_decide(urgent=True)):
+        view.paused = pause_reason(config, gate)
+    view.phase, view.waiting_for = standing(gate, view, change, build)
+    if build and build.live and build.started_at is not None:
+        view.building_since = build.started_at
+        view.overdue = now > overdue_at(gate, build.started_at)
+    if expected := forecast.expect(ahead, build, now):
+        view.expected_from, view.expected_at, view.expected_by = expected
+    return view
+
+
+def because_of(change: Change) -> tuple[int, ...]:
+    """A change that failed for its parent under format 1 has no explanation, but its needs tell."""
+    return change.because_of or (change.needs if change.reason == "parent" else ())
+
+
+def _verdict(change: Change) -> str:
+    name, note = f"Change {change.id}", change.note
+    if change.merged_as:
+        return f"{name} merged as {change.merged_as[:12]}" + (f": {note}" if note else "")
+    if change.reason:
+        cause = note or failure_cause(change.reason, because_of(change))
+        return f"{name} failed in build {change.build}: {cause}"
+    ending = f"{name} was {note}" if note.startswith("withdrawn") else f"{name} was withdrawn: {note}"
+    return ending + (f", by {change.withdrawn_by}" if change.withdrawn_by else "")
+
+
+def pause_reason(config: Config, gate: Gate) -> str | None:
+    reason, failure = gate.brakes.reason, main_failure(config, gate.state)
+    awaits_admin = gate.state.paused is not None or gate.state.restore_pause
+    return f"{reason}. {failure.summary}" if reason and failure and not awaits_admin else reason
+
+
+def main_failure(config: Config, state: State) -> MainFailure | None:
+    """While main is red, the first failure since its last pass that is still at hand."""
+    if state.health != "red":
+        return None
+    failed = [each for each in state.builds_of(state.root) if each.kind == "main" and each.state == "failed"]
+    for build in failed[-state.main_failures :]:
+        if result := build.failure:
+            job = _job_names(config, build)[result.shard]
+            what = "ran out of time" if result.outcome == "timeout" else "failed"
+            test = f", at {result.test}" if result.test else ""
+            summary = f"Build {build.id} of main alone {what} in job {job}, shard {result.shard}{test}"
+            return MainFailure(build=build.id, job=job, shard=result.shard, test=result.test, summary=summary)
+        if build.aborted_on:
+            summary = f"Build {build.id} of main alone could not be run: {build.note}"
+            return MainFailure(build=build.id, job="", shard=0, test=None, summary=summary)
+    return None
+
+
+def _job_names(config: Config, build: Build) -> list[str]:
+    """By shard. They are not known for a build that ran under other job definitions."""
+    if build.job != config.job_digest:
+        return [""] * build.shards
+    return [job.name for job in config.jobs for _ in range(job.shards)]
+
+
+def describe_build(config: Config, row: BuildRow) -> BuildView:
+    build, names = row.build, _job_names(config, row.build)
+    shards = [
+        ShardView(shard=shard, job=names[shard], worker=seat.worker, machine=seat.machine)
+        for shard, seat in zip(build.shard_numbers, build.seats, strict=False)
+    ]
+    for result in build.results:
+        shard = shards[build.shard_numbers.index(result.shard)]
+        shard.outcome, shard.seconds = result.outcome, result.seconds
+        shard.test, shard.excerpt = result.test, result.excerpt
+    return BuildView(
+        id=build.id,
+        kind=build.kind,
+        base=build.base,
+        ahead=row.ahead,
+        change=build.change,
+        tree=row.tree,
+        state=build.state,
+        job=build.job,
+        attempt=build.attempt,
+        why=build.why,
+        note=build.note,
+        reason=build.reason,
+        test=build.failure.test if build.failure else None,
+        conflicts=row.conflicts,
+        planned_at=build.planned_at,
+        started_at=build.started_at,
+        ended_at=build.ended_at,
+        shards=shards,
+    )

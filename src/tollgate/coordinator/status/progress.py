@@ -1,0 +1,82 @@
+"""Where a queued change stands: which build counts for it, and what it waits for."""
+
+import math
+
+from tollgate.api.schemas import ChangeView, Phase
+from tollgate.core.gate import Gate
+from tollgate.core.model import Build, Change
+
+# A build is overdue once it has run this many times as long as recent passes.
+OVERDUE_RUNS = 1.25
+
+
+def overdue_at(gate: Gate, started_at: float) -> float:
+    return started_at + OVERDUE_RUNS * (gate.state.trend.run_seconds or math.inf)
+
+
+def current_build(gate: Gate, change: Change, ahead: int) -> Build | None:
+    """The latest chain build that could still decide it."""
+    return _own_build(gate, change) or _carrier(gate, change, ahead)
+
+
+def _own_build(gate: Gate, change: Change) -> Build | None:
+    state = gate.state
+    counting = [
+        build
+        for build in state.builds_of(change)
+        if build.kind == "chain" and build.state not in ("cancelled", "lost")
+        if not state.candidates[build.candidate].void
+    ]
+    # A build that is under way or has passed outranks a failure on the same prefix.
+    return max(counting, key=lambda build: (build.candidate, build.state != "failed", build.id), default=None)
+
+
+def _carrier(gate: Gate, change: Change, ahead: int) -> Build | None:
+    """In a short pool most changes get no build of their own, and land on the pass of one just behind."""
+    state, reach = gate.state, gate.planner.max_carry
+    for id in state.queue[ahead + 1 : ahead + reach]:
+        behind = state.changes[id]
+        if behind.builds and (build := _own_build(gate, behind)) and build.state != "failed":
+            top = state.candidates[build.candidate]
+            held = state.lineage(top, max(state.root.depth, top.depth - reach))
+            if any(each.change == change.id for each in held):
+                return build
+    return None
+
+
+def standing(gate: Gate, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
+    state, paused, ahead = gate.state, view.paused, (view.position or 1) - 1
+    if state.landing and any(change.id in step.changes for step in state.landing.steps):
+        return "landing", "the push to main"
+    if build and build.live:
+        lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]
+        again = f" (build {lost[-1].id} was lost: {lost[-1].note})" if lost else ""
+        other = f"build {build.id} of change {build.change}, which tests it too"
+        name = f"its build {build.id}" if build.change == change.id else other
+        return "building", f"{'' if build.state == 'running' else 'workers for '}{name}{again}"
+    turn = f"the {ahead} changes ahead to end" if ahead > 1 else "the change ahead to end"
+    if not ahead:
+        turn = f"the pause to end: {paused}" if paused else ""
+    if build and build.state == "passed":
+        return "passed", turn or "the push to main"
+    if build and view.suspect:
+        return "failing", turn or f"a passing build to show that main is not why build {build.id} failed"
+    if build and state.health == "red":
+        return (
+            "waiting",
+            f"main to be repaired. Build {build.id} failed, but so does main without this change",
+        )
+    if build:
+        return (
+            "waiting",
+            f"more results. Build {build.id} failed, but a flaky test or another change may be the cause",
+        )
+    if scouts := [each.id for each in state.builds_of(change) if each.live]:
+        return "scouting", f"the early test in scout {scouts[-1]}, and for the first results of those ahead"
+    if paused and (not gate.brakes.may_build or state.health == "red"):
+        return "waiting", f"the pause to end: {paused}"
+    if ahead >= gate.policy.window:
+        return "waiting", f"its turn: only the first {gate.policy.window} changes are built at once"
+    if not ahead:
+        return "waiting", "its build to be planned"
+    return "waiting", "free workers" if gate.planner.room <= 0 else "the first results of the changes ahead"

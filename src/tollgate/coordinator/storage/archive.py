@@ -1,0 +1,140 @@
+"""What has ended leaves the state for rows in the store, so that start-up and memory ignore history."""
+
+import hashlib
+import math
+import zlib
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from typing import Any, Self, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from tollgate.base.errors import TollgateError
+from tollgate.core.model import Build, Change
+from tollgate.core.records import FORMAT
+from tollgate.core.state import State
+from tollgate.store.interface import Store, Term
+
+KEPT_PATHS = 8
+
+
+class ChangeRow(Struct, frozen=True):
+    change: Change
+    format: int = FORMAT
+
+
+class BuildRow(Struct, frozen=True):
+    """A build, with what it takes from its candidate."""
+
+    build: Build
+    tree: str | None
+    conflicts: tuple[str, ...]
+    # Runs of consecutive ids, as first and last: hundreds of changes make a few runs.
+    ahead_runs: tuple[tuple[int, int], ...]
+    format: int = FORMAT
+
+    @classmethod
+    def of(cls, state: State, build: Build) -> Self:
+        candidate = state.candidates[build.candidate]
+        ahead = state.members(build)[:-1]
+        gaps = [id for last, first in pairwise(ahead) if first != last + 1 for id in (last, first)]
+        ends = [*ahead[:1], *gaps, *ahead[-1:]]
+        return cls(build, candidate.tree, candidate.conflicts, tuple(zip(ends[::2], ends[1::2], strict=True)))
+
+    @property
+    def ahead(self) -> list[int]:
+        return [id for first, last in self.ahead_runs for id in range(first, last + 1)]
+
+
+Stored = TypeVar("Stored", ChangeRow, BuildRow)
+
+
+def pack(value: ChangeRow | BuildRow) -> bytes:
+    return zlib.compress(msgspec.json.encode(value), 1)
+
+
+def unpack(data: bytes, kind: type[Stored]) -> Stored:
+    value = msgspec.json.decode(zlib.decompress(data), type=kind)
+    require_format(value.format)
+    return value
+
+
+def require_format(found: int) -> None:
+    if found > FORMAT:
+        raise TollgateError(f"the store holds format {found}, and this release reads {FORMAT}: upgrade it")
+
+
+def _key_row(key: str) -> str:
+    return f"key/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
+
+
+def _row(kind: str, id: int) -> str:
+    return f"{kind}/{id:012}"
+
+
+def kept_paths(change: Change) -> tuple[str, ...]:
+    """An even sample, which is enough to tell its project."""
+    return change.paths[:: max(1, math.ceil(len(change.paths) / KEPT_PATHS))]
+
+
+def change_rows(state: State, change: Change) -> dict[str, bytes]:
+    rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
+    rows[_row("change", change.id)] = pack(
+        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), candidates=[]))
+    )
+    return rows
+
+
+def build_rows(state: State, build: Build) -> dict[str, bytes]:
+    """A deciding build is kept apart, out of the reach of retention."""
+    decided = build.change is not None and state.changes[build.change].build == build.id
+    return {_row("decider" if decided else "build", build.id): pack(BuildRow.of(state, build))}
+
+
+def decider_rows(rows: Iterable[BuildRow]) -> dict[str, bytes]:
+    return {_row("decider", row.build.id): pack(row) for row in rows}
+
+
+class Archive:
+    """Looks in the state first, and then in the store. Rows are written before the state lets go."""
+
+    def __init__(self, store: Store, state: State) -> None:
+        self._store, self._state = store, state
+
+    async def changes(self, ids: Sequence[int]) -> list[Change]:
+        """Those that exist, in the order asked."""
+        found = {id: self._state.changes[id] for id in ids if id in self._state.changes}
+        rows = await self.packed_changes(id for id in ids if id not in found)
+        found |= {change.id: change for change in (unpack(row, ChangeRow).change for row in rows)}
+        return [found[id] for id in ids if id in found]
+
+    async def by_keys(self, keys: Sequence[str]) -> dict[str, Change]:
+        ids = [self._state.keys[key] for key in keys if key in self._state.keys]
+        ids += map(int, await self._get(_key_row(key) for key in keys if key not in self._state.keys))
+        return {key: change for change in await self.changes(ids) for key in (change.key, *change.other_keys)}
+
+    async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
+        state = self._state
+        found = {id: BuildRow.of(state, state.builds[id]) for id in ids if id in state.builds}
+        rows = await self.packed_builds(id for id in ids if id not in found)
+        found |= {row.build.id: row for row in (unpack(row, BuildRow) for row in rows)}
+        return [found[id] for id in ids if id in found]
+
+    async def packed_changes(self, ids: Iterable[int]) -> list[bytes]:
+        """The rows that the store has, for `unpack`."""
+        return await self._get(_row("change", id) for id in ids)
+
+    async def packed_builds(self, ids: Iterable[int]) -> list[bytes]:
+        return await self._get(_row(kind, id) for id in ids for kind in ("decider", "build"))
+
+    async def events(self, after: int, limit: int) -> list[dict[str, Any]]:
+        page = await self._store.read(after, limit)
+        return [{"index": index, **msgspec.json.decode(data)} for index, data in page]
+
+    async def forget_builds(self, term: Term, below: int) -> None:
+        await self._store.delete(term, _row("build", 0), _row("build", below))
+
+    async def _get(self, keys: Iterable[str]) -> list[bytes]:
+        wanted = list(keys)
+        return [row for row in await self._store.get(wanted) if row is not None] if wanted else []

@@ -1,0 +1,149 @@
+"""Steps the gate, stores its records, and only then lets its effects and answers out."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+import structlog
+
+from tollgate.base.errors import Unavailable
+from tollgate.core.effects import Effect
+from tollgate.core.gate import Gate
+from tollgate.core.records import Record, encode_record
+from tollgate.git.origin.origin import Mark
+from tollgate.store.interface import Store, StoreUnavailable, Term
+
+log = structlog.get_logger()
+
+APPEND_BYTES = 2**19
+RETRY_SECONDS = 0.2
+# Planning rests for a multiple of the time that it took, so that it can't starve merges and requests.
+REST_FACTOR = 4
+LONGEST_REST_SECONDS = 0.2
+
+
+class Clock:
+    """Wall time at the start of the term, and steady from then on."""
+
+    def __init__(self) -> None:
+        self._offset = time.time() - time.monotonic()
+
+    def __call__(self) -> float:
+        return round(self._offset + time.monotonic(), 3)
+
+
+class Engine:
+    def __init__(self, store: Store, term: Term, gate: Gate, stored_index: int, now: Clock) -> None:
+        self.gate, self.state, self.now = gate, gate.state, now
+        self.stored_index = stored_index
+        # Why the store can't be written, while it can't.
+        self.trouble: str | None = None
+        self.slowest_step_seconds = 0.0
+        self._store, self._term = store, term
+        self._records: list[Record] = []
+        self._effects: list[Effect] = []
+        self._waiters: list[asyncio.Future[None]] = []
+        self._has_work = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+        self._closed = False
+        self._rest_until = 0.0
+        self._stirred = False
+        self.stir()
+
+    @property
+    def mark(self) -> Mark:
+        return Mark(self._term.epoch, self.stored_index, self.state.next_change, self.state.next_build)
+
+    def stir(self) -> None:
+        """Call after telling the gate anything. Events that come close together share one step."""
+        self._stirred = True
+        self._has_work.set()
+
+    def step(self) -> None:
+        began, now = time.monotonic(), self.now()
+        ready = self.gate.step(now)
+        if ready.policy_error:
+            log.error("the policy raised, and is made anew", exc_info=ready.policy_error)
+        self._records += ready.records
+        self._effects += ready.effects
+        self._stirred = False
+        self._has_work.set()
+        self._stir_in(None if ready.wake_at is None else ready.wake_at - now)
+        cost = time.monotonic() - began
+        self.slowest_step_seconds = max(self.slowest_step_seconds, cost)
+        self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)
+
+    def _stir_in(self, seconds: float | None) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if seconds is not None:
+            self._timer = asyncio.get_running_loop().call_later(seconds + 0.001, self.stir)
+
+    def _advance(self) -> None:
+        """Records and effects never wait for planning's rest to end."""
+        records, effects = self.gate.take_output()
+        self._records += records
+        self._effects += effects
+        if records or self._stirred:
+            self._stirred = True
+            if (rest := self._rest_until - time.monotonic()) > 0:
+                self._stir_in(rest)
+            else:
+                self.step()
+
+    async def stored(self) -> None:
+        """Returns once all that the gate knows now is stored, by a write that proves that it leads."""
+        if self._closed:
+            raise Unavailable("this coordinator no longer leads: try again")
+        self._waiters.append(waiter := asyncio.get_running_loop().create_future())
+        self._has_work.set()
+        await waiter
+
+    async def run(self, act: Callable[[Sequence[Record], Sequence[Effect]], None]) -> None:
+        waiters: list[asyncio.Future[None]] = []
+        try:
+            while True:
+                await self._has_work.wait()
+                self._advance()
+                self._has_work.clear()
+                records, effects, waiters = self._records, self._effects, self._waiters
+                self._records, self._effects, self._waiters = [], [], []
+                if records or waiters:
+                    for batch in _batches(records):
+                        await self._append(batch)
+                act(records, effects)
+                for waiter in waiters:
+                    with contextlib.suppress(asyncio.InvalidStateError):
+                        waiter.set_result(None)
+        finally:
+            self._closed = True
+            self._stir_in(None)
+            for waiter in (*waiters, *self._waiters):
+                if not waiter.done():
+                    waiter.set_exception(Unavailable("this coordinator no longer leads: try again"))
+
+    async def _append(self, batch: Sequence[bytes]) -> None:
+        """Outlasts a loss of quorum: if nobody else has led meanwhile, the term just goes on."""
+        while True:
+            try:
+                await self._store.append(self._term, self.stored_index + 1, batch)
+            except StoreUnavailable as error:
+                self.trouble = str(error)
+                await asyncio.sleep(RETRY_SECONDS)
+            else:
+                self.stored_index += len(batch)
+                self.trouble = None
+                return
+
+
+def _batches(records: Sequence[Record]) -> Iterator[list[bytes]]:
+    batch: list[bytes] = []
+    size = 0
+    for data in map(encode_record, records):
+        if batch and size + len(data) > APPEND_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(data)
+        size += len(data)
+    yield batch

@@ -1,0 +1,40 @@
+"""What the gate expects of a policy."""
+
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from tollgate.base.config import Config
+from tollgate.core.model import Change
+from tollgate.core.planner import Planner
+from tollgate.core.records import Record
+from tollgate.core.state_view import StateView
+
+# Plain JSON, a few kilobytes at most.
+Memory = dict[str, Any]
+
+
+class Policy(Protocol):
+    """Made from the state and its last memory, and never changes the state but through the planner.
+
+    It is made anew by a new leader, after a promotion, after main or the jobs changed from outside,
+    when main is no longer red, and after it raised. So it never has to follow those events.
+    """
+
+    @property
+    def window(self) -> int: ...
+
+    @property
+    def memory(self) -> Memory:
+        """What it has learnt, in a new object. Stored when the window changes, and now and then."""
+
+    def observe(self, record: Record) -> None:
+        """Gets each record, its own too, just before the next `plan`. The state may be further on."""
+
+    def plan(self, planner: Planner) -> float | None:
+        """Returns when to plan again even if nothing happens."""
+
+    def suspicion(self, change: Change) -> list[str]:
+        """The evidence against a queued change, in sentences. Empty unless it is expected to fail."""
+
+
+MakePolicy = Callable[[Config, StateView, Memory], Policy]

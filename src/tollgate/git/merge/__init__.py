@@ -1,0 +1,1 @@
+"""Merges as `git merge` would, and explains conflicts."""

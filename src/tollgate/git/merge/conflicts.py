@@ -1,0 +1,117 @@
+"""Finds whose edits a conflicting change clashes with: changes ahead of it, or that landed since it forked.
+
+Editing the same file is not enough. A rival's commit conflicts with the change in a file in which the commit
+that the rival was written on does not.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Collection, Sequence
+from posixpath import dirname
+
+from tollgate.core.model import Approval
+from tollgate.git.command import GitFailed
+from tollgate.git.commits import Landed, parse_landed
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.mirror.path_check import MOST_PATHS
+
+# The conflict is reported then, with the rivals found so far.
+SEARCH_SECONDS = 2.0
+MOST_RIVALS = 10
+MOST_LANDINGS = 20_000
+REMEMBERED = 100_000
+
+
+async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]) -> list[Landed]:
+    """The gate's commits on `main` that touched any of `paths`, and that `since` lacks. Newest first."""
+    # Not `git log` with paths: it leaves out a merge whose first parent `since` holds.
+    options = ("--first-parent", "--parents", f"--max-count={MOST_LANDINGS}")
+    line = await mirror.git("rev-list", *options, main, f"^{since}")
+    pairs = b"".join(b" ".join(row.split()[:2]) + b"\n" for row in line.splitlines())
+    names = (f":(literal){path}" for path in paths)
+    touched = (
+        (await mirror.git("diff-tree", "--stdin", "-r", "-s", "--", *names, stdin=pairs)).decode().split()
+    )
+    objects = mirror.objects
+    return [each for id in touched if (each := parse_landed(id, objects.tree_of(id), objects.message_of(id)))]
+
+
+class Rivals:
+    def __init__(self, mirror: Mirror, merger: Merger) -> None:
+        self._mirror, self._merger = mirror, merger
+        # The same two changes meet in many futures.
+        self._clashes: dict[tuple[str, str], frozenset[str]] = {}
+        self._verdicts: dict[tuple[str, str], bool] = {}
+
+    async def find(
+        self, change: Approval, conflicts: Sequence[str], onto: Merged, main: Main, ahead: Sequence[Approval]
+    ) -> tuple[int, ...]:
+        """`change` has `conflicts` with `onto`, which is `main` plus `ahead`. Returns the rivals' ids."""
+        if len(self._clashes) > REMEMBERED:
+            self._clashes, self._verdicts = {}, {}
+        # After a rename, the rival may have touched the file under another name, or only its directory.
+        near = {*conflicts, *change.paths}
+        found: set[int] = set()
+        with contextlib.suppress(TimeoutError, GitFailed):
+            async with asyncio.timeout(SEARCH_SECONDS):
+                for paths in (set(conflicts), near | set(filter(None, map(dirname, near)))):
+                    if conflicts and not found:
+                        await self._among_queued(found, change.commit, paths, onto, main, ahead)
+                        await self._among_landed(found, change.commit, paths, onto, main)
+        return tuple(sorted(found)[:MOST_RIVALS])
+
+    async def _among_queued(
+        self,
+        found: set[int],
+        commit: str,
+        paths: set[str],
+        onto: Merged,
+        main: Main,
+        ahead: Sequence[Approval],
+    ) -> None:
+        folders, earlier = tuple(f"{path}/" for path in paths), [main.history]
+        for other in ahead:
+            sampled = len(other.paths) >= MOST_PATHS
+            if sampled or any(path in paths or path.startswith(folders) for path in other.paths):
+                if await self._is_rival(other.commit, earlier, commit, onto):
+                    found.add(other.id)
+                earlier.append(other.commit)
+
+    async def _among_landed(
+        self, found: set[int], commit: str, paths: set[str], onto: Merged, main: Main
+    ) -> None:
+        if not await self._clash(main.history, commit, onto):
+            return
+        landed = await landings(self._mirror, main.commit, commit, paths)
+        # Oldest first. A squashed parent is in no later commit of main, so it is named beside main.
+        approved = [other.commit for landing in reversed(landed) for other in landing.changes]
+        for landing in landed:
+            before = self._mirror.objects.parents_of(landing.commit)[0]
+            for other in reversed(landing.changes):
+                approved.pop()
+                if await self._is_rival(other.commit, [before, *approved], commit, onto):
+                    found.add(other.id)
+            # Whatever clashed earlier has been undone.
+            if not await self._clash(before, commit, onto):
+                return
+
+    async def _is_rival(self, other: str, earlier: Sequence[str], commit: str, onto: Merged) -> bool:
+        """`earlier` hold what came before `other`."""
+        if (other, commit) not in self._verdicts:
+            clash = await self._clash(other, commit, onto)
+            if clash:
+                bases = await self._mirror.git("merge-base", other, *filter(self._mirror.has, earlier))
+                clash -= await self._clash(bases.decode().strip(), commit, onto)
+            self._verdicts[other, commit] = bool(clash)
+        return self._verdicts[other, commit]
+
+    async def _clash(self, ours: str, commit: str, onto: Merged) -> frozenset[str]:
+        if (ours, commit) not in self._clashes:
+            # A trailer may name a commit that is gone, if main was copied from another repository.
+            result = self._mirror.has(ours) and await self._merger.by_attributes_of(onto, ours, commit)
+            paths = result.paths if isinstance(result, Conflicted) else ()
+            # Git appends a side's name to a file that is in a directory's way.
+            self._clashes[ours, commit] = frozenset(path.removesuffix(f"~{ours}") for path in paths)
+        return self._clashes[ours, commit]

@@ -1,0 +1,152 @@
+"""Merges two trees in memory, where no judgement is needed. Everything else is left to git.
+
+A name is merged trivially if only one side touched it, or if it is a directory in all three trees. Renames
+can't matter then: each of git's rules for them needs a name that one side removed and the other touched.
+A file that both sides edited is merged only as git has already merged those same three versions,
+at the same path and under the same attribute files.
+"""
+
+import contextlib
+import hashlib
+import re
+from collections.abc import Callable
+from typing import NamedTuple
+
+from tollgate.git.merge import attributes
+
+# A larger change would hold up the event loop.
+MOST_DIRECTORIES = 200
+CACHED_ENTRIES = 500_000
+REMEMBERED = 100_000
+
+# `MODE NAME<NUL>ID`, as it stands in a tree. Git rewrites any other mode when it merges.
+_ENTRY = re.compile(rb"((?:40000|100644|100755|120000|160000) ([^\0]+)\0.{20})", re.S)
+_DIRECTORY, _FILE = b"40000 ", b"100"
+
+Path = tuple[bytes, ...]
+# By name, in git's order.
+Entries = dict[bytes, bytes]
+# One name's entries in the base, in ours and in theirs.
+Versions = tuple[bytes, bytes, bytes]
+# All that git's merge of a file depends on: its path, its versions, and our attribute files above it.
+FileMerge = tuple[Path, Versions, tuple[bytes, ...]]
+
+
+class Draft(NamedTuple):
+    """A directory that is not on disk yet."""
+
+    id: bytes
+    entries: Entries
+
+    @property
+    def content(self) -> bytes:
+        return b"".join(self.entries.values())
+
+
+Drafts = dict[Path, Draft]
+
+
+class NeedsGit(Exception):
+    def __init__(self, files: list[FileMerge] | None = None) -> None:
+        # If these are all that stood in the way, `learn` can take them from git's result.
+        self.files = files or []
+
+
+class TrivialMerges:
+    def __init__(self, read_tree: Callable[[bytes], bytes]) -> None:
+        self._read_tree = read_tree
+        self._trees: dict[bytes, Entries] = {}
+        self._cached_entries = 0
+        self._differences: dict[tuple[bytes, bytes], list[tuple[bytes, bytes, bytes]]] = {}
+        self._files: dict[FileMerge, bytes] = {}
+
+    def merge(self, base: bytes, ours: bytes, theirs: bytes, drafts: Drafts) -> tuple[bytes, Drafts]:
+        """Takes tree ids, and the parts of `ours` that are not on disk. Returns the same of the result."""
+        made: Drafts = {}
+        unknown: list[FileMerge] = []
+
+        def merge_directory(
+            path: Path, rules: tuple[bytes, ...], base: bytes, ours: bytes, theirs: bytes
+        ) -> bytes:
+            draft = drafts.get(path)
+            entries = (draft.entries if draft and draft.id == ours else self._entries(ours)).copy()
+            rules, in_order = (*rules, entries.get(attributes.NAME, b"")), True
+            for name, old, new in self._difference(base, theirs):
+                versions = old, (mine := entries.get(name, b"")), new
+                if mine == old:
+                    entries[name] = new
+                elif old[:6] == mine[:6] == new[:6] == _DIRECTORY:
+                    merged = merge_directory((*path, name), rules, old[-20:], mine[-20:], new[-20:])
+                    entries[name] = old[:-20] + merged
+                elif not all(each.startswith(_FILE) for each in versions):
+                    raise NeedsGit
+                elif (file := ((*path, name), versions, rules)) in self._files:
+                    entries[name] = self._files[file]
+                else:
+                    unknown.append(file)
+                if not new:
+                    del entries[name]
+                elif not old or old.startswith(_DIRECTORY) != new.startswith(_DIRECTORY):
+                    in_order = False
+            if not entries or len(made) >= MOST_DIRECTORIES:
+                raise NeedsGit
+            if not in_order:
+                entries = dict(sorted(entries.items(), key=_place))
+            content = b"".join(entries.values())
+            made[path] = Draft(hashlib.sha1(b"tree %d\0%s" % (len(content), content)).digest(), entries)
+            return made[path].id
+
+        tree = merge_directory((), (), base, ours, theirs)
+        if unknown:
+            raise NeedsGit(unknown)
+        return tree, drafts | made
+
+    def learn(self, files: list[FileMerge], tree: bytes) -> None:
+        """`tree` is what git made of the merge that raised with these `files`."""
+        if len(self._files) > REMEMBERED:
+            self.forget_files()
+        for file in files:
+            entry = tree
+            with contextlib.suppress(NeedsGit, KeyError):
+                for name in file[0]:
+                    entry = self._entries(entry[-20:])[name]
+                self._files[file] = entry
+
+    def forget_files(self) -> None:
+        self._files.clear()
+
+    def keep(self, id: bytes, entries: Entries) -> None:
+        """Saves reading this tree from disk."""
+        if self._cached_entries > CACHED_ENTRIES:
+            self._trees, self._cached_entries = {}, 0
+        self._trees[id] = entries
+        self._cached_entries += len(entries)
+
+    def _entries(self, id: bytes) -> Entries:
+        if id not in self._trees:
+            self.keep(id, _parse(self._read_tree(id)))
+        return self._trees[id]
+
+    def _difference(self, base: bytes, theirs: bytes) -> list[tuple[bytes, bytes, bytes]]:
+        """Each name that differs, with its two entries. An entry that is absent is empty."""
+        if (base, theirs) not in self._differences:
+            if len(self._differences) > REMEMBERED:
+                self._differences.clear()
+            old, new = self._entries(base), _parse(self._read_tree(theirs))
+            names = {name for name, _ in old.items() ^ new.items()}
+            self._differences[base, theirs] = [
+                (each, old.get(each, b""), new.get(each, b"")) for each in names
+            ]
+        return self._differences[base, theirs]
+
+
+def _parse(content: bytes) -> Entries:
+    entries = {name: entry for entry, name in _ENTRY.findall(content)}
+    if sum(map(len, entries.values())) != len(content):
+        raise NeedsGit
+    return entries
+
+
+def _place(item: tuple[bytes, bytes]) -> bytes:
+    name, entry = item
+    return name + b"/" if entry.startswith(_DIRECTORY) else name

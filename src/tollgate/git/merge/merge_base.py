@@ -1,0 +1,92 @@
+"""Knows where a change forked from main, so that git need not search for the merge base.
+
+Git's search walks all that has landed since the fork, at every merge. But the commits that a change adds
+to a future hang from only a few that the future has: in main, or in a change ahead. If one of those contains
+the others, it is the base.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Set
+
+from tollgate.git.mirror.mirror import Mirror
+
+# For a change that forked before so many commits, or has more of its own, git searches.
+RECENT_COMMITS = 100_000
+MOST_OWN_COMMITS = 50
+REMEMBERED = 200_000
+
+
+class Forks:
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror = mirror
+        self._turn = asyncio.Lock()
+        self._serials = itertools.count()
+        # The values that main has had, each a descendant of the last, with their serials.
+        self._mains: dict[str, int] = {}
+        # Main's recent commits, with the serial of the first main to hold each. None is here without
+        # all its descendants in main.
+        self._landed: dict[str, int] = {}
+        self._parents: dict[str, list[str]] = {}
+        self._latest: dict[frozenset[str], list[str]] = {}
+
+    async def follow(self, main: str) -> None:
+        """Call with the present `Main.history`."""
+        if main == self._tip:
+            return
+        async with self._turn:
+            if main == self._tip:
+                return
+            moved = await self._list("--left-right", f"{self._tip}...{main}") if self._tip else []
+            rewound = any(line.startswith("<") for line in moved)
+            if rewound or not 0 < len(moved) < RECENT_COMMITS or len(self._landed) > REMEMBERED:
+                moved = await self._list("--topo-order", main)
+                self._mains, self._landed = {}, {}
+            serial = self._mains[main] = next(self._serials)
+            self._landed |= dict.fromkeys((line[-40:] for line in moved), serial)
+
+    async def base(self, commit: str, main: str, shared: Set[str] | None) -> str | None:
+        """Of `commit` and a future of `main` that lacks it. None: git has to search.
+
+        `shared`: the commits of `commit` that this future holds besides `main`'s. None if that is unknown.
+        """
+        serial, held = self._mains.get(main, -1), shared or ()
+        if commit in self._landed or commit in held:
+            return None
+        own, pending, forks = {commit}, [commit], set()
+        while pending:
+            if not (parents := self._parents_of(pending.pop())):
+                return None
+            for parent in parents:
+                if parent in held or self._landed.get(parent, serial + 1) <= serial:
+                    forks.add(parent)
+                elif shared is None or len(own) >= MOST_OWN_COMMITS:
+                    return None
+                elif parent not in own:
+                    own.add(parent)
+                    pending.append(parent)
+        bases = await self._latest_of(frozenset(forks)) if len(forks) > 1 else [*forks]
+        return bases[0] if len(bases) == 1 else None
+
+    async def _latest_of(self, forks: frozenset[str]) -> list[str]:
+        """Those that no other contains. A change that merged main into itself has several forks."""
+        if forks not in self._latest:
+            listing = await self._mirror.git("merge-base", "--independent", *forks)
+            self._latest[forks] = listing.decode().split()
+        return self._latest[forks]
+
+    @property
+    def _tip(self) -> str | None:
+        return next(reversed(self._mains), None)
+
+    async def _list(self, *arguments: str) -> list[str]:
+        listing = await self._mirror.git("rev-list", f"--max-count={RECENT_COMMITS}", *arguments)
+        return listing.decode().split()
+
+    def _parents_of(self, commit: str) -> list[str]:
+        if commit not in self._parents:
+            if len(self._parents) > REMEMBERED:
+                self._parents.clear()
+                self._latest.clear()
+            self._parents[commit] = self._mirror.objects.parents_of(commit)
+        return self._parents[commit]

@@ -1,0 +1,149 @@
+"""Speculative merges. Most are trivial and made in memory, and only those that get built reach the disk."""
+
+from collections.abc import Set
+from dataclasses import dataclass, field
+from weakref import WeakSet
+
+from tollgate.git.command import GitFailed
+from tollgate.git.merge.attributes import AttributeFiles, Attributes
+from tollgate.git.merge.in_memory import Drafts, FileMerge, NeedsGit, TrivialMerges
+from tollgate.git.merge.merge_base import Forks
+from tollgate.git.merge.merge_tree import Conflicted, MergeProcesses
+from tollgate.git.mirror.mirror import Mirror
+
+MOST_HEADS = 32
+
+
+@dataclass(eq=False)
+class Merged:
+    """A future of main. Once saved, its objects stay on disk for as long as someone holds this."""
+
+    tree: str
+    # Its history is that of these commits together.
+    heads: tuple[str, ...]
+    # The latest `Main.history` in it.
+    main: str
+    generation: int
+    drafts: Drafts = field(default_factory=dict)
+    attributes: Attributes = field(default_factory=Attributes)
+
+
+class Merger:
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror, self._objects = mirror, mirror.objects
+        self._git = MergeProcesses(mirror)
+        self.close = self._git.close
+        self._saved: WeakSet[Merged] = WeakSet()
+        mirror.upkeep.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
+        mirror.upkeep.in_use["attributes"] = lambda: [self._attributes.tree]
+        # How many merges git had to make.
+        self.by_git = 0
+        self.forget()
+
+    def forget(self) -> None:
+        """Drops all that assumes an object to be on disk."""
+        self._generation, self._sweeps = self._mirror.generation, self._mirror.upkeep.sweeps
+        self._forks, self._trivial = Forks(self._mirror), TrivialMerges(self._objects.read_tree)
+        self._attributes = AttributeFiles(self._mirror)
+        self._trees: dict[str, bytes] = {}
+        # Two futures differ in few directories, so most of what a merge gives is on disk already.
+        self._written: set[bytes] = set()
+
+    def start_from(self, main: str) -> Merged:
+        """Takes a `Main.history`."""
+        merged = Merged(self._objects.tree_of(main), (main,), main, self._mirror.generation)
+        self.save(merged)
+        return merged
+
+    async def merge(
+        self, onto: Merged, commit: str, main: str | None = None, *, shared: Set[str] | None = None
+    ) -> Merged | Conflicted:
+        """Merges the approved `commit` into a future that lacks it.
+
+        `main` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it an
+        ancestor gives the right merge base to a change that was written on top of a landing.
+        `shared`: the commits of `commit` that `onto` holds and `main` does not. None if that is unknown.
+        """
+        self._check(onto)
+        if commit not in self._trees:
+            await self._mirror.require([commit])
+        if main:
+            await self._forks.follow(main)
+        base = await self._forks.base(commit, main or onto.main, shared if main else None)
+        self._check(onto)
+        heads = (*onto.heads, main) if main and main != onto.main else onto.heads
+        result = await self._merge_trees(onto, commit, base, heads)
+        if isinstance(result, Conflicted):
+            return result
+        tree, drafts, attributes = result
+        return Merged(tree, (*heads, commit), main or onto.main, onto.generation, drafts, attributes)
+
+    async def by_attributes_of(self, future: Merged, ours: str, theirs: str) -> str | Conflicted:
+        """Git's merge of any two commits, with `future`'s attribute files. Returns the tree."""
+        self.save(future)
+        work_tree = await self._attributes.work_tree(future.attributes, future.tree)
+        return await self._git.merge(ours, theirs, work_tree)
+
+    def save(self, merged: Merged) -> None:
+        """Call before git or a worker needs its tree."""
+        self._check(merged)
+        for draft in merged.drafts.values():
+            if draft.id not in self._written:
+                self._objects.write_tree(draft.content)
+                self._written.add(draft.id)
+                self._trivial.keep(draft.id, draft.entries)
+        merged.drafts = {}
+        if len(merged.heads) > MOST_HEADS:
+            merged.heads = (self._objects.write_speculative(merged.tree, merged.heads),)
+        self._saved.add(merged)
+
+    def _check(self, merged: Merged) -> None:
+        if self._generation != self._mirror.generation:
+            self._saved.clear()
+            self.forget()
+        if self._sweeps != self._mirror.upkeep.sweeps:
+            self._sweeps = self._mirror.upkeep.sweeps
+            self._trivial.forget_files()
+            self._trees.clear()
+            self._written.clear()
+        if merged.generation != self._generation:
+            raise GitFailed("the mirror has dropped its merges")
+
+    def _tree_of(self, commit: str) -> bytes:
+        if commit not in self._trees:
+            self._trees[commit] = bytes.fromhex(self._objects.tree_of(commit))
+        return self._trees[commit]
+
+    async def _require_trees(self, *sides: str) -> None:
+        """Git 2.39 takes a missing root tree for an empty one, and the merge would delete every file."""
+        for side in sides:
+            await self._mirror.require_tree(side)
+
+    async def _merge_trees(
+        self, onto: Merged, commit: str, base: str | None, heads: tuple[str, ...]
+    ) -> tuple[str, Drafts, Attributes] | Conflicted:
+        ours, theirs, files = bytes.fromhex(onto.tree), self._tree_of(commit), list[FileMerge]()
+        if base:
+            try:
+                tree, drafts = self._trivial.merge(self._tree_of(base), ours, theirs, onto.drafts)
+                return (
+                    tree.hex(),
+                    drafts,
+                    self._attributes.after(onto.attributes, self._tree_of(base), theirs),
+                )
+            except NeedsGit as obstacle:
+                files = obstacle.files
+        self.save(onto)
+        self.by_git += 1
+        # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
+        stand_in = self._objects.write_speculative(onto.tree, [base] if base else heads)
+        await self._require_trees(onto.tree, theirs.hex())
+        result = await self.by_attributes_of(onto, stand_in, commit)
+        await self._require_trees(onto.tree, theirs.hex())
+        self._check(onto)
+        if isinstance(result, Conflicted):
+            return result
+        self._trivial.learn(files, bytes.fromhex(result))
+        # If only files stood in the way, nothing was renamed, and the change's own difference is known.
+        old, new = (self._tree_of(base), theirs) if base and files else (ours, bytes.fromhex(result))
+        return result, {}, self._attributes.after(onto.attributes, old, new)

@@ -1,0 +1,97 @@
+"""Makes the commit that undoes one merged change, and nothing that landed with it or that it took from main.
+
+What a change did is the difference between main just before it and just after it. For a change that was
+carried, those two trees were never on main, so they are merged again.
+"""
+
+from collections.abc import Collection, Sequence
+
+from tollgate.base.errors import Conflict
+from tollgate.core.model import Change
+from tollgate.git.command import git
+from tollgate.git.commits import one_line, parse_landed
+from tollgate.git.merge.conflicts import landings
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.mirror.mirror import Main, Mirror
+
+MOST_NAMED = 5
+
+
+async def write_revert(
+    mirror: Mirror, merger: Merger, main: Main, change: Change, parents: Collection[str]
+) -> str:
+    """A child of `main` that may be approved. `parents`: the commits of the changes below it."""
+    objects, landing = mirror.objects, change.merged_as or ""
+    if not mirror.has(landing) or await mirror.git("rev-list", "--max-count=1", landing, f"^{main.commit}"):
+        raise Conflict(f"change {change.id} is no longer on {mirror.repo.branch}, which has been rewound")
+    before, after = await _around(mirror, merger, change, landing, parents)
+    # With the change as their base, git merges its undoing into main.
+    base = objects.write_speculative(after.tree, [])
+    ours, theirs = (objects.write_speculative(tree, [base]) for tree in (main.tree, before.tree))
+    tree = await merger.by_attributes_of(merger.start_from(main.history), ours, theirs)
+    if isinstance(tree, Conflicted):
+        raise Conflict(await _explain(mirror, main, change, landing, tree.paths))
+    if tree == main.tree:
+        raise Conflict(
+            f"there is nothing to revert: {mirror.repo.branch} has none of change {change.id}'s edits"
+        )
+    message = (
+        f'Revert "{one_line(change.title) or change.commit}"\n\n'
+        f"This reverts commit {change.commit},\nwhich landed as change {change.id} in {landing}.\n"
+    )
+    commit = objects.write_commit(tree, [main.commit], message)
+    # Only what came from the origin may be approved. This is an exception, and its pin takes it there.
+    target, wanted = f"{mirror.upkeep.fetched}/objects/pack/pack", f"{commit}\n^{main.commit}\n"
+    await git(mirror.git_dir, "pack-objects", "--revs", "--local", "--quiet", target, stdin=wanted.encode())
+    return commit
+
+
+async def _around(
+    mirror: Mirror, merger: Merger, change: Change, landing: str, parents: Collection[str]
+) -> tuple[Merged, Merged]:
+    objects = mirror.objects
+    landed = parse_landed(landing, "", objects.message_of(landing))
+    commits = [each.commit for each in landed.changes] if landed else []
+    if change.commit not in commits:
+        # It came by a push from outside, so only its own commits say what it did.
+        own = set(change.covers)
+        forks = {
+            *parents,
+            *(parent for each in own for parent in objects.parents_of(each) if parent not in own),
+        }
+        latest = (await mirror.git("merge-base", "--independent", *forks)).decode().split()
+        return await _merge_all(merger, change, latest), merger.start_from(change.commit)
+    line, place = [objects.parents_of(landing)[0], *commits], commits.index(change.commit) + 1
+    after = [landing] if place == len(commits) else line[: place + 1]
+    return await _merge_all(merger, change, line[:place]), await _merge_all(merger, change, after)
+
+
+async def _merge_all(merger: Merger, change: Change, commits: Sequence[str]) -> Merged:
+    merged = merger.start_from(commits[0])
+    for commit in commits[1:]:
+        result = await merger.merge(merged, commit)
+        if isinstance(result, Conflicted):
+            raise Conflict(f"git can't tell change {change.id} from what it merged: revert it by hand")
+        merger.save(merged := result)
+    return merged
+
+
+async def _explain(mirror: Mirror, main: Main, change: Change, landing: str, paths: Sequence[str]) -> str:
+    since = "".join(mirror.objects.parents_of(landing)[:1]) or landing
+    touched = await landings(mirror, main.commit, since, paths) if paths else []
+    ids = [each.id for landed in reversed(touched) for each in landed.changes]
+    later = [str(id) for id in (ids[ids.index(change.id) + 1 :] if change.id in ids else ids)]
+    where = f" in {_some(paths)}" if paths else ""
+    problem = f"can't revert change {change.id}: undoing it conflicts with later edits{where}"
+    if not later:
+        return f"{problem}. Undo it by hand, and approve that commit"
+    whose = f"change {later[0]}" if len(later) == 1 else f"changes {_some(later)}"
+    return (
+        f"{problem}, from {whose}. Revert the later edits first, or undo it by hand and approve that commit"
+    )
+
+
+def _some(names: Sequence[str]) -> str:
+    more = len(names) - MOST_NAMED
+    return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")

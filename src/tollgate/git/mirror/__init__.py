@@ -1,0 +1,1 @@
+"""The leader's copy of the origin: fetching, inspecting and maintaining it."""

@@ -1,0 +1,170 @@
+"""Brings commits from the origin into the mirror by their ids, if git finds nothing wrong with them."""
+
+import asyncio
+import re
+import tempfile
+import time
+from collections import deque
+from collections.abc import Iterable
+from pathlib import Path
+
+from tollgate.base.errors import TollgateError
+from tollgate.git.command import GitFailed, git, init_bare
+from tollgate.git.mirror.maintenance import Upkeep
+from tollgate.git.mirror.remote import OriginDown, Remote
+from tollgate.runtime.tasks import race
+
+ARRIVAL_POLL_SECONDS = 0.005
+MOST_FETCHED_AT_ONCE = 500
+MOST_FETCHES = 16
+# A fetch of several commits that takes this long, and twice as long as a recent one, is made again in parts.
+LEAST_PATIENCE_SECONDS = 0.25
+SECONDS_A_COMMIT = 0.003
+PARTS = 8
+LARGE_PACK_BYTES = 4 * 2**20
+_REFUSED_COMMIT = re.compile(r"not our ref|unadvertised object|couldn't find remote ref|no such remote ref")
+_MALFORMED = re.compile(r"fsck error|bad revision")
+
+
+Problems = dict[str, TollgateError]
+
+
+class Intake:
+    """Commits that are asked for at the same moment share a fetch, and no commit is in two at once."""
+
+    def __init__(self, remote: Remote, upkeep: Upkeep) -> None:
+        self._remote, self._upkeep, self._from_origin = remote, upkeep, upkeep.from_origin
+        # Each gives what is wrong with the commit, or raises if the fetch failed.
+        self._arrivals: dict[str, asyncio.Future[TollgateError | None]] = {}
+        self._unsent: list[str] = []
+        self._slots = asyncio.Semaphore(MOST_FETCHES)
+        self._seconds: deque[float] = deque([0.0], maxlen=9)
+        self._last_fetched_at = 0.0
+
+    async def fetch(self, commits: Iterable[str]) -> Problems:
+        """Brings in those that never came from the origin. Returns what is wrong with any others."""
+        problems: Problems = {}
+        arrivals = {}
+        for count, commit in enumerate(dict.fromkeys(commits), 1):
+            if not (re.fullmatch(r"[0-9a-f]{40}", commit) and commit.strip("0")):
+                problems[commit] = TollgateError("commit must be a full id: 40 lower-case hex digits")
+            elif not (kind := self._from_origin.kind(commit)):
+                arrivals[commit] = self._arrivals.get(commit) or self._ask_for(commit)
+            elif kind != "commit":
+                problems[commit] = _not_a_commit(commit, kind)
+            if count % MOST_FETCHED_AT_ONCE == 0:
+                await asyncio.sleep(0)
+        for commit, arrival in arrivals.items():
+            if problem := await asyncio.shield(arrival):
+                problems[commit] = problem
+        return problems
+
+    def _ask_for(self, commit: str) -> asyncio.Future[TollgateError | None]:
+        if len(self._unsent) in (0, MOST_FETCHED_AT_ONCE):
+            self._unsent = []
+            self._upkeep.start(self._bring(self._unsent))
+        self._unsent.append(commit)
+        arrival = self._arrivals[commit] = asyncio.get_running_loop().create_future()
+        # Whoever asked may have gone by the time it fails.
+        arrival.add_done_callback(asyncio.Future.exception)
+        return arrival
+
+    async def _bring(self, commits: list[str], *, is_part: bool = False) -> None:
+        """Settles each one's arrival, whatever happens."""
+        if commits is self._unsent:
+            self._unsent = []
+        try:
+            async with self._slots:
+                outcome = await race(self._try(commits), self._outstay(commits, is_part=is_part))
+            if isinstance(outcome, int):
+                size = -(-len(commits) // outcome)
+                for first in range(0, len(commits), size):
+                    self._upkeep.start(self._bring(commits[first : first + size], is_part=True))
+                return
+            outcome = outcome or await self._non_commits(commits)
+        except BaseException as error:
+            failure = error if isinstance(error, Exception) else OriginDown("the mirror is closing")
+            for commit in commits:
+                self._arrivals.pop(commit).set_exception(failure)
+            if failure is not error:
+                raise
+        else:
+            for commit in commits:
+                self._arrivals.pop(commit).set_result(outcome.get(commit))
+
+    async def _outstay(self, commits: list[str], *, is_part: bool) -> int:
+        """Ends when a large commit seems to be holding up the others. Returns how many parts to make.
+
+        A part is cut again only once another fetch has ended, which shows that the origin is not just slow.
+        """
+        began = time.monotonic()
+        await asyncio.sleep(
+            max(LEAST_PATIENCE_SECONDS, 2 * min(self._seconds)) + SECONDS_A_COMMIT * len(commits)
+        )
+        while len(commits) == 1 or (is_part and self._last_fetched_at < began):
+            await asyncio.sleep(LEAST_PATIENCE_SECONDS)
+        return PARTS
+
+    async def _try(self, commits: list[str]) -> Problems | int:
+        """Git does not say reliably which commit it objects to, so several are to be tried in two parts."""
+        began = time.monotonic()
+        try:
+            await self._fetch_checked(commits)
+        except OriginDown as error:
+            absent = _REFUSED_COMMIT.search(str(error))
+            if not (absent or _MALFORMED.search(str(error))):
+                raise
+            if len(commits) > 1:
+                return 2
+            detail = str(error).partition(": ")[2]
+            why = "is not on the origin: push it first" if absent else f"is refused by git: {detail}"
+            return {commits[0]: TollgateError(f"commit {commits[0]} {why}")}
+        self._last_fetched_at = time.monotonic()
+        self._seconds.append(self._last_fetched_at - began)
+        return {}
+
+    async def _non_commits(self, fetched: list[str]) -> Problems:
+        problems = {}
+        for commit in fetched:
+            if not (kind := self._from_origin.kind(commit)):
+                await self._upkeep.repair()
+                raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
+            if kind != "commit":
+                problems[commit] = _not_a_commit(commit, kind)
+        return problems
+
+    async def _fetch_checked(self, commits: list[str]) -> None:
+        """Git checks each object, and that all it names are here, before the pack joins the mirror.
+
+        That keeps out what no worker could check out, such as a path through `.git`. It also makes needless
+        the walk of the whole tree with which git ends a fetch, and which is most of its cost.
+        `fetch.fsckObjects` would not do: it makes some of its checks only once the pack is in place.
+        """
+        fetched = self._upkeep.fetched
+        try:
+            with tempfile.TemporaryDirectory(dir=self._upkeep.scratch, ignore_cleanup_errors=True) as folder:
+                init_bare(quarantine := Path(folder), borrow_from=fetched)
+                await race(self._remote.fetch(quarantine, *commits), _pack_arrives(quarantine))
+                for index in _indexes(quarantine):
+                    pack = index.with_suffix(".pack")
+                    await git(quarantine, "index-pack", "--verify", "--strict", "--threads=1", str(pack))
+                    if pack.stat().st_size > LARGE_PACK_BYTES:
+                        self._remote.negotiate_for_a_while()
+                    for file in (pack, index):
+                        file.replace(fetched / "objects/pack" / file.name)
+        except (GitFailed, OSError) as error:
+            raise OriginDown(f"can't take the origin's objects: {error}") from None
+
+
+def _not_a_commit(id: str, kind: str) -> TollgateError:
+    return TollgateError(f"{id} is a {kind}, not a commit")
+
+
+def _indexes(git_dir: Path) -> list[Path]:
+    """A pack is whole once its index is there."""
+    return list(git_dir.glob("objects/pack/pack-*.idx"))
+
+
+async def _pack_arrives(git_dir: Path) -> None:
+    while not _indexes(git_dir):
+        await asyncio.sleep(ARRIVAL_POLL_SECONDS)

@@ -1,0 +1,118 @@
+"""What approving a commit would bring into main. A batch costs one run of git."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.git.command import Run
+from tollgate.git.mirror.path_check import survey
+from tollgate.git.objects import MOST_TEXT, Objects
+
+MOST_COVERED = 1000
+USUALLY_COVERED = 10
+# A change to more files and directories would hold up its batch.
+QUICKLY_SURVEYED = 5000
+# Each part is worked out without a pause for the event loop.
+MOST_AT_ONCE = 1000
+DESCRIBED_AT_ONCE = 20
+
+
+class Span(Struct, frozen=True):
+    """The commits between main and a commit, newest first, and those of main from which they fork."""
+
+    covers: tuple[str, ...]
+    forks: frozenset[str]
+
+
+class Inspected(Struct, frozen=True):
+    commit: str
+    # Newest first.
+    covers: tuple[str, ...]
+    # None for a large change, which `survey_whole` has yet to check.
+    paths: tuple[str, ...] | None
+    author: str
+    title: str
+    # What `paths` are compared with.
+    base: str
+
+
+async def covered(git: Run, commits: Sequence[str], main: str, limit: int = -1) -> dict[str, list[str]]:
+    """The parents of each commit that `commits` have and `main` has not, children first."""
+    asked = "\n".join([*commits, f"^{main}", ""]).encode()
+    output = await git(
+        "rev-list", "--stdin", "--parents", "--topo-order", f"--max-count={limit}", stdin=asked
+    )
+    return {commit: parents for commit, *parents in map(str.split, output.decode().splitlines())}
+
+
+async def spans(git: Run, commits: Sequence[str], main: str, branch: str) -> dict[str, Span | TollgateError]:
+    """A `Conflict` for a commit that main contains."""
+    results: dict[str, Span | TollgateError] = {}
+    parts = [commits[first : first + MOST_AT_ONCE] for first in range(0, len(commits), MOST_AT_ONCE)]
+    while parts:
+        part = parts.pop()
+        limit = MOST_COVERED + USUALLY_COVERED * len(part)
+        graph = await covered(git, part, main, limit)
+        if len(graph) == limit and len(part) > 1:
+            # One long history may have crowded the others out.
+            parts += part[: len(part) // 2], part[len(part) // 2 :]
+        else:
+            order = {commit: place for place, commit in enumerate(graph)}
+            results |= {commit: _span(graph, order, commit, branch) for commit in part}
+    return results
+
+
+def _span(
+    graph: dict[str, list[str]], order: dict[str, int], commit: str, branch: str
+) -> Span | TollgateError:
+    inside, forks = _reach(graph, commit)
+    if not inside:
+        return Conflict(f"commit {commit} is already in {branch}")
+    if len(inside) > MOST_COVERED:
+        return TollgateError(
+            f"commit {commit} brings in over {MOST_COVERED} commits: squash them, or approve it in parts"
+        )
+    if not forks:
+        return TollgateError(f"commit {commit} has no history in common with {branch}")
+    return Span(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
+
+
+async def describe(
+    git: Run, objects: Objects, found: Mapping[str, Span], main: str
+) -> dict[str, Inspected | TollgateError]:
+    results: dict[str, Inspected | TollgateError] = {}
+    for count, (commit, span) in enumerate(found.items(), 1):
+        base = min(span.forks) if len(span.forks) == 1 else await _merge_base(git, commit, main)
+        try:
+            paths = await survey(objects, base, commit, QUICKLY_SURVEYED)
+        except Unavailable:
+            raise
+        except TollgateError as refusal:
+            results[commit] = refusal
+        else:
+            author = objects.author_of(commit)[0][:MOST_TEXT]
+            results[commit] = Inspected(commit, span.covers, paths, author, objects.title_of(commit), base)
+        if count % DESCRIBED_AT_ONCE == 0:
+            await asyncio.sleep(0)
+    return results
+
+
+def _reach(graph: dict[str, list[str]], start: str) -> tuple[set[str], set[str]]:
+    """The ancestors of `start` in `graph`, and the commits of main from which they fork."""
+    inside: set[str] = set()
+    forks: set[str] = set()
+    pending = [start]
+    while pending:
+        commit = pending.pop()
+        if commit not in graph:
+            forks.add(commit)
+        elif commit not in inside:
+            inside.add(commit)
+            pending += graph[commit]
+    return inside, forks
+
+
+async def _merge_base(git: Run, commit: str, main: str) -> str:
+    return (await git("merge-base", commit, main)).decode().strip()

@@ -1,0 +1,175 @@
+"""Keeps the mirror's two repositories sound and small. Nothing in them is precious.
+
+`fetched` holds only what came from the origin. `work` borrows those objects, and adds the gate's own merges.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import secrets
+import shutil
+import sys
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import structlog
+
+from tollgate.base.config import Repo
+from tollgate.git.command import GitFailed, git, init_bare, lock_files
+from tollgate.git.objects import Objects
+from tollgate.runtime.tasks import Background
+
+log = structlog.get_logger()
+
+TIDY_SECONDS = 20.0
+MOST_PACKS = 30
+# Of the 256 directories of loose objects, in one.
+MOST_LOOSE = 20
+# Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted.
+MOST_WORK_BYTES = 2**28
+
+
+def _matches_its_checksum(index: Path) -> bool:
+    try:
+        content = memoryview(index.read_bytes())
+    except OSError:
+        return False
+    return hashlib.sha1(content[:-20]).digest() == content[-20:]
+
+
+class Upkeep:
+    def __init__(self, folder: Path, repo: Repo) -> None:
+        self.fetched = folder.absolute() / "fetched.git"
+        self.git_dir = folder.absolute() / "work.git"
+        self.scratch = self.git_dir / "scratch"
+        self.objects = Objects(self.git_dir, repo)
+        self.from_origin = Objects(self.fetched, repo)
+        # Rises whenever `work` is emptied.
+        self.generation = 0
+        # Rises when a sweep is announced. From then on, only `in_use` keeps an object written before.
+        self.sweeps = 0
+        self.in_use: dict[str, Callable[[], Iterable[str]]] = {}
+        self._sweep_before: float | None = None
+        self._kept_bytes = 0
+        self._branch = f"refs/heads/{repo.branch}"
+        self._tidy_turn = asyncio.Lock()
+        self._background = Background()
+        self.start, self.close = self._background.start, self._background.close
+        self._sound_at = 0.0
+
+    async def open(self) -> None:
+        """Needs no origin. Drops the speculative merges of the last run."""
+        await self._start_over(self.git_dir)
+        # libgit2 trusts a pack's index, and a damaged one can crash the process at every start.
+        for index in list(self.fetched.glob("objects/pack/*.idx")):
+            if not await asyncio.to_thread(_matches_its_checksum, index):
+                await self._discard(f"{index.name} does not match its checksum")
+                break
+        self.remove_partial_packs()
+        for lock in lock_files(self.fetched):
+            lock.unlink(missing_ok=True)
+        self.start(self._keep_tidy())
+
+    def remove_partial_packs(self) -> None:
+        """Git leaves one at each failed fetch, which would keep a full disk full."""
+        for partial in self.fetched.glob("objects/pack/tmp_*"):
+            partial.unlink(missing_ok=True)
+
+    def _lay_out(self) -> None:
+        self._reopen()
+        init_bare(self.fetched)
+        init_bare(self.git_dir, borrow_from=self.fetched)
+        self.scratch.mkdir(exist_ok=True)
+
+    def _reopen(self) -> None:
+        self.objects.reopen()
+        self.from_origin.reopen()
+
+    async def repair(self) -> None:
+        """Starts again from nothing if git finds damage. The next `refresh` fills the mirror."""
+        asked_at = time.monotonic()
+        async with self._tidy_turn:
+            if self._sound_at > asked_at:
+                return
+            why = sys.exception() or self.objects.suspect or self.from_origin.suspect
+            log.warning("checking the mirror for damage", why=str(why)[:300])
+            try:
+                await git(self.fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
+                await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
+            except GitFailed as error:
+                if error.exit_status is None:
+                    raise
+                await self._discard(error)
+            self._sound_at = time.monotonic()
+            self.objects.suspect = self.from_origin.suspect = ""
+
+    async def rebuild(self, why: Exception) -> None:
+        """For a fault that git's own check does not find."""
+        async with self._tidy_turn:
+            await self._discard(why)
+
+    async def _discard(self, why: Exception | str) -> None:
+        log.warning("rebuilding a damaged mirror", found=str(why)[:300])
+        with contextlib.suppress(OSError):
+            await self._start_over(self.git_dir, self.fetched)
+
+    async def _start_over(self, *git_dirs: Path) -> None:
+        """Empties them in one step, so that nothing reads a repository that is half deleted."""
+        self.generation += 1
+        try:
+            for git_dir in filter(Path.exists, git_dirs):
+                git_dir.rename(git_dir.with_name(f"discarded-{secrets.token_hex(4)}"))
+            self._lay_out()
+        finally:
+            for discarded in list(self.git_dir.parent.glob("discarded-*")):
+                await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
+
+    async def _keep_tidy(self) -> None:
+        while True:
+            await asyncio.sleep(TIDY_SECONDS)
+            try:
+                await self.tidy()
+            except (GitFailed, OSError) as error:
+                log.warning("can't tidy the mirror", error=str(error))
+
+    async def tidy(self) -> None:
+        async with self._tidy_turn:
+            await self._repack_fetched()
+            if self._sweep_before is not None:
+                await self._sweep(self._sweep_before)
+                self._sweep_before, self._kept_bytes = None, self._work_bytes()
+            elif self._work_bytes() > max(MOST_WORK_BYTES, 2 * self._kept_bytes):
+                # It comes at the next turn, by when whatever was under way has ended or is in use.
+                self._sweep_before = time.time()
+                self.sweeps += 1
+
+    async def _repack_fetched(self) -> None:
+        """Nothing is dropped: a queued commit may have no ref."""
+        packs, loose = (list(self.fetched.glob(f"objects/{each}")) for each in ("pack/*.pack", "17/*"))
+        if len(packs) > MOST_PACKS or len(loose) > MOST_LOOSE:
+            # A fetch that was stopped early leaves its pack marked as in use.
+            for mark in self.fetched.glob("objects/pack/*.keep"):
+                mark.unlink(missing_ok=True)
+            await git(self.fetched, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
+            self._reopen()
+            await git(self.fetched, "commit-graph", "write", "--reachable", "--split")
+
+    def _work_bytes(self) -> int:
+        """Estimated from one of the 256 directories. Most merges die young, so they are never packed."""
+        return 256 * sum(path.stat().st_blocks * 512 for path in self.git_dir.glob("objects/17/[0-9a-f]*"))
+
+    async def _sweep(self, before: float) -> None:
+        """Deletes the older objects of `work` that nothing uses. `git prune` would walk all of history."""
+        main = self.from_origin.ref(self._branch)
+        tips = {tip for holder in self.in_use.values() for tip in holder()}
+        asked = "".join(f"{tip}\n" for tip in (*tips, *([f"^{main}"] if main else []))).encode()
+        options = ("--objects", "--no-object-names", "--ignore-missing", "--stdin")
+        used = set((await git(self.git_dir, "rev-list", *options, stdin=asked)).decode().split())
+        for folder in self.git_dir.glob("objects/[0-9a-f][0-9a-f]"):
+            for path in folder.iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    if folder.name + path.name not in used and path.stat().st_mtime < before:
+                        path.unlink()
+            await asyncio.sleep(0)
+        self._reopen()

@@ -1,0 +1,244 @@
+"""A coordinator's copy of the origin. Nothing in it is precious: it is rebuilt when damaged.
+
+It is two repositories. `fetched` holds only what came from the origin, so a commit found there may be
+approved. `work` borrows those objects, and adds the gate's own merges.
+"""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from tollgate.base.config import Repo
+from tollgate.base.errors import TollgateError
+from tollgate.git.command import GitFailed, environment, git, is_local_fault, lock_files
+from tollgate.git.mirror import squash_history as history
+from tollgate.git.mirror.fetcher import Intake
+from tollgate.git.mirror.inspection import Inspected, Span, covered, describe, spans
+from tollgate.git.mirror.maintenance import Upkeep
+from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
+
+# Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
+FENCE = "refs/tollgate/branches/{}/@fence"
+PINS = "refs/tollgate/branches/{}/@pins/"
+# After this many failures of one fetch that are the mirror's own fault, it is rebuilt.
+LOCAL_FAULTS_TO_REBUILD = 3
+# After this many failed fetches in a row, whatever git said, the mirror is checked for damage.
+FAILURES_TO_CHECK = 10
+
+
+class Main(Struct, frozen=True):
+    commit: str
+    tree: str
+    # What to merge against: `commit`, or under `squash` a commit that also descends from what landed.
+    history: str
+
+
+class Mirror:
+    def __init__(self, folder: Path, repo: Repo, credentials: Credentials | None = None) -> None:
+        self.repo = repo
+        self.branch = f"refs/heads/{repo.branch}"
+        self.fence_ref, self.pins_folder = FENCE.format(repo.branch), PINS.format(repo.branch)
+        # The last fence that the origin was seen to have, in case someone deletes it.
+        self.last_fence: str | None = None
+        self.upkeep = upkeep = Upkeep(folder, repo)
+        self.git_dir, self.scratch, self.objects = upkeep.git_dir, upkeep.scratch, upkeep.objects
+        self.open, self.close, self.repair, self.tidy = upkeep.open, upkeep.close, upkeep.repair, upkeep.tidy
+        self._fetched, self._from_origin = upkeep.fetched, upkeep.from_origin
+        self._remote = Remote(repo, upkeep, credentials)
+        self.pace = self._remote.pace
+        self.fetch = Intake(self._remote, upkeep).fetch
+        self._refs_turn = asyncio.Lock()
+        # By ref: what the origin has taken from us, and only `work` has.
+        self._pushed: dict[str, str] = {}
+        upkeep.in_use["pushed"] = self._pushed.values
+        # By refspecs, since the last success: one fetch may keep failing while a narrower one works.
+        self._local_faults: Counter[tuple[str, ...]] = Counter()
+        # The other failed fetches since the last success.
+        self._failures = 0
+        self._pins_are_stale = False
+        self._main: tuple[tuple[object, ...], Main] | None = None
+
+    @property
+    def generation(self) -> int:
+        """Rises whenever the speculative commits are dropped."""
+        return self.upkeep.generation
+
+    async def refresh(self, *, pins: bool = True, also: Sequence[str] = ()) -> Main:
+        """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
+        # A pattern may match nothing, where a plain name must exist.
+        patterns = [self.branch, f"{self.fence_ref}*", *([f"{self.pins_folder}*"] if pins else []), *also]
+        refspecs = tuple(f"+{pattern}:{pattern}" for pattern in patterns)
+        async with self._refs_turn:
+            if self.objects.suspect or self._from_origin.suspect:
+                await self.repair()
+            for lock in lock_files(self._fetched):
+                if lock.parent.name != "commit-graphs":
+                    lock.unlink(missing_ok=True)
+            generation = self.generation
+            with contextlib.suppress(GitFailed):
+                await self._copy_landings()
+                if pins:
+                    await self._copy_pins()
+                self.last_fence = self.ref(self.fence_ref) or self.last_fence
+            try:
+                await self._fetch_refs(refspecs)
+            except OriginDown:
+                self._pins_are_stale |= pins
+                if generation == self.generation:
+                    raise
+                await self._fetch_refs(refspecs)
+            self._pins_are_stale &= not pins
+            return await self._current_main()
+
+    async def probe(self) -> None:
+        """The least `refresh` that shows the mirror to work. It has the pins if their last fetch failed."""
+        await self.refresh(pins=self._pins_are_stale)
+
+    async def peek_main(self) -> str | None:
+        """The origin's main right now. It fetches nothing and waits for nothing."""
+        return await self._remote.tip(self.branch)
+
+    async def default_branch(self) -> tuple[str, str]:
+        """The ref that the origin's HEAD names, and its commit. Both are empty if there is none."""
+        return await self._remote.head()
+
+    def note_push(self, refspecs: Iterable[str]) -> None:
+        """The origin has taken these from us, so the next `refresh` can copy them instead of fetching."""
+        for refspec in refspecs:
+            oid, _, name = refspec.removeprefix("+").partition(":")
+            if oid:
+                self._pushed[name] = oid
+            else:
+                self._pushed.pop(name, None)
+
+    def ref(self, name: str) -> str | None:
+        """The origin's value of it, at the last `refresh`."""
+        return self._from_origin.ref(name)
+
+    async def pins(self, folder: str) -> bytes:
+        """`REF<NUL>COMMIT<NUL>MESSAGE<NUL>` for each ref of pins, at the last `refresh`."""
+        fields = "--format=%(refname)%00%(object)%00%(contents)%00"
+        return await self._run(self._fetched, "for-each-ref", fields, folder)
+
+    def has(self, oid: str, kind: Literal["commit", "tree"] = "commit") -> bool:
+        return self.objects.kind(oid) == kind
+
+    async def require(self, commits: Iterable[str]) -> None:
+        """For approved commits, which a new leader may not have yet."""
+        for problem in (await self.fetch(commit for commit in commits if not self.has(commit))).values():
+            raise OriginDown(str(problem))
+
+    async def require_tree(self, tree: str) -> None:
+        """Looks on the disk, as `objects` may remember what is gone. Nothing in `work` is packed."""
+        if not (self.git_dir / "objects" / tree[:2] / tree[2:]).exists() and not self._from_origin.kind(tree):
+            await self.repair()
+            raise GitFailed(f"the mirror has lost the tree {tree}")
+
+    async def spans(self, commits: Sequence[str], main: Main) -> dict[str, Span | TollgateError]:
+        """What lies between main and each, or why it can't be approved."""
+        problems = await self.fetch(commits)
+        sound = [commit for commit in dict.fromkeys(commits) if commit not in problems]
+        return {**problems, **await spans(self.git, sound, main.history, self.repo.branch)}
+
+    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
+        """What approving each would bring in, or why it can't be approved."""
+        found = await self.spans(commits, main)
+        sound = {commit: span for commit, span in found.items() if isinstance(span, Span)}
+        described = await describe(self.git, self.objects, sound, main.history)
+        return [
+            each if isinstance(each := found[commit], TollgateError) else described[commit]
+            for commit in commits
+        ]
+
+    async def covers(self, main: Main, commit: str) -> tuple[str, ...]:
+        """The commits between main and `commit`, newest first. Empty if main contains it."""
+        await self.require([commit])
+        return tuple(await covered(self.git, [commit], main.history))
+
+    async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
+        return await self._run(self.git_dir, *arguments, stdin=stdin)
+
+    async def push(self, *arguments: str) -> None:
+        await self._remote.push(*arguments)
+
+    async def _run(self, git_dir: Path, *arguments: str, stdin: bytes = b"") -> bytes:
+        try:
+            return await git(git_dir, *arguments, stdin=stdin, env=environment({"core.fsync": "none"}))
+        except GitFailed:
+            await self.repair()
+            raise
+
+    async def _fetch_refs(self, refspecs: tuple[str, ...]) -> None:
+        generation = self.generation
+        try:
+            await self._remote.fetch(self._fetched, "--prune", *refspecs)
+        except OriginDown as error:
+            self.upkeep.remove_partial_packs()
+            if "couldn't find remote ref" in str(error):
+                missing = f"the origin has no branch {self.repo.branch}: push it, or set repo.branch"
+                raise OriginDown(missing) from None
+            if "mismatched algorithms" in str(error):
+                raise OriginDown("the origin is a SHA-256 repository, and the gate needs SHA-1 ids") from None
+            if not is_local_fault(error, self._fetched):
+                await self._check_after_failures()
+                raise
+            self._local_faults[refspecs] += 1
+            # Only once: if a new mirror fails too, the leader makes way.
+            if self._local_faults[refspecs] == LOCAL_FAULTS_TO_REBUILD:
+                await self.upkeep.rebuild(error)
+            raise OriginDown(f"this coordinator's mirror is at fault, so it {error}") from None
+        del self._local_faults[refspecs]
+        self._failures = 0
+        # Git leaves out a ref whose history is cut short, and reports success.
+        if generation == self.generation and not self.ref(self.branch):
+            raise OriginDown("the origin is a shallow clone: run `git fetch --unshallow` in it")
+
+    async def _check_after_failures(self) -> None:
+        """Git's words may not show whose fault it is. A check is slow, so the origin must answer first."""
+        self._failures += 1
+        if self._failures % FAILURES_TO_CHECK == 0:
+            with contextlib.suppress(OriginDown):
+                await self.peek_main()
+                await self.repair()
+
+    async def _copy_landings(self) -> None:
+        tips = self._take_pushed(self.branch, self.fence_ref)
+        known = [f"^{commit}" for name in (self.branch, self.fence_ref) if (commit := self.ref(name))]
+        await self._copy(tips, [*tips.values(), *known], "--revs")
+
+    async def _copy_pins(self) -> None:
+        """By name, since a walk would compare the trees of all the queued commits, which are here."""
+        tags = self._take_pushed(*(name for name in self._pushed if name.startswith(self.pins_folder)))
+        held = [self.objects.commit(tag) for tag in tags.values()]
+        await self._copy(
+            tags, [*tags.values(), *(str(oid) for each in held for oid in (each.id, each.tree_id))]
+        )
+
+    def _take_pushed(self, *names: str) -> dict[str, str]:
+        taken = {name: self._pushed.pop(name) for name in names if name in self._pushed}
+        return {name: oid for name, oid in taken.items() if self.objects.kind(oid)}
+
+    async def _copy(self, refs: Mapping[str, str], wanted: Sequence[str], *options: str) -> None:
+        if refs:
+            command = ("pack-objects", *options, "--local", "--quiet", "--non-empty", "--delta-base-offset")
+            stdin, target = "\n".join([*wanted, ""]).encode(), f"{self._fetched}/objects/pack/pack"
+            await git(self.git_dir, *command, target, stdin=stdin, env=environment(PACKING))
+            updates = "".join(f"update {name} {oid}\n" for name, oid in refs.items()).encode()
+            await git(self._fetched, "update-ref", "--stdin", stdin=updates, env=environment(DURABLE_REFS))
+
+    async def _current_main(self) -> Main:
+        commit, fence = self.ref(self.branch), self.ref(self.fence_ref)
+        if not commit:
+            raise GitFailed("the mirror is being rebuilt")
+        key = (commit, fence, self.generation)
+        if not self._main or self._main[0] != key:
+            against = commit
+            if self.repo.merge_method == "squash" and fence:
+                against = await history.for_main(self.git, self.objects, commit, fence)
+            self._main = key, Main(commit, self.objects.tree_of(commit), against)
+        return self._main[1]

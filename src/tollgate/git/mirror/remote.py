@@ -1,0 +1,126 @@
+"""The git commands that talk to the origin, with the settings that the gate relies on."""
+
+import re
+import shlex
+import sys
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from pathlib import Path
+
+from tollgate.base.config import Repo
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.git.command import GitFailed, environment, git
+from tollgate.git.mirror.maintenance import Upkeep
+from tollgate.git.mirror.rate_limit import Pace
+from tollgate.runtime.git_auth import sign_in
+
+# Gives the user and the password for the next command, such as a token that lasts an hour.
+Credentials = Callable[[], Awaitable[tuple[str, str]]]
+
+# A host may run hooks for each ref of a push, in silence. Gitea takes about 0.2 s.
+SECONDS_A_REF = 0.5
+# Long enough for a commit that has been fetched to be pinned.
+NEGOTIATING_SECONDS = 120.0
+# Not "origin": a URL under that name in the account's own configuration would come before ours.
+_NAME = "tollgate-origin"
+
+# A ref that a power loss leaves empty would cost a new copy of the whole origin.
+DURABLE_REFS = {"core.fsync": "reference"}
+_SETTINGS = {
+    **DURABLE_REFS,
+    # One pack a fetch, which appears whole or not at all. So a commit that is here has all its files.
+    "fetch.unpackLimit": "1",
+    "transfer.unpackLimit": "1",
+    "advice.fetchShowForcedUpdates": "false",
+    "fetch.recurseSubmodules": "no",
+    "push.recurseSubmodules": "no",
+    "push.followTags": "false",
+    "push.gpgSign": "false",
+    "protocol.version": "2",
+    # Or a push ends by looking for a short id for each of the origin's refs.
+    "core.abbrev": "no",
+}
+# A landing is mostly versions of a few trees, whose best delta is the next version.
+PACKING = {"pack.threads": "1", "pack.window": "3", "pack.compression": "1"}
+# With an origin on this machine, the receiving git is a child of ours. Killed with us, it would leave its
+# locks on the origin, or half of an atomic push.
+_DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack', *sys.argv[1:]])"
+_DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
+_LOCAL_TROUBLE = re.compile(
+    r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
+    r"|non-monotonic"
+    r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
+)
+
+
+class OriginDown(Unavailable):
+    """The origin gave no usable answer. A push that ends so may have happened."""
+
+
+class Remote:
+    def __init__(self, repo: Repo, upkeep: Upkeep, credentials: Credentials | None) -> None:
+        self._repo, self._upkeep, self._credentials = repo, upkeep, credentials
+        self.pace = Pace(repo.pushes_per_minute)
+        self._negotiate_until = 0.0
+
+    def negotiate_for_a_while(self) -> None:
+        """A push sends every commit that no listed ref points to, unless it first asks what the origin has.
+
+        Asking costs a request, so it pays only after a large fetch.
+        """
+        self._negotiate_until = time.monotonic() + NEGOTIATING_SECONDS
+
+    async def tip(self, branch: str) -> str | None:
+        try:
+            listing = await self._talk(self._upkeep.fetched, ("ls-remote", "--heads", _NAME, branch), {})
+        except GitFailed as error:
+            raise OriginDown(f"can't read the origin: {error}") from None
+        refs = {name: commit for commit, name in map(bytes.split, listing.splitlines())}
+        return refs.get(branch.encode(), b"").decode() or None
+
+    async def head(self) -> tuple[str, str]:
+        try:
+            listing = await self._talk(self._upkeep.fetched, ("ls-remote", "--symref", _NAME, "HEAD"), {})
+        except GitFailed as error:
+            raise OriginDown(f"can't read the origin: {error}") from None
+        found = re.match(r"ref: (\S+)\tHEAD\n(\w+)\tHEAD", listing.decode(errors="replace"))
+        return (found[1], found[2]) if found else ("", "")
+
+    async def fetch(self, git_dir: Path, *arguments: str) -> None:
+        options = ("--progress", "--no-tags", "--no-write-fetch-head", "--no-show-forced-updates")
+        try:
+            await self._talk(git_dir, ("fetch", *options, _NAME, *arguments), {})
+        except GitFailed as error:
+            raise OriginDown(f"can't fetch from the origin: {error}") from None
+
+    async def push(self, *arguments: str) -> None:
+        # A URL with no colon before its first slash is a path.
+        local = self._repo.url.startswith("file://") or ":" not in self._repo.url.partition("/")[0]
+        settings = PACKING | ({f"remote.{_NAME}.receivepack": _DETACHED_RECEIVER} if local else {})
+        settings["push.negotiate"] = str(time.monotonic() < self._negotiate_until)
+        command = ("push", "--progress", "--porcelain", "--no-verify", _NAME, *arguments)
+        refs = sum(":refs/" in each for each in arguments)
+        await self.pace.spend()
+        try:
+            await self._talk(self._upkeep.git_dir, command, settings, SECONDS_A_REF * refs)
+        finally:
+            self.pace.note_end()
+
+    async def _talk(
+        self, git_dir: Path, command: Sequence[str], settings: Mapping[str, str], extra_seconds: float = 0
+    ) -> bytes:
+        env = await self._environment(settings)
+        try:
+            return await git(git_dir, *command, env=env, timeout=self._repo.timeout_seconds + extra_seconds)
+        except GitFailed as error:
+            if _LOCAL_TROUBLE.search(str(error)):
+                await self._upkeep.repair()
+            raise
+
+    async def _environment(self, settings: Mapping[str, str]) -> dict[str, str]:
+        try:
+            access = sign_in(self._repo.url, await self._credentials() if self._credentials else None)
+        except TollgateError as error:
+            raise OriginDown(f"can't sign in to the origin: {error}") from None
+        settings = {**_SETTINGS, f"remote.{_NAME}.url": access.url, **access.settings, **settings}
+        return environment(settings, remote=True) | access.variables

@@ -1,0 +1,69 @@
+"""The fence's commit: who holds a branch, how far their record had got, and their last landing.
+
+Its parents are the newest commit of the squash history, if there is one, and then that of the endings.
+"""
+
+import secrets
+from typing import Literal
+
+import msgspec
+from msgspec import Struct, field
+
+from tollgate.git.mirror import squash_history as history
+from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.objects import Objects
+
+
+class Mark(Struct, frozen=True):
+    """How far the record had got. A gate restored from a backup continues above it."""
+
+    epoch: int
+    index: int
+    next_change: int
+    next_build: int
+
+
+class Owner(Struct, frozen=True):
+    # Made with a new store. A backup keeps it, and a gate that takes over a branch takes it on.
+    gate: str = ""
+    # Made anew whenever a store catches up from the origin, so that two copies of it are told apart.
+    copy: str = ""
+
+
+class Fence(Struct, frozen=True):
+    """An origin that the gate has never written to has a mark of zeros."""
+
+    mark: Mark = Mark(0, 0, 0, 0)
+    # The last landing that was pushed, and the commits that it put on main.
+    landing: str | None = None
+    commits: tuple[str, ...] = ()
+    owner: Owner = field(default_factory=Owner)
+    # The newest commit of the endings.
+    endings: str | None = None
+    version: Literal[1] = 1
+
+
+class FenceCommit(Struct, frozen=True):
+    fence: Fence = Fence()
+    # None if the origin has no fence. The rest is then from the last one that this mirror saw, if any.
+    commit: str | None = None
+    history: str | None = None
+
+
+def write_fence(objects: Objects, fence: Fence, squash_history: str | None) -> FenceCommit:
+    message = f"Tollgate's fence {secrets.token_hex(8)}\n\n{msgspec.json.encode(fence).decode()}\n"
+    parents = [parent for parent in (squash_history, fence.endings) if parent]
+    return FenceCommit(fence, objects.write_commit(None, parents, message), squash_history)
+
+
+class UnreadableFence(OriginDown):
+    pass
+
+
+def read_fence(objects: Objects, ref: str, commit: str) -> FenceCommit:
+    try:
+        fence = msgspec.json.decode(objects.message_of(commit).rpartition("\n\n")[2], type=Fence)
+    except msgspec.DecodeError as error:
+        raise UnreadableFence(f"the origin's {ref} is not one that this version can read: {error}") from None
+    first_parent = history.recorded(objects, commit)
+    return FenceCommit(fence, commit, None if first_parent == fence.endings else first_parent)

@@ -1,0 +1,390 @@
+"""Everything that the gate writes to the origin.
+
+The fence is a ref that every landing, and every deletion of pins, replaces in the same atomic push, on the
+condition that it is still what this leader last wrote. Git skips that condition for a ref that does not
+change, so each fence is a new commit. Once a later leader has moved it, nothing sent earlier can succeed.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Mapping, Sequence, Set
+
+from msgspec.structs import replace
+
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.core.model import Approval, Ending
+from tollgate.git.command import GitFailed
+from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge
+from tollgate.git.mirror import squash_history as history
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.origin.endings import read_endings, write_endings
+from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Owner, read_fence, write_fence
+from tollgate.git.origin.pins import Edits, Pin, Pins
+from tollgate.git.origin.push import PushRefused, push
+from tollgate.git.origin.squash import write_squash
+
+__all__ = [
+    "Fence",
+    "FenceLost",
+    "Fenced",
+    "Landed",
+    "LandingStep",
+    "MainMoved",
+    "Mark",
+    "Origin",
+    "OriginDown",
+    "PushRefused",
+]
+
+FENCE_TRIES = 5
+CHECK_TRIES = 3
+# A squash history that was deleted is made again from this many landings.
+MOST_RELINKED = 2000
+_PROBE = "Tollgate's check of the host\n"
+
+
+class MainMoved(PushRefused):
+    """Main is no longer the landing's base."""
+
+
+class Fenced(Unavailable):
+    """A later leader, or another gate, has moved the fence."""
+
+
+class FenceLost(Unavailable):
+    """Someone has deleted the fence, or put an older one back. Only `move_fence` may push now."""
+
+
+class Origin:
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror = mirror
+        self._objects = mirror.objects
+        self.owner = Owner()
+        # Reads take it too, so that none returns an older main than a landing has.
+        self._turn = asyncio.Lock()
+        # The fence as last read or written. None whenever a push may have changed it unseen.
+        self._seen: FenceCommit | None = None
+        self._main: Main | None = None
+        # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
+        self.pins = Pins(mirror)
+        self._generation = mirror.generation
+
+    async def read_main(self, holder: Mark | None = None) -> Main:
+        """With `holder`, it raises unless the fence is still that leader's."""
+        async with self._turn:
+            main, seen = await self._read()
+        if holder:
+            self._require_holding(holder, seen)
+        return main
+
+    async def read_fence(self) -> Fence:
+        async with self._turn:
+            return (await self._read())[1].fence
+
+    async def has_fence(self) -> bool:
+        """At the last read."""
+        async with self._turn:
+            return (await self._recall())[1].commit is not None
+
+    async def move_fence(self, mark: Mark, replacing: Owner | None = None) -> Fence:
+        """Returns the fence as it was. From then on, no push sent earlier can happen."""
+        async with self._turn:
+            main, seen = await self._recall()
+            for _ in range(FENCE_TRIES):
+                self._require_leading(mark, seen, replacing)
+                kept = seen.history if seen.commit else await self._relink(mark, main, seen.history)
+                try:
+                    await self._push_fenced(seen, replace(seen.fence, mark=mark, owner=self.owner), kept, {})
+                except PushRefused:
+                    before, (main, seen) = seen, await self._read()
+                    if seen == before:
+                        raise
+                else:
+                    self._main = self._main if seen.commit else None
+                    return seen.fence
+            raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
+
+    async def land(
+        self,
+        mark: Mark,
+        landing_id: str,
+        base: str,
+        steps: Sequence[LandingStep],
+        unpin: Sequence[str] = (),
+        endings: Sequence[Ending] = (),
+    ) -> tuple[tuple[str, ...], Main]:
+        """Moves main from `base` through one commit for each step, or not at all.
+
+        After any error, `move_fence` tells whether it happened. Pins that the host won't delete are left.
+        The endings of the landing's own changes get their commits here.
+        """
+        await self._mirror.require(change.commit for step in steps for change in step.changes)
+        async with self._turn:
+            main, seen = await self._recall()
+            if main.commit != base or not self._mirror.has(main.history):
+                main, seen = await self._read()
+            for with_pins in (True, False):
+                self._require_holding(mark, seen)
+                if seen.fence.landing == landing_id:
+                    return seen.fence.commits, main
+                if main.commit != base:
+                    raise MainMoved(f"someone else has moved {self._mirror.repo.branch} to {main.commit}")
+                commits, landed = await self._write_landing(main, steps)
+                kept = landed.history if landed.history != landed.commit else seen.history
+                fence = replace(seen.fence, mark=mark, landing=landing_id, commits=commits)
+                fence = self._with_endings(fence, _with_commits(endings, steps, commits))
+                edits = self._dropping(unpin, with_landing=True) if with_pins else {}
+                try:
+                    await self._push_fenced(seen, fence, kept, edits, (base, landed.commit))
+                except PushRefused as error:
+                    refusal, before = error, seen
+                    main, seen = await self._read()
+                    if not edits and seen == before and main.commit == base:
+                        break
+                else:
+                    self._main = landed
+                    return commits, landed
+            # A proxy may send a push twice, and bring back the refusal of the second.
+            self._require_holding(mark, seen)
+            if seen.fence.landing == landing_id:
+                return seen.fence.commits, main
+            raise refusal
+
+    async def pin(self, epoch: int, index: int, approvals: Sequence[Approval]) -> list[str]:
+        """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
+        await self._mirror.require(approval.commit for approval in approvals)
+        facts = ({name: getattr(each, name) for name in Approval.__struct_fields__} for each in approvals)
+        pins = [Pin(epoch, index, Approval(**each), self.owner.gate) for each in facts]
+        if edits := self.pins.adding(pins):
+            try:
+                await push(self._mirror, self.pins.refspecs(edits))
+            except OriginDown:
+                # It may have happened, and then `unpin` must find them.
+                self.pins.apply(edits)
+                raise
+            self.pins.apply(edits)
+        return [pin.name for pin in pins]
+
+    async def require_still_leading(self, mark: Mark) -> None:
+        """A pin has no lease. If the fence is unmoved after it, whoever moves that next will find the pin."""
+        await self._mirror.refresh(pins=False)
+        self._require_leading(mark, self._parse_fence())
+
+    async def unpin(self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = ()) -> bool:
+        """Also gathers pins that have spread over many refs. Pushes only if there is something to do.
+
+        Returns False if the host took the endings alone, as it won't delete pins.
+        """
+        async with self._turn:
+            seen, with_pins = (await self._recall())[1], True
+            for _ in range(FENCE_TRIES):
+                self._require_holding(mark, seen)
+                edits = self._dropping(names, with_landing=False) if with_pins else {}
+                if not (edits or endings):
+                    return with_pins
+                fence = self._with_endings(replace(seen.fence, mark=mark), endings)
+                try:
+                    await self._push_fenced(seen, fence, seen.history, edits)
+                except PushRefused:
+                    before, seen = seen, (await self._read())[1]
+                    if seen == before and not (edits and endings):
+                        raise
+                    with_pins &= seen != before
+                else:
+                    return with_pins
+            raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
+
+    async def read_pins(self) -> list[Pin]:
+        """In order of id, then of epoch."""
+        async with self._turn:
+            self._seen = None
+            await self._read()
+        pins = {pin.name: pin for pin in self.pins}
+        return sorted(pins.values(), key=lambda pin: (pin.approval.id, pin.epoch))
+
+    async def read_endings(self, lowest_id: int) -> list[Ending]:
+        newest = (await self.read_fence()).endings
+        return await read_endings(self._mirror.git, newest, lowest_id) if newest else []
+
+    async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
+        """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
+        span = f"{base}..{main.commit}" if base and self._mirror.has(base) else main.commit
+        options = ("--first-parent", "--reverse", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
+        entries = (await self._mirror.git("log", *options, span)).decode(errors="replace").split("\0")[:-1]
+        return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
+
+    async def check(self) -> None:
+        """Raises PushRefused unless the host takes custom refs, atomic pushes, and our push to main."""
+        name, probe = self._probe()
+        try:
+            for refspec in (f"{probe}:{name}", f":{name}"):
+                try:
+                    await push(self._mirror, [refspec])
+                except OriginDown:
+                    # The reply may be all that was lost, and the ref must not stay behind.
+                    await push(self._mirror, [refspec])
+        except PushRefused as error:
+            raise PushRefused(f"the gate needs atomic pushes to refs/tollgate/*, but {error}") from None
+        await self.check_landing()
+
+    def _probe(self) -> tuple[str, str]:
+        return f"refs/tollgate/check/{secrets.token_hex(8)}", self._objects.write_commit(None, [], _PROBE)
+
+    async def check_landing(self) -> None:
+        """The part of `check` that makes no ref, so that a crash can leave none behind.
+
+        Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
+        then fails as a whole.
+        """
+        if self._mirror.repo.dry_run:
+            return
+        name, probe = self._probe()
+        clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
+        refusal = await self._doomed_push([f"{probe}:{name}", *clash], {})
+        if refusal is None or "ok" in refusal.states:
+            with contextlib.suppress(PushRefused):
+                await push(self._mirror, [f":{name}", f":{name}-b"])
+            raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
+        await self._check_main(clash, refusal.states)
+
+    async def _check_main(self, clash: Sequence[str], usual: Set[str]) -> None:
+        branch = self._mirror.branch
+        for _ in range(CHECK_TRIES):
+            main = await self.read_main()
+            child = self._objects.write_commit(main.tree, [main.commit], _PROBE)
+            refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
+            if not refusal or refusal.states <= usual:
+                return
+            # A landing that got in between explains any refusal.
+            if (await self.read_main()).commit == main.commit:
+                raise PushRefused(f"the gate may not push to {self._mirror.repo.branch}: {refusal}")
+
+    async def _recall(self) -> tuple[Main, FenceCommit]:
+        """What was last read or written, if that can still be relied on."""
+        if self._main and self._seen and self._generation == self._mirror.generation:
+            return self._main, self._seen
+        return await self._read()
+
+    async def _read(self) -> tuple[Main, FenceCommit]:
+        """Pins are dropped and gathered only with a move of the fence, so only that has them read again."""
+        if self._seen:
+            main = await self._mirror.refresh(pins=False)
+            if (self._mirror.ref(self._mirror.fence_ref), self._mirror.generation) == (
+                self._seen.commit,
+                self._generation,
+            ):
+                self._main = main
+                return main, self._seen
+            self._seen = None
+        # A pin that is pushed during the read stays known.
+        outdated = dict.fromkeys(self.pins.groups)
+        main = await self._mirror.refresh()
+        self._generation, seen = self._mirror.generation, self._parse_fence()
+        self.pins.apply({**outdated, **await self.pins.read()})
+        self._main, self._seen = main, seen
+        return main, seen
+
+    def _parse_fence(self) -> FenceCommit:
+        mirror = self._mirror
+        if commit := mirror.ref(mirror.fence_ref):
+            return read_fence(self._objects, mirror.fence_ref, commit)
+        with contextlib.suppress(OriginDown):
+            if mirror.last_fence and mirror.has(mirror.last_fence):
+                return replace(read_fence(self._objects, mirror.fence_ref, mirror.last_fence), commit=None)
+        return FenceCommit()
+
+    def _with_endings(self, fence: Fence, endings: Sequence[Ending]) -> Fence:
+        if not endings:
+            return fence
+        return replace(fence, endings=write_endings(self._objects, fence.endings, endings))
+
+    async def _relink(self, mark: Mark, main: Main, kept: str | None) -> str | None:
+        """The squash history for a new fence: what this mirror saw of it, and the landings since."""
+        if self._mirror.repo.merge_method != "squash" or mark.next_change == 1:
+            return kept
+        since = self._objects.parents_of(kept)[0] if kept else None
+        landings = (await self.landed_since(since, main))[-MOST_RELINKED:]
+        approved = {landed.commit: landed.changes[0].commit for landed in landings}
+        gone = await self._mirror.fetch(approved.values())
+        for squashed, commit in approved.items():
+            if commit not in gone:
+                kept = history.extend(self._objects, kept or squashed, squashed, commit)
+        return kept
+
+    def _dropping(self, names: Sequence[str], *, with_landing: bool) -> Edits:
+        try:
+            return self.pins.dropping(set(names), with_landing=with_landing)
+        except GitFailed:
+            # Reading the pins again brings back a commit that the mirror has lost.
+            self._seen = None
+            raise
+
+    def _require_leading(self, mark: Mark, seen: FenceCommit, replacing: Owner | None = None) -> None:
+        if seen.fence.mark.epoch > mark.epoch:
+            raise Fenced(f"the origin's fence has epoch {seen.fence.mark.epoch}, above {mark.epoch}")
+        if seen.commit and seen.fence.owner not in (self.owner, replacing):
+            raise Fenced("the origin's fence is another gate's")
+
+    def _require_holding(self, mark: Mark, seen: FenceCommit) -> None:
+        """An old leader may not push on a missing fence: its successor's may be the one that was deleted."""
+        self._require_leading(mark, seen)
+        if not seen.commit or seen.fence.mark.epoch != mark.epoch:
+            raise FenceLost(f"someone has deleted or replaced {self._mirror.fence_ref}: it is being put back")
+
+    async def _write_landing(self, main: Main, steps: Sequence[LandingStep]) -> tuple[tuple[str, ...], Main]:
+        commits = []
+        for step in steps:
+            if self._mirror.repo.merge_method == "merge":
+                commit = against = write_merge(self._objects, main.commit, step)
+            elif len(step.changes) == 1:
+                approved = step.changes[0].commit
+                commit = await write_squash(
+                    self._mirror, main.commit, step, await self._mirror.covers(main, approved)
+                )
+                against = history.extend(self._objects, main.history, commit, approved)
+            else:
+                raise TollgateError("a squashed commit holds one change")
+            commits.append(commit)
+            main = Main(commit, step.tree, against)
+        return tuple(commits), main
+
+    async def _push_fenced(
+        self,
+        seen: FenceCommit,
+        fence: Fence,
+        kept: str | None,
+        edits: Edits,
+        move: tuple[str, str] | None = None,
+    ) -> None:
+        new, ref = write_fence(self._objects, fence, kept), self._mirror.fence_ref
+        refspecs, leases = [f"{new.commit}:{ref}"], {ref: seen.commit or ""}
+        if move:
+            leases[self._mirror.branch] = move[0]
+            refspecs.insert(0, f"{move[1]}:{self._mirror.branch}")
+        self._seen = None
+        await push(self._mirror, [*refspecs, *self.pins.refspecs(edits)], leases)
+        self.pins.apply(edits)
+        self._seen = new
+
+    async def _doomed_push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> PushRefused | None:
+        try:
+            await push(self._mirror, refspecs, leases)
+        except PushRefused as refusal:
+            return refusal
+        return None
+
+
+def _with_commits(
+    endings: Sequence[Ending], steps: Sequence[LandingStep], commits: Sequence[str]
+) -> list[Ending]:
+    merged_as = {
+        each.id: commit for step, commit in zip(steps, commits, strict=True) for each in step.changes
+    }
+    return [
+        replace(ending, change=replace(ending.change, merged_as=merged_as[ending.change.id]))
+        if ending.change.id in merged_as
+        else ending
+        for ending in endings
+    ]

@@ -1,0 +1,142 @@
+"""Pins keep queued commits on the origin, with the facts that a restore needs.
+
+Git lists every ref on every push, so a long queue can't have a ref for each change. A ref is a tag whose
+message lists its pins:
+
+    …/@pins/12-3       tag [12] ──────────────────────> commit of 12
+    …/@pins/group-…    tag [1, 2, … 11] ──> holder ──> commits of 1, 2, … 11
+
+A new holder costs the host a walk of the whole tree, and a new tag does not. So a pin starts in a ref of its
+own, small refs are gathered later, and dropping a pin replaces only its group's tag.
+"""
+
+import secrets
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from itertools import islice
+from typing import Literal, NamedTuple
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from tollgate.core.model import Approval
+from tollgate.git.mirror.mirror import Mirror
+
+log = structlog.get_logger()
+
+# A batch of more than this many pins is a group at once, and a landing gathers more small refs than this.
+FEW = 12
+# Without a landing to go with, gathering takes a push of its own, which the next landing may wait for.
+PATIENCE = 4
+SMALL_GROUP, LARGEST_GROUP = 64, 256
+MOST_EDITED = 250
+_HOLDER = "Tollgate's hold on queued commits\n"
+# Git walks history newest first. Dated today, a holder would make each push read all its parents.
+_LONG_AGO = 10**9
+
+
+class Pin(Struct, frozen=True):
+    epoch: int
+    # How far the record had got.
+    index: int
+    approval: Approval
+    # Says whose queue it is, if the fence has been deleted.
+    gate: str = ""
+
+    @property
+    def name(self) -> str:
+        return pin_name(self.approval.id, self.epoch)
+
+
+class _Message(Struct):
+    pins: list[Pin]
+    version: Literal[2] = 2
+
+
+class Group(NamedTuple):
+    """What one ref holds. It only ever loses pins, so an edit from an outdated view loses no other."""
+
+    commit: str
+    pins: dict[str, Pin]
+
+
+# By ref. None deletes it.
+Edits = Mapping[str, Group | None]
+
+
+def pin_name(change: int, epoch: int) -> str:
+    return f"{change}-{epoch}"
+
+
+class Pins:
+    """The pins that the origin has, or may have, and the edits that would change them. It pushes nothing."""
+
+    def __init__(self, mirror: Mirror) -> None:
+        self._mirror, self._folder = mirror, mirror.pins_folder
+        self.groups: dict[str, Group] = {}
+
+    def __iter__(self) -> Iterator[Pin]:
+        return (pin for group in self.groups.values() for pin in group.pins.values())
+
+    @property
+    def are_scattered(self) -> bool:
+        """Whether gathering is worth a push of its own."""
+        return sum(len(group.pins) < SMALL_GROUP for group in self.groups.values()) > PATIENCE * FEW
+
+    async def read(self, folder: str | None = None) -> dict[str, Group]:
+        """As of the mirror's last `refresh`."""
+        groups, fields = {}, iter((await self._mirror.pins(folder or self._folder)).split(b"\0"))
+        for name, commit, message in zip(fields, fields, fields, strict=False):
+            ref = name.decode(errors="replace").strip()
+            try:
+                pins = msgspec.json.decode(message if commit else b"", type=_Message).pins
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                log.warning("ignoring a ref that is not a pin", ref=ref, error=str(error))
+            else:
+                groups[ref] = Group(commit.decode(), _by_name(pins))
+        return groups
+
+    def adding(self, pins: Sequence[Pin]) -> Edits:
+        if len(pins) > FEW:
+            return dict(self._grouped(pins))
+        return {self._folder + pin.name: Group(pin.approval.commit, {pin.name: pin}) for pin in pins}
+
+    def dropping(self, names: Collection[str], *, with_landing: bool) -> Edits:
+        """Also gathers the small refs, if there are many."""
+        edits: dict[str, Group | None] = {}
+        touched = (each for each in self.groups.items() if not each[1].pins.keys().isdisjoint(names))
+        for ref, group in islice(touched, MOST_EDITED):
+            left = {name: pin for name, pin in group.pins.items() if name not in names}
+            edits[ref] = Group(group.commit, left) if left else None
+        after = ((ref, edits.get(ref, group)) for ref, group in self.groups.items())
+        small = [(ref, group) for ref, group in after if group and len(group.pins) < SMALL_GROUP][
+            :MOST_EDITED
+        ]
+        if len(small) > (FEW if with_landing else PATIENCE * FEW):
+            pins = {name: pin for _, group in small for name, pin in group.pins.items() if name not in names}
+            edits |= {ref: None for ref, _ in small}
+            edits.update(self._grouped(list(pins.values())))
+        return edits
+
+    def refspecs(self, edits: Edits) -> list[str]:
+        return [
+            f"+{self._write_tag(ref, group)}:{ref}" if group else f":{ref}" for ref, group in edits.items()
+        ]
+
+    def apply(self, edits: Edits) -> None:
+        self.groups = {ref: group for ref, group in {**self.groups, **edits}.items() if group}
+
+    def _grouped(self, pins: Sequence[Pin]) -> Iterator[tuple[str, Group]]:
+        for first in range(0, len(pins), LARGEST_GROUP):
+            members = pins[first : first + LARGEST_GROUP]
+            commits = [pin.approval.commit for pin in members]
+            holder = self._mirror.objects.write_commit(None, commits, _HOLDER, at=_LONG_AGO)
+            yield f"{self._folder}group-{secrets.token_hex(8)}", Group(holder, _by_name(members))
+
+    def _write_tag(self, ref: str, group: Group) -> str:
+        message = msgspec.json.encode(_Message(list(group.pins.values()))).decode()
+        return self._mirror.objects.write_tag(ref.removeprefix("refs/"), group.commit, message)
+
+
+def _by_name(pins: Iterable[Pin]) -> dict[str, Pin]:
+    return {pin.name: pin for pin in pins}

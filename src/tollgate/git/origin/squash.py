@@ -1,0 +1,82 @@
+"""A squashed commit, which keeps all that git shows of its originals' authors and messages.
+
+Git reads the originals, as it knows their encodings and where their trailers are. They stay bytes from there.
+"""
+
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tollgate.git.commits import LandingStep, one_line, trailers
+from tollgate.git.mirror.mirror import Mirror
+
+_FORMAT = "--format=%H%x00%P%x00%an <%ae>%x00%B%x00%(trailers)"
+# Nobody's text may pass for one of the gate's trailers. Git sees no trailer below a line of scissors.
+_GATES_TRAILER = re.compile(rb"(?i)(?<![^\r\n])(?=tollgate-(?:change|build|gate)[ \t]*:)")
+_SCISSORS = re.compile(rb"(?m)^(?=# -{24} >8 -{24}$)")
+# With its continuation lines. A block of trailers may hold some prose too.
+_TRAILER = re.compile(rb"(?m)^(?:[A-Za-z0-9-]+[ \t]*:|\(cherry picked from commit ).*(?:\n[ \t].*)*")
+
+
+class _Original(NamedTuple):
+    id: str
+    is_merge: bool
+    author: bytes
+    message: bytes
+    # The part of `message` that git takes for trailers.
+    block: bytes
+
+    @property
+    def has_body(self) -> bool:
+        """The merge of main that git describes by itself has only comments below its subject."""
+        return any(line.strip() and not line.startswith(b"#") for line in self.message.split(b"\n")[1:])
+
+
+async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: Sequence[str]) -> str:
+    """The author of the oldest commit stays the author, and the others are named as co-authors."""
+    [change] = step.changes
+    originals = await _read(mirror, [*reversed(covers)] or [change.commit])
+    own = [each for each in originals if not each.is_merge or each.has_body] or originals[-1:]
+    first = next((each for each in own if not each.is_merge), own[0])
+    # A title that was only taken from the commit adds nothing.
+    title = b"" if change.title == mirror.objects.title_of(change.commit) else one_line(change.title).encode()
+    text, block = _alone(first, title) if len(own) == 1 else _together(own, first, title)
+    text = _GATES_TRAILER.sub(b"> ", _SCISSORS.sub(b"> ", text)).rstrip() or b"Squash change %d" % change.id
+    block = _GATES_TRAILER.sub(b"Original-", block).rstrip(b"\n")
+    message = b"%s\n\n%s%s" % (text, block + b"\n" if block else b"", trailers(step).encode())
+    author = first.author + mirror.objects.author_date_of(first.id)
+    return mirror.objects.write_authored(step.tree, parent, author, message)
+
+
+async def _read(mirror: Mirror, commits: Sequence[str]) -> list[_Original]:
+    asked = "".join(f"{commit}\n" for commit in commits).encode()
+    output = await mirror.git("log", "--stdin", "--no-walk=unsorted", "-z", _FORMAT, stdin=asked)
+    fields = [iter(output.split(b"\0")[:-1])] * len(_Original._fields)
+    return [
+        _Original(id.decode(), b" " in parents, *rest) for id, parents, *rest in zip(*fields, strict=True)
+    ]
+
+
+def _alone(original: _Original, title: bytes) -> tuple[bytes, bytes]:
+    text = original.message
+    if original.block:
+        before, _, after = text.rpartition(original.block)
+        text = before + after.lstrip(b"\r\n")
+    subject, newline, rest = text.partition(b"\n")
+    if title.startswith(subject + b" "):
+        # A forge's title is often the subject with the pull request's number.
+        text = title + newline + rest
+    elif title:
+        text = b"%s\n\n%s" % (title, text)
+    return text, original.block
+
+
+def _together(own: Sequence[_Original], first: _Original, title: bytes) -> tuple[bytes, bytes]:
+    """Each message stays whole. Their trailers are repeated at the end, where git looks for them."""
+    messages = [message for each in own if (message := each.message.strip())]
+    title = title or b"".join(messages[-1:]).partition(b"\n")[0]
+    found = [trailer for each in own for trailer in _TRAILER.findall(each.block)]
+    named = {trailer.lower().rstrip() for trailer in found}
+    credits = (b"Co-authored-by: " + each.author for each in own if each.author != first.author)
+    lines = dict.fromkeys([*found, *(credit for credit in credits if credit.lower() not in named)])
+    return b"\n\n".join([title, *(b"* " + message for message in messages)]), b"\n".join(lines)

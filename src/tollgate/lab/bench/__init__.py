@@ -1,0 +1,1 @@
+"""Plays a workload on a real cluster, through the API."""

@@ -1,0 +1,129 @@
+"""A bare repository over git's smart HTTP, as the origin of trials and benchmarks. It has no accounts.
+
+On loopback it takes a push from any process but an isolated job.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from yarl import URL
+
+from tollgate.base.config import Security
+from tollgate.base.errors import TollgateError
+from tollgate.git.command import environment, lock_files
+from tollgate.local.socket_owner import is_outside_sandboxes
+from tollgate.runtime.net import is_loopback, serve
+
+MOST_AT_ONCE = 64
+SILENCE_SECONDS = 600.0
+_SERVICES = ("git-upload-pack", "git-receive-pack")
+# A push that was answered must survive a power loss.
+_SETTINGS = {"core.fsync": "committed,reference", "core.fsyncMethod": "batch"}
+
+# Both ends of a push pay for each ref that is listed. As on a forge, proposed changes are left out.
+# Only from the list: hidden from the push itself, they would make git walk the tree for every pin.
+_UNLISTED = {"receive.hideRefs": "refs/changes"}
+
+
+async def serve_origin(bare_repo: Path, url: str, security: Security) -> None:
+    """Runs until cancelled. The repository answers at `url`, and at any path under it."""
+    if not (bare_repo / "objects").is_dir():
+        raise TollgateError(f"{bare_repo} is not a bare git repository")
+    if not is_loopback(URL(url).host or "") and not security.allow_plain:
+        raise TollgateError(f"anyone who reaches {url} could push: use loopback, or set security.allow_plain")
+    await _clear_dead_locks(bare_repo)
+    server = _Server(bare_repo.absolute())
+    app = web.Application(middlewares=[_refuse_jobs] if is_loopback(URL(url).host or "") else [])
+    app.router.add_get("/{prefix:(.*/)?}info/refs", server.advertise)
+    app.router.add_post("/{prefix:(.*/)?}{service:git-(upload|receive)-pack}", server.exchange)
+    async with serve(app, url, security):
+        await asyncio.Event().wait()
+
+
+@web.middleware
+async def _refuse_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.match_info.get("service") == "git-receive-pack":
+        ends = [request.get_extra_info(end) for end in ("peername", "sockname")]
+        if not (all(ends) and await asyncio.to_thread(is_outside_sandboxes, *ends)):
+            raise web.HTTPForbidden(text="a job or a container may not push here")
+    return await handler(request)
+
+
+async def _clear_dead_locks(bare_repo: Path) -> None:
+    """A power loss leaves locks that would refuse every later push. A live git holds one for moments."""
+    if locks := lock_files(bare_repo):
+        await asyncio.sleep(2)
+        for lock in locks:
+            lock.unlink(missing_ok=True)
+
+
+class _Server:
+    def __init__(self, bare_repo: Path) -> None:
+        self._repo = bare_repo
+        self._slots = asyncio.Semaphore(MOST_AT_ONCE)
+
+    async def advertise(self, request: web.Request) -> web.StreamResponse:
+        service = request.query.get("service", "")
+        if service not in _SERVICES:
+            raise web.HTTPForbidden(text="only git's smart protocol is served")
+        banner = f"# service={service}\n".encode()
+        preface = b"%04x%s0000" % (len(banner) + 4, banner)
+        if service == "git-upload-pack" and "version=2" in request.headers.get("Git-Protocol", ""):
+            preface = b""
+        return await self._run(request, service, "advertisement", ["--advertise-refs"], preface)
+
+    async def exchange(self, request: web.Request) -> web.StreamResponse:
+        service = request.match_info["service"]
+        # A web page can't send this type, so it can't push through a visitor's browser.
+        if request.content_type != f"application/x-{service}-request":
+            raise web.HTTPUnsupportedMediaType
+        return await self._run(request, service, "result", [], b"")
+
+    async def _run(
+        self, request: web.Request, service: str, kind: str, options: list[str], preface: bytes
+    ) -> web.StreamResponse:
+        headers = {"Content-Type": f"application/x-{service}-{kind}", "Cache-Control": "no-cache"}
+        response = web.StreamResponse(headers=headers)
+        settings = {**_SETTINGS, "core.hooksPath": str(self._repo / "hooks")}
+        if kind == "advertisement":
+            settings |= _UNLISTED
+        env = environment(settings) | {"GIT_PROTOCOL": request.headers.get("Git-Protocol", "")}
+        async with self._slots:
+            # In its own session, so that killing the server never stops git between two refs of one push.
+            process = await asyncio.create_subprocess_exec(
+                *("git", service.removeprefix("git-"), "--stateless-rpc", *options, str(self._repo)),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                env=env,
+                start_new_session=True,
+            )
+            assert process.stdin and process.stdout
+            feeding = asyncio.create_task(_feed(request, process.stdin))
+            try:
+                with contextlib.suppress(ConnectionError, TimeoutError):
+                    await response.prepare(request)
+                    await response.write(preface)
+                    while chunk := await asyncio.wait_for(process.stdout.read(2**16), SILENCE_SECONDS):
+                        await asyncio.wait_for(response.write(chunk), SILENCE_SECONDS)
+            finally:
+                feeding.cancel()
+                process.stdin.close()
+                if service == "git-upload-pack" and not process.stdout.at_eof():
+                    with contextlib.suppress(ProcessLookupError):
+                        process.terminate()
+                await process.stdout.read()
+                await process.wait()
+        return response
+
+
+async def _feed(request: web.Request, stdin: asyncio.StreamWriter) -> None:
+    with (
+        contextlib.suppress(ConnectionError, RuntimeError, web.RequestPayloadError),
+        contextlib.closing(stdin),
+    ):
+        async for chunk in request.content.iter_any():
+            stdin.write(chunk)
+            await stdin.drain()

@@ -1,0 +1,157 @@
+"""Finds what would keep a gate from working, before any process of it starts."""
+
+import asyncio
+import functools
+import os
+import shutil
+import socket
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import get_args
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from tollgate.base.config import Config
+from tollgate.base.errors import TollgateError
+from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.assumptions import Trial
+from tollgate.forge.registry import git_credentials, open_forge, settings_of
+from tollgate.git.command import redact
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.origin import Origin
+from tollgate.runtime.net import client_context, client_session, listen_host, server_context
+from tollgate.runtime.tokens import Right, Tokens
+from tollgate.store.guard.process import check_members, find_etcd
+from tollgate.worker.runner import runner_named
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+
+# A running gate shares the host's limit on pushes, so a check that meets it waits a minute and starts over.
+LIMIT_SECONDS, LIMIT_TRIES = 60, 3
+
+
+class Finding(Struct):
+    name: str
+    ok: bool
+    detail: str
+
+
+async def check_jobs(config: Config) -> str:
+    for job in config.jobs:
+        runner_named(job.runner)
+    return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
+
+
+def check_isolation(config: Config) -> None:
+    """For workers on this machine."""
+    with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
+        isolation = Isolation(enabled=config.security.isolate_jobs)
+        Sandbox(isolation, Path(scratch), Path(scratch) / "tokens").check()
+
+
+async def check_nodes(config: Config) -> str:
+    cluster = config.cluster
+    if not (cluster.coordinators and cluster.cells):
+        raise TollgateError("list at least one node in each of cluster.coordinators and cluster.cells")
+    for nodes in (cluster.coordinators, cluster.cells, cluster.stores):
+        for url in nodes.values():
+            listen_host(url, config.security)
+    store = "etcd" if cluster.stores else "SQLite"
+    return f"{len(cluster.coordinators)} coordinator(s) and {len(cluster.cells)} cell(s), on {store}"
+
+
+async def check_store(config: Config) -> str:
+    if not (members := config.cluster.stores):
+        return "SQLite needs no other program"
+    check_members(members)
+    if not (shutil.which("etcd") or "TOLLGATE_ETCD" in os.environ or any(map(_is_here, members.values()))):
+        return "no member runs on this host: check on each of theirs too"
+    return f"{find_etcd()} is an etcd that `tollgate store` accepts"
+
+
+def _is_here(url: str) -> bool:
+    try:
+        socket.create_server((urlsplit(url).hostname or "", 0)).close()
+    except OSError:
+        return False
+    return True
+
+
+async def check_tokens(config: Config) -> str:
+    tokens = Tokens(config.security.tokens_dir)
+    for right in ("cluster", "worker", "admin"):
+        tokens.own(right)
+    every = [token for right in get_args(Right) for token in set(tokens.lines(right))]
+    if len(set(every)) < len(every):
+        raise TollgateError(f"two files in {config.security.tokens_dir} hold the same token")
+    return f"in {config.security.tokens_dir}"
+
+
+async def check_certificates(config: Config) -> str:
+    security = config.security
+    client_context(security.tls_ca)
+    if not security.tls_cert:
+        return "not in use"
+    server_context(security)
+    return f"{security.tls_cert} matches its key"
+
+
+async def check_origin(config: Config) -> str:
+    repo = config.repo
+    if (Path(repo.url) / ".git").exists():
+        raise TollgateError(f"{repo.url} has a work tree: the origin must be bare (git clone --bare)")
+    with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
+        mirror = Mirror(Path(scratch), repo, git_credentials(config))
+        await mirror.open()
+        try:
+            # A wrong URL or branch is named best by a read, and nothing is pushed there.
+            if not await mirror.peek_main():
+                raise TollgateError(
+                    f"the origin has no branch {repo.branch}: push it, or name yours, as in"
+                    " `--branch master` (repo.branch in a configuration)"
+                )
+            if repo.dry_run:
+                return f"{redact(repo.url)} has {repo.branch}, and a dry run pushes nothing"
+            await Origin(mirror).check()
+        finally:
+            await mirror.close()
+    return f"{redact(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
+
+
+async def check_forge(config: Config) -> str:
+    async with client_session() as session:
+        standing = await open_forge(config, Tokens(config.security.tokens_dir), session).check()
+    if standing.problems:
+        raise TollgateError(" ".join(standing.problems))
+    return f"connected to {settings_of(config).repo} as {standing.account}"
+
+
+async def check_all(config: Config) -> list[Finding]:
+    checks: dict[str, Callable[[Config], Awaitable[str]]] = {
+        "jobs": check_jobs,
+        "nodes": check_nodes,
+        "store": check_store,
+        "tokens": check_tokens,
+        "tls": check_certificates,
+        "origin": check_origin,
+    }
+    if config.forge:
+        checks["forge"] = check_forge
+    findings = [await _finding(name, functools.partial(check, config)) for name, check in checks.items()]
+    if config.github:
+        async with client_session() as session:
+            trial = Trial(config, config.github, GitHubApi(config.github, config.security, session))
+            async with trial.steps() as steps:
+                findings += [await _finding(f"GitHub: {name}", step) for name, step in steps.items()]
+    return findings
+
+
+async def _finding(name: str, check: Callable[[], Awaitable[str]], tries: int = LIMIT_TRIES) -> Finding:
+    try:
+        return Finding(name, True, await check())
+    except (TollgateError, OSError) as error:
+        if tries == 1 or "returned error: 429" not in str(error):
+            return Finding(name, False, str(error))
+    await asyncio.sleep(LIMIT_SECONDS)
+    return await _finding(name, check, tries - 1)

@@ -1,0 +1,171 @@
+"""Decides where a URL from a tree leads, whether the gate goes there, and with which credentials.
+
+Any author can write `.gitmodules` and `.lfsconfig`. So only the origin's host and the hosts that the operator
+lists are *trusted*: no other is shown a password, an SSH key, or the account's git configuration.
+"""
+
+import asyncio
+import contextlib
+import os
+import re
+import socket
+import urllib.request
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+from msgspec import Struct
+from yarl import URL
+
+from tollgate.base.errors import Unavailable
+from tollgate.git.command import environment, redact
+from tollgate.packs.requests import Via
+from tollgate.packs.ticket import Unbuildable
+from tollgate.runtime.git_auth import sign_in
+from tollgate.runtime.private_paths import private_paths
+from tollgate.runtime.tokens import Tokens
+
+CREDENTIALS_FILE = "git-credentials"
+REMOTE = "tollgate-source"
+# One pack a fetch, which appears whole or not at all.
+_SETTINGS = {"fetch.unpackLimit": "1", "fetch.recurseSubmodules": "no", "protocol.version": "2"}
+_SCHEMES = ("https", "http", "ssh", "git")
+_SCP_LIKE = re.compile(r"(?P<host>(?:[^/:@]+@)?(?:\[[^/]+\]|[^/:]+)):(?!//)(?P<path>.*)")
+_HOST = re.compile(r"[\w:][\w.:-]*", re.ASCII)
+_IDENTITY = ("GIT_ASKPASS", "SSH_ASKPASS", "GIT_SSL_CERT", "GIT_SSL_KEY", "XDG_CONFIG_HOME", "NETRC")
+
+
+class Address(Struct, frozen=True):
+    # As git is given it. It may hold a password, so show `str(address)`.
+    text: str
+    # None for a repository on this machine.
+    url: URL | None
+    trusted: bool
+
+    def __str__(self) -> str:
+        return redact(self.text)
+
+    def environment(self) -> dict[str, str]:
+        """For a git that knows this address as the remote `REMOTE`."""
+        access = sign_in(self.text)
+        settings = {**_SETTINGS, f"remote.{REMOTE}.url": access.url, **access.settings}
+        env = environment(settings, remote=True) | access.variables
+        env["GIT_ALLOW_PROTOCOL"] = ":".join(_SCHEMES) if self.url else "file"
+        # A local repository is shown no login, and may need the account's `safe.directory`.
+        if self.trusted or not self.url:
+            return env
+        anonymous = {"HOME": os.devnull, "GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1"}
+        return {name: value for name, value in env.items() if name not in _IDENTITY} | anonymous
+
+    @contextlib.asynccontextmanager
+    async def blaming_unknown_host(self) -> AsyncIterator[None]:
+        """A misspelt host is not a server that is down: waiting for it would hold the queue for good."""
+        try:
+            yield
+        except Unavailable:
+            # Behind a proxy, this machine may know no outside name.
+            if self.url and not self.trusted and not urllib.request.getproxies().keys() - {"no"}:
+                try:
+                    await asyncio.get_running_loop().getaddrinfo(self.url.raw_host, None)
+                except socket.gaierror as error:
+                    if error.errno == socket.EAI_NONAME:
+                        raise Unbuildable(f"there is no host named {self.url.host}") from None
+            raise
+
+
+class Addresses:
+    def __init__(self, origin: str, tokens: Tokens, local_folders: Sequence[str]) -> None:
+        self._origin = origin
+        self._tokens = tokens
+        self._local = list(map(_path, local_folders))
+        self._beside_origin = [] if _parse(origin) else [_path(origin).parent]
+
+    def repository(self, via: Via) -> Address:
+        """Raises Unbuildable for a place where the gate does not go."""
+        text = sign_in(self._origin).url
+        for step in via:
+            text = _join(text, step)
+        return self.at(text)
+
+    def at(self, text: str) -> Address:
+        # The last form has git run a program.
+        if re.search(r"[\x00-\x1f\x7f\\]|%0[0ad]|^[\w+.-]*::", text, re.IGNORECASE):
+            raise Unbuildable(f"{redact(text)!r} is not a valid URL")
+        if not (url := _parse(text)):
+            return Address(str(self._allowed(text)), None, trusted=False)
+        if url.scheme not in _SCHEMES or not _HOST.fullmatch(url.raw_host or "") or text.startswith("-"):
+            raise Unbuildable(f"the gate does not fetch from {redact(text)}: use an https or ssh URL")
+        known = self._known(url)
+        if url.scheme == "ssh":
+            return Address(text, url, trusted=True) if known else self.over_the_web(url)
+        if known and known.user:
+            url = url.with_user(known.user).with_password(known.password)
+        # Git gets the URL as it was read here, so the two can't disagree about its host.
+        return Address(str(url), url, trusted=bool(known))
+
+    def over_the_web(self, url: URL) -> Address:
+        """The repository of an SSH URL, with no need of a key. A web port that the operator names is used."""
+        web = [each for each in self._listed() if each.host == url.host and each.scheme[:4] == "http"]
+        site = web[0].origin() if web else URL.build(scheme="https", host=url.host or "")
+        return self.at(str(site.with_path(url.path)))
+
+    def _listed(self) -> list[URL]:
+        """The operator's come first, so that they take the place of the origin's, which can push."""
+        return list(filter(None, map(_parse, [*self._tokens.lines(CREDENTIALS_FILE), self._origin])))
+
+    def _known(self, url: URL) -> URL | None:
+        return next((each for each in self._listed() if site_of(each) == site_of(url)), None)
+
+    def _allowed(self, text: str) -> Path:
+        path = _repository_at(text)
+        if path == _repository_at(self._origin):
+            return path
+        # What is hidden from jobs is hidden from their checkouts. The nearest folder that is named decides.
+        verdicts = dict.fromkeys(self._beside_origin, True) | dict.fromkeys(private_paths(), False)
+        verdicts |= dict.fromkeys(self._local, True)
+        allowed = next((verdicts[each] for each in (path, *path.parents) if each in verdicts), False)
+        borrows = any(
+            os.path.lexists(path / name) for name in (".git", "commondir", "objects/info/alternates")
+        )
+        if text.startswith(("/", "file://")) and allowed and not borrows:
+            return path
+        raise Unbuildable(f"the gate does not read {text} from its own machine: see checkout.local_folders")
+
+
+def site_of(url: URL) -> tuple[str, str | None, int | None]:
+    return url.scheme, url.host, url.port or {"ssh": 22, "git": 9418}.get(url.scheme)
+
+
+def _parse(text: str) -> URL | None:
+    """None for a path."""
+    if text.startswith("file://") or ":" not in text.partition("/")[0]:
+        return None
+    if short := _SCP_LIKE.fullmatch(text):
+        text = f"ssh://{short['host']}/{short['path'].removeprefix('/')}"
+    try:
+        url = URL(text)
+        site_of(url)
+    except ValueError:
+        raise Unbuildable(f"{redact(text)!r} is not a valid URL") from None
+    return url
+
+
+def _path(text: str) -> Path:
+    return Path(os.path.realpath(URL(text).path if text.startswith("file://") else text))
+
+
+def _repository_at(text: str) -> Path:
+    """Where its objects really are. Git tries these endings, and follows links."""
+    places = (_path(f"{text.rstrip('/')}{ending}/objects") for ending in ("/.git", "", ".git/.git", ".git"))
+    return next((each.parent for each in places if os.path.isdir(each)), _path(text))  # noqa: PTH112
+
+
+def _join(base: str, step: str) -> str:
+    """As git does it: each `../` drops the last part of the superproject's URL."""
+    if not step.startswith(("./", "../")):
+        return step
+    base = base.rstrip("/")
+    while step.startswith(("./", "../")):
+        dots, _, step = step.partition("/")
+        if dots == "..":
+            base = base.rpartition("/")[0] if "/" in base else base.rpartition(":")[0] + ":"
+    return (base if base.endswith(":") else f"{base}/") + step.rstrip("/")

@@ -1,0 +1,189 @@
+"""Packs the trees that the leader has merged, for cells to fetch."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from aiohttp import web
+
+from tollgate.base.config import Checkout
+from tollgate.base.errors import NotFound
+from tollgate.git.command import GitFailed
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.mirror.remote import Credentials
+from tollgate.packs.publish.packer import Objects, Packer
+from tollgate.packs.publish.parcels import Parcel, divide
+from tollgate.packs.publish.supplier import Supplier
+from tollgate.packs.ticket import Ticket
+from tollgate.packs.transfer import KEPT_STREAMS, Log, Shelf, SourceRequest, TreeRequest, parse, wants_fresh
+from tollgate.runtime.tokens import Tokens
+
+# A new machine downloads all of the present stream, so a longer one is closed.
+STREAM_BYTES = 32 * 2**20
+# A new stream repeats all that is queued. So each such size in its largest pack lets one be that much longer.
+LARGE_PACK_BYTES = 8 * 2**20
+# A machine keeps a stream's parcels for as long as it uses the stream.
+MOST_NEW_PARCELS = 8
+
+
+class _Stream:
+    def __init__(self, log: Log, epoch: int, root: str, generation: int) -> None:
+        self.name = f"{epoch}-{secrets.token_hex(6)}"
+        self.root = self.last_main = root
+        self.log = log
+        # A mirror that was rebuilt lacks the trees that new ones would be compared with.
+        self.generation = generation
+        self.sent: set[bytes] = set()
+        # The length at which each tree or commit is complete.
+        self.complete_at = {root: 0}
+        # For those that need any.
+        self.parcels_of: dict[str, set[Parcel]] = {}
+        self.parcels: dict[str, Parcel] = {}
+        self.new_parcels = self.largest_pack = 0
+
+    @property
+    def is_full(self) -> bool:
+        longest = STREAM_BYTES * (1 + self.largest_pack // LARGE_PACK_BYTES)
+        return self.log.length > longest or self.new_parcels > MOST_NEW_PARCELS
+
+
+class Publisher:
+    def __init__(
+        self,
+        mirror: Mirror,
+        folder: Path,
+        tokens: Tokens,
+        epoch: int,
+        checkout: Checkout | None = None,
+        credentials: Credentials | None = None,
+    ) -> None:
+        self._mirror = mirror
+        self._packer = Packer(mirror.git, mirror.scratch)
+        self._checkout = checkout or Checkout()
+        self._sources = Shelf(Supplier(mirror, folder, tokens, self._checkout, credentials).answer)
+        self._folder = folder
+        self._tokens = tokens
+        self._epoch = epoch
+        # Oldest first. Only the last one grows.
+        self._streams: list[_Stream] = []
+        self._trees = Shelf(self._pack_tree)
+        self._pending: dict[tuple[str, str], str] = {}
+        self._turn = asyncio.Lock()
+
+    async def publish(self, main: Main, pairs: Iterable[tuple[str, str]], base: str | None = None) -> None:
+        """Takes (parent tree, tree) pairs, parents first. Calls that overlap share one pack."""
+        wanted = {(tree, base or main.commit): parent for parent, tree in pairs}
+        self._pending |= wanted
+        async with self._turn:
+            wanted, self._pending = self._pending | wanted, {}
+            wanted = {key: parent for key, parent in wanted.items() if not self._stream_with(*key)}
+            if wanted:
+                await self._append(main, wanted)
+
+    async def ticket(
+        self, main: Main, tree: str, base: str | None = None, planned_at: float | None = None
+    ) -> Ticket:
+        """Immediate for a tree that was published. `base` is main, unless the build is on an earlier one."""
+        base = base or main.commit
+        while not (stream := self._stream_with(tree, base)):
+            await self.publish(main, [(main.tree, tree)], base)
+        length = max(stream.complete_at[tree], stream.complete_at[base])
+        branch, at = self._mirror.repo.branch, planned_at or time.time()
+        parcels = sorted({each.name for oid in (tree, base) for each in stream.parcels_of.get(oid, ())})
+        return Ticket(
+            tree, stream.root, stream.name, length, base, branch, at, self._checkout, tuple(parcels)
+        )
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        """Serves `/internal/packs/{tail:.*}` to cells."""
+        self._tokens.require(request.headers.get("Authorization"), "cluster")
+        wanted = parse(request)
+        if isinstance(wanted, TreeRequest):
+            return await (await self._trees.get(wanted, wants_fresh(request))).send(request)
+        if isinstance(wanted, SourceRequest):
+            return await (await self._sources.get(wanted, wants_fresh(request))).send(request)
+        for stream in self._streams:
+            if stream.name == wanted.name and wanted.need <= stream.log.length:
+                return await stream.log.send(request, wanted.start)
+        raise NotFound(f"this leader has no stream {wanted.name} of that length")
+
+    def _stream_with(self, tree: str, base: str) -> _Stream | None:
+        # The stream before the present one still serves the trees published just before the switch.
+        for stream in reversed(self._streams[-2:]):
+            if tree in stream.complete_at and base in stream.complete_at:
+                return stream
+        return None
+
+    async def _append(self, main: Main, parents: dict[tuple[str, str], str]) -> None:
+        try:
+            stream = self._open_stream(main)
+            complete = stream.complete_at
+            commits = {
+                base: self._mirror.objects.tree_of(base) for _, base in parents if base not in complete
+            }
+            # Each tree is compared with one that is complete in the stream, so the rest of it is there.
+            others = {} if main.tree in complete else {main.tree: stream.last_main}
+            trees = {tree: parent for (tree, _), parent in parents.items()}
+            for tree, parent in (dict.fromkeys(commits.values(), main.tree) | trees).items():
+                if tree not in complete and tree not in others:
+                    others[tree] = parent if parent in complete or parent in others else main.tree
+            objects, before = await self._divide(stream, others), stream.log.length
+            for commit, tree in commits.items():
+                objects[commit.encode()] = b""
+                stream.parcels_of[commit] = stream.parcels_of.get(tree, set())
+            if objects:
+                await stream.log.append(self._packer.listed(objects))
+        except OSError as error:
+            raise GitFailed(f"can't store a pack: {error}") from None
+        stream.sent.update(objects)
+        complete |= dict.fromkeys([*others, *commits], stream.log.length)
+        stream.last_main = main.tree
+        stream.largest_pack = max(stream.largest_pack, stream.log.length - before)
+
+    async def _divide(self, stream: _Stream, others: dict[str, str]) -> Objects:
+        """Returns what the stream lacks of these trees, and notes the parcels that have the rest."""
+        objects: Objects = {}
+        known = self._parcels()
+        all_added = await self._packer.added([(other, tree) for tree, other in others.items()])
+        for (tree, other), added in zip(others.items(), all_added, strict=True):
+            unsent = {
+                oid: path
+                for oid, path in added.files.items()
+                if oid not in stream.sent and oid not in objects
+            }
+            files, parcels = divide(unsent, known.values(), self._mirror.objects.size_of)
+            objects |= files | {oid: path for oid, path in added.trees.items() if oid not in stream.sent}
+            for parcel in parcels:
+                stream.new_parcels += parcel.name not in known
+                known[parcel.name] = stream.parcels[parcel.name] = parcel
+            if parcels := parcels.union(stream.parcels_of.get(other, ())):
+                stream.parcels_of[tree] = parcels
+        return objects
+
+    def _parcels(self) -> dict[str, Parcel]:
+        return {name: parcel for stream in self._streams for name, parcel in stream.parcels.items()}
+
+    def _open_stream(self, main: Main) -> _Stream:
+        for last in self._streams[-1:]:
+            if not last.is_full and last.generation == self._mirror.generation:
+                return last
+        fresh = _Stream(Log(self._folder), self._epoch, main.tree, self._mirror.generation)
+        self._streams = [*self._streams, fresh][-KEPT_STREAMS:]
+        return fresh
+
+    async def _pack_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
+        if parcel := self._parcels().get(wanted.tree):
+            frame = self._packer.parcel(parcel.files, verify=fresh)
+        elif self._mirror.has(wanted.tree, "tree") or self._mirror.has(wanted.tree):
+            frame = self._packer.snapshot(wanted.tree, wanted.have, verify=fresh)
+        else:
+            raise NotFound(f"this leader has no tree {wanted.tree}")
+        try:
+            return await Log.of(self._folder, frame)
+        except GitFailed:
+            if fresh:
+                # The mirror was damaged, and what it has published may be too.
+                self._streams = []
+            raise

@@ -1,0 +1,1 @@
+"""Forms beliefs about who will fail, from the results of builds."""

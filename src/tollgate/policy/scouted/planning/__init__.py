@@ -1,0 +1,1 @@
+"""Acts on beliefs: chooses the builds, the cancellations and the verdicts to propose."""

@@ -1,0 +1,136 @@
+"""A WebSocket that carries batches of messages, and notices when its peer falls silent."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import AsyncIterator, Callable
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from tollgate.runtime.tasks import race
+
+T = TypeVar("T")
+Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
+
+BEATS_PER_LEASE = 10
+SILENT_BEATS = 4
+MAX_BATCH_BYTES = 64 * 2**20
+MAX_BATCH_MESSAGES = 1000
+MAX_OUTBOX_MESSAGES = 200_000
+CLOSE_SECONDS = 0.2
+PATIENCE_TURNS = 30
+# What a peer that is down, cut off, refusing or speaking another version looks like.
+LINK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+
+def silence_seconds(lease_seconds: float) -> float:
+    """How long a peer may say nothing before its link is dropped."""
+    return lease_seconds * SILENT_BEATS / BEATS_PER_LEASE
+
+
+def jittered(seconds: float) -> float:
+    return seconds * random.uniform(0.5, 1.5)
+
+
+def describe(error: BaseException) -> str:
+    return str(error) or type(error).__name__
+
+
+@contextlib.asynccontextmanager
+async def patience(seconds: float) -> AsyncIterator[None]:
+    """A timeout that also lasts a number of turns of the event loop.
+
+    In a starved process a plain one ends each dial before its answer is read, and redials keep it starved.
+    """
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def count_down(turns: int) -> None:
+        nonlocal timer
+        if turns:
+            timer = loop.call_later(seconds / PATIENCE_TURNS, count_down, turns - 1)
+        else:
+            deadline.reschedule(loop.time())
+
+    async with asyncio.timeout(None) as deadline:
+        timer = loop.call_later(seconds / PATIENCE_TURNS, count_down, PATIENCE_TURNS - 1)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
+async def hang_up(socket: Socket) -> None:
+    """Closes without waiting on a peer that may never answer."""
+    with contextlib.suppress(*LINK_ERRORS):
+        async with asyncio.timeout(CLOSE_SECONDS):
+            await socket.close()
+
+
+class Link:
+    """Silence is counted in this side's own beats, so a process that was paused blames nobody for it."""
+
+    def __init__(self, socket: Socket, lease_seconds: float) -> None:
+        self._socket = socket
+        self._beat_seconds = lease_seconds / BEATS_PER_LEASE
+        self._outbox: list[object] = []
+        self._due = asyncio.Event()
+        self._dropped = asyncio.Event()
+        self._missed_beats = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def silent(self) -> bool:
+        return self._missed_beats > SILENT_BEATS
+
+    def send(self, message: object) -> None:
+        self._outbox.append(message)
+        self._due.set()
+        if len(self._outbox) > MAX_OUTBOX_MESSAGES:
+            self.drop()
+
+    def drop(self) -> None:
+        self._dropped.set()
+
+    async def ended(self) -> None:
+        await self._dropped.wait()
+
+    async def run(self, decoder: msgspec.msgpack.Decoder[list[T]], receive: Callable[[T], None]) -> None:
+        """Passes each message to `receive`, until either side drops the link. The caller hangs up."""
+        self._beat()
+        try:
+            await race(self._read(decoder, receive), self._write(), self.ended())
+        finally:
+            self.drop()
+            if self._timer:
+                self._timer.cancel()
+
+    def _beat(self) -> None:
+        self._missed_beats += 1
+        self._due.set()
+        if self.silent:
+            self.drop()
+        else:
+            self._timer = asyncio.get_running_loop().call_later(self._beat_seconds, self._beat)
+
+    async def _read(self, decoder: msgspec.msgpack.Decoder[list[T]], receive: Callable[[T], None]) -> None:
+        while (frame := await self._socket.receive()).type == aiohttp.WSMsgType.BINARY:
+            if self._dropped.is_set():
+                return
+            self._missed_beats = 0
+            for message in decoder.decode(frame.data):
+                receive(message)
+
+    async def _write(self) -> None:
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            while True:
+                await self._due.wait()
+                batch = self._outbox[:MAX_BATCH_MESSAGES]
+                del self._outbox[:MAX_BATCH_MESSAGES]
+                if not self._outbox:
+                    self._due.clear()
+                # An empty batch is the heartbeat.
+                await self._socket.send_bytes(msgspec.msgpack.encode(batch))

@@ -1,0 +1,112 @@
+"""What the leader, cells and workers say to each other.
+
+A worker only ever reports its whole state, and the leader answers with whatever order brings that state
+closer to what it wants. So a message may be lost or repeated: the next report puts things right.
+
+    worker ──Report──> cell ──Report, Gone, Synced──> leader
+    worker <──Order── cell <──Forward── leader
+"""
+
+from msgspec import Raw, Struct
+
+from tollgate.base.config import Job, Name
+from tollgate.core.hangs import HangLimit
+from tollgate.core.model import Outcome, Symptom
+from tollgate.packs.ticket import Ticket
+
+WORKER_PATH = "/v1/worker"
+LEADER_PATH = "/v1/leader"
+LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
+LOG_CHUNK_BYTES = 256 * 1024
+
+
+class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, gc=False):
+    pass
+
+
+class Welcome(Message, frozen=True, kw_only=True):
+    """A cell's first word to a worker, which has no configuration of its own."""
+
+    lease_seconds: float
+
+
+class Ending(Message, frozen=True, kw_only=True):
+    # The tree hash that the worker verified.
+    tree: str
+    outcome: Outcome
+    seconds: float
+    test: str | None = None
+    excerpt: str = ""
+    silence: float | None = None
+
+
+class Held(Message, frozen=True, kw_only=True):
+    """The shard that a worker has accepted. It holds it, ended or not, until it is told to stop."""
+
+    build: int
+    shard: int
+    tree: str
+    job_digest: str
+    # Of the leader that ordered it.
+    epoch: int
+    limit: HangLimit | None = None
+    # All so far, oldest first.
+    symptoms: tuple[Symptom, ...] = ()
+    ending: Ending | None = None
+    # Why the worker could not run it.
+    error: str | None = None
+    # The tree or its job may be the cause of `error`. If not, a server was out of reach.
+    aborted: bool = False
+
+
+class Report(Message, frozen=True, kw_only=True):
+    worker: Name
+    machine: Name
+    # New with each start of the process. `serial` orders the reports of one boot, across cells.
+    boot: str
+    serial: int
+    held: Held | None = None
+
+
+class Gone(Message, frozen=True, kw_only=True):
+    worker: str
+    # True if it stopped answering, False if its connection was closed.
+    silent: bool
+
+
+class Synced(Message, frozen=True):
+    """The cell has reported every worker that was attached when the leader connected."""
+
+
+class Start(Message, frozen=True, kw_only=True):
+    held: Held
+    attempt: int
+    job: Job
+    # Among the shards of `job`. `held.shard` counts across the build's jobs.
+    job_shard: int
+    ticket: Ticket
+    prepare_seconds: float
+    log_bytes: int
+    patience: int = 1
+
+
+class Stop(Message, frozen=True, kw_only=True):
+    """Cancels a shard that is running, and acknowledges one that has ended."""
+
+    build: int
+
+
+class Limit(Message, frozen=True, kw_only=True):
+    """Replaces the limit for hangs of a shard that is running."""
+
+    build: int
+    limit: HangLimit
+
+
+Order = Start | Stop | Limit
+
+
+class Forward(Message, frozen=True, kw_only=True):
+    worker: str
+    # An encoded order, which the cell has no need to read.
+    order: Raw

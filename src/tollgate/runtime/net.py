@@ -1,0 +1,128 @@
+"""Listeners and outgoing connections, with the same TLS and error rules for every role."""
+
+import asyncio
+import contextlib
+import ipaddress
+import ssl
+from collections.abc import AsyncIterator
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from yarl import URL
+
+from tollgate.base.config import Security
+from tollgate.base.errors import TollgateError
+
+# A request's head must arrive within this time, which also bounds an idle connection. It is longer than
+# aiohttp's clients keep one. Its body must then grow by LEAST_BODY_BYTES in each such period.
+REQUEST_SECONDS = 20.0
+LEAST_BODY_BYTES = 1024
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def listen_host(url: str, security: Security) -> str:
+    """The interface to bind for `url`. Refuses plain HTTP beyond loopback unless it was asked for."""
+    address = URL(url)
+    host = address.host or ""
+    if address.scheme == "https" and not (security.tls_cert and security.tls_key):
+        raise TollgateError(f"{url} needs security.tls_cert and security.tls_key")
+    if is_loopback(host):
+        return "127.0.0.1" if host == "localhost" else host
+    if address.scheme != "https" and not security.allow_plain:
+        raise TollgateError(f"{url} would carry tokens in clear: use https, or set security.allow_plain")
+    return "0.0.0.0"
+
+
+def server_context(security: Security) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(str(security.tls_cert), security.tls_key)
+    except OSError as error:
+        raise TollgateError(
+            f"can't use {security.tls_cert} with the key {security.tls_key}: {error}"
+        ) from None
+    return context
+
+
+def client_context(tls_ca: str | None) -> ssl.SSLContext | bool:
+    """True stands for the system's CAs."""
+    try:
+        return ssl.create_default_context(cafile=tls_ca) if tls_ca else True
+    except OSError as error:
+        raise TollgateError(f"can't use {tls_ca} as a CA: {error}") from None
+
+
+@contextlib.asynccontextmanager
+async def serve(
+    app: web.Application, url: str, security: Security, backlog: int = 4096
+) -> AsyncIterator[None]:
+    host = listen_host(url, security)
+    context = server_context(security) if url.startswith("https") else None
+    app.middlewares.insert(0, _drop_stalled_bodies)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1, keepalive_timeout=REQUEST_SECONDS)
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, host, URL(url).port, ssl_context=context, backlog=backlog).start()
+        except OSError as error:
+            raise TollgateError(f"can't listen on {url}: {error}") from None
+        yield
+    finally:
+        await runner.cleanup()
+
+
+@web.middleware
+async def _drop_stalled_bodies(request: web.Request, handler: Handler) -> web.StreamResponse:
+    body = request.content
+    if body.is_eof():
+        return await handler(request)
+
+    async def watch() -> None:
+        while (transport := request.transport) and not body.is_eof():
+            needed, was_reading = body.total_bytes + LEAST_BODY_BYTES, transport.is_reading()
+            await asyncio.sleep(REQUEST_SECONDS)
+            # While reading is paused, the handler is the slow one. It may have resumed only just now.
+            if not body.is_eof() and body.total_bytes < needed and was_reading and transport.is_reading():
+                transport.abort()
+
+    watching = asyncio.create_task(watch())
+    try:
+        return await handler(request)
+    except ConnectionError:
+        if request.transport:
+            raise
+        raise web.HTTPRequestTimeout from None
+    finally:
+        watching.cancel()
+
+
+def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:
+    """A session with no overall deadline: each caller states its own."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=client_context(tls_ca), limit=0),
+        timeout=aiohttp.ClientTimeout(total=None, sock_connect=3),
+    )
+
+
+def json_response(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+@web.middleware
+async def json_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except TollgateError as error:
+        return json_response({"error": str(error)}, error.status)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        return json_response({"error": f"bad request: {error}"}, 400)
+    except web.HTTPClientError as error:
+        return json_response({"error": error.text}, error.status)

@@ -1,0 +1,100 @@
+"""Keeps a machine's worker processes running. They are forked, so they share the memory of the imports."""
+
+import contextlib
+import gc
+import os
+import signal
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable, Mapping
+
+import structlog
+
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.process import log_to_stderr
+
+# A child's exit status when it refuses its settings. Starting it again would not help.
+REFUSED = 78
+RESTART_SECONDS = 1.0
+STOP_SECONDS = 15.0
+STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+
+
+def fork(body: Callable[[], object]) -> int:
+    """Runs `body` in a child process, which never returns into the caller's code."""
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        body()
+        status = 0
+    except TollgateError as error:
+        print(f"Error: {error}", file=sys.stderr)
+        status = REFUSED
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        sys.stderr.flush()
+        os._exit(status)
+
+
+def supervise(children: Mapping[str, Callable[[], None]]) -> None:
+    """Runs each child until SIGINT, or passes on a SIGTERM and waits for them to end.
+
+    They get SIGINT when this process ends, however it does.
+    """
+    lifeline, held_end = os.pipe()
+
+    def stop_with_parent() -> None:
+        os.read(lifeline, 1)
+        os.kill(os.getpid(), signal.SIGINT)
+
+    def start(name: str) -> int:
+        def child() -> None:
+            os.close(held_end)
+            # A shell starts its background commands with this signal ignored.
+            signal.signal(signal.SIGINT, signal.SIG_DFL)
+            # Started while the signals are blocked, so that they go to the main thread.
+            threading.Thread(target=stop_with_parent, daemon=True).start()
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+            children[name]()
+
+        return fork(child)
+
+    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    log_to_stderr()
+    gc.freeze()
+    running: dict[int, str] = {}
+    try:
+        while not signal.sigpending() & STOP_SIGNALS:
+            for name in sorted(children.keys() - running.values()):
+                running[start(name)] = name
+            time.sleep(RESTART_SECONDS)
+            for name, status in _reap(running):
+                if status == REFUSED:
+                    raise TollgateError(f"{name} can't run, for the reason above")
+                structlog.get_logger().warning("starting a worker again", node=name, status=status)
+        for pid in running:
+            os.kill(pid, signal.SIGTERM)
+        while running and signal.SIGINT not in signal.sigpending():
+            time.sleep(0.05)
+            _reap(running)
+    finally:
+        os.close(held_end)
+        deadline = time.monotonic() + STOP_SECONDS
+        while running and time.monotonic() < deadline:
+            time.sleep(0.05)
+            _reap(running)
+        for pid in running:
+            os.kill(pid, signal.SIGKILL)
+
+
+def _reap(running: dict[int, str]) -> list[tuple[str, int]]:
+    ended = []
+    with contextlib.suppress(ChildProcessError):
+        while (child := os.waitpid(-1, os.WNOHANG))[0]:
+            if child[0] in running:
+                ended.append((running.pop(child[0]), os.waitstatus_to_exitcode(child[1])))
+    return ended

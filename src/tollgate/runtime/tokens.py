@@ -1,0 +1,99 @@
+"""Bearer tokens: one file per right, one token per line. `#` starts a comment, and `# name: ann` names it.
+
+A process presents the first line and accepts any. Files are read again when they change, so a token
+is rotated by adding the new one everywhere, moving it to the top, and deleting the old one.
+"""
+
+import hmac
+import re
+import secrets
+from pathlib import Path
+from typing import Literal, NamedTuple, get_args
+
+from tollgate.base.errors import TollgateError
+
+# `cluster` is what coordinators, cells and store guards show each other.
+Right = Literal["viewer", "approver", "admin", "worker", "cluster"]
+NAME = re.compile(r"\s*name\s*:\s*([^#]{1,100})", re.IGNORECASE)
+
+
+class Caller(NamedTuple):
+    """Who sent a request. The name goes on record."""
+
+    name: str
+    right: Right
+
+
+def create_tokens(folder: Path) -> None:
+    """Gives each right that has no token yet a new one, which only the owner can read."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for right in get_args(Right):
+        if not (folder / right).exists():
+            write_token(folder / right)
+
+
+def write_token(path: Path) -> None:
+    path.touch(mode=0o600)
+    path.write_text(secrets.token_hex(24) + "\n")
+
+
+class Unauthorized(TollgateError):
+    status = 401
+
+
+class Forbidden(TollgateError):
+    status = 403
+
+
+class Tokens:
+    def __init__(self, folder: str | Path) -> None:
+        self._folder = Path(folder)
+        self._cache: dict[str, tuple[tuple[int, ...], dict[str, str]]] = {}
+        self._own: dict[str, str] = {}
+
+    def lines(self, name: str) -> list[str]:
+        return list(self._named(name))
+
+    def _named(self, name: str) -> dict[str, str]:
+        """The tokens in one file, each with its name or else an empty one."""
+        path = self._folder / name
+        try:
+            stat = path.stat()
+        except FileNotFoundError:
+            return {}
+        version = (stat.st_ino, stat.st_mtime_ns, stat.st_size)
+        if name not in self._cache or self._cache[name][0] != version:
+            lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
+            self._cache[name] = (version, {token: who for token, who in map(_parse, lines) if token})
+        return self._cache[name][1]
+
+    def own(self, name: str) -> str:
+        # A file may be empty for a moment while an editor saves it.
+        if lines := self.lines(name):
+            self._own[name] = lines[0]
+        if name not in self._own:
+            raise TollgateError(f"{self._folder / name} is missing or empty: put the {name} token there")
+        return self._own[name]
+
+    def header(self, right: Right) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.own(right)}"}
+
+    def require(self, authorization: str | None, *allowed: Right) -> Right:
+        """Returns the first of `allowed` that the Authorization header proves."""
+        return self.identify(authorization, *allowed).right
+
+    def identify(self, authorization: str | None, *allowed: Right) -> Caller:
+        shown = (authorization or "").removeprefix("Bearer ").strip().encode(errors="replace")
+        for right in (*allowed, *get_args(Right)):
+            for token, name in self._named(right).items():
+                if hmac.compare_digest(shown, token.encode()):
+                    if right not in allowed:
+                        raise Forbidden(f"this needs the {allowed[0]} token, and yours is the {right} token")
+                    return Caller(name or f"the {right} token", right)
+        raise Unauthorized("missing or wrong token: send `Authorization: Bearer TOKEN`")
+
+
+def _parse(line: str) -> tuple[str, str]:
+    token, _, comment = line.partition("#")
+    named = NAME.match(comment)
+    return token.strip(), named[1].strip() if named else ""

@@ -1,0 +1,1 @@
+"""The object cache that the workers of one machine share."""

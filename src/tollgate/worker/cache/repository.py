@@ -1,0 +1,177 @@
+"""A repository that the worker processes of one machine fill together, and that any of them may empty."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import random
+import secrets
+import shutil
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from pathlib import Path
+from typing import Literal
+
+import aiohttp
+import msgspec
+from msgspec import Struct, field
+
+from tollgate.base.errors import TollgateError
+from tollgate.git.command import init_bare
+from tollgate.packs.format import Damaged
+from tollgate.packs.ticket import DiskFull, FetchFailed, Unbuildable
+from tollgate.packs.transfer import download
+from tollgate.runtime.tokens import Tokens
+from tollgate.worker.cache.folder import FolderDamaged, PackFolder
+from tollgate.worker.cache.lock import machine_lock
+
+# Long enough to outlast a failover.
+RETRY_SECONDS = 20.0
+DEADLINE_SECONDS = 1800.0
+# A file or folder of the repository is not what it was left as.
+_MISSHAPEN = (FolderDamaged, FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError)
+
+
+class Holdings(Struct):
+    """Written after the packs that it describes."""
+
+    version: Literal[1] = 1
+    # Changes when the repository is emptied.
+    generation: str = field(default_factory=lambda: secrets.token_hex(8))
+    # Trees or commits that are complete for good. Both this and `streams` are oldest first.
+    roots: list[str] = field(default_factory=list)
+    streams: dict[str, int] = field(default_factory=dict)
+    # Trees and commits that came by themselves, and the stream whose packs they are kept with.
+    singles: dict[str, str] = field(default_factory=dict)
+    # The streams that each parcel is kept for.
+    parcels: dict[str, set[str]] = field(default_factory=dict)
+    # In the form of git's `packed-refs`, and the latest time for which they were asked.
+    tags: bytes = b""
+    tags_at: float = 0.0
+    # The last packs were as the leader made them, and yet wrong. It must check what it sends next.
+    doubt_leader: bool = False
+
+    @property
+    def last_root(self) -> str | None:
+        return self.roots[-1] if self.roots else None
+
+
+# Takes the address of a cell's packs, the holdings, and whether to pass over the cell's copies.
+Filler = Callable[[str, Holdings, bool], Awaitable[None]]
+
+
+class Downloads:
+    """One process's fetches from cells."""
+
+    def __init__(self, session: aiohttp.ClientSession, tokens: Tokens) -> None:
+        self.session = session
+        self._tokens = tokens
+        self._running: dict[asyncio.Task[None], str] = {}
+
+    def get(
+        self, url: str, fresh: bool
+    ) -> contextlib.AbstractAsyncContextManager[tuple[aiohttp.StreamReader, int]]:
+        return download(self.session, url, self._tokens.header("worker"), fresh)
+
+    async def run(self, cell_url: str, work: Coroutine[None, None, None]) -> None:
+        """A cancelled build must not throw away a download that its neighbours are waiting for."""
+        fetch = asyncio.create_task(work)
+        self._running[fetch] = cell_url
+        fetch.add_done_callback(self._forget)
+        await asyncio.wait([fetch])
+        if fetch.cancelled():
+            raise FetchFailed(f"can't fetch: {cell_url} went silent")
+        fetch.result()
+
+    def abandon(self, cell_url: str) -> None:
+        """Fails the fetches from a silent cell, so that they don't hold up those from another."""
+        for fetch, source in self._running.items():
+            if source == cell_url:
+                fetch.cancel()
+
+    def _forget(self, fetch: asyncio.Task[None]) -> None:
+        del self._running[fetch]
+        if not fetch.cancelled():
+            fetch.exception()
+
+
+class SharedRepository:
+    def __init__(self, folder: Path, downloads: Downloads) -> None:
+        # A bare repository with no refs.
+        self.git_dir = folder.absolute()
+        self.packs = PackFolder(self.git_dir / "objects" / "pack")
+        self.downloads = downloads
+        # As this process last saw it.
+        self.generation: str | None = None
+        self._holdings_file = self.git_dir / "holdings.json"
+        self._turn = asyncio.Lock()
+
+    async def discard(self, generation: str | None = None, *, doubt_leader: bool = False) -> None:
+        """Empties a repository found damaged, unless another worker has done so since that `generation`."""
+        generation = generation or self.generation
+        async with self._exclusive():
+            if generation in (None, self._read().generation):
+                self._empty()
+                self._write(Holdings(doubt_leader=doubt_leader))
+
+    async def _fill(self, cell_url: str, what: str, fetch: Filler) -> None:
+        """Calls `fetch` alone on the machine, and then writes the holdings as it left them."""
+        await self.downloads.run(cell_url, self._fill_with_retries(cell_url, what, fetch))
+
+    async def _fill_with_retries(self, cell_url: str, what: str, fetch: Filler) -> None:
+        give_up_at, fresh = time.monotonic() + RETRY_SECONDS, False
+        while True:
+            try:
+                async with asyncio.timeout(DEADLINE_SECONDS), self._exclusive():
+                    try:
+                        holdings = self._read()
+                        if not holdings.roots and not (self.git_dir / "lfs").is_dir():
+                            self._empty()
+                        await fetch(f"{cell_url}/packs", holdings, fresh or holdings.doubt_leader)
+                        holdings.doubt_leader = False
+                        return self._write(holdings)
+                    except _MISSHAPEN as error:
+                        self._empty()
+                        raise FolderDamaged(str(error)) from None
+            except Unbuildable:
+                raise
+            except (Damaged, TollgateError) as error:
+                if time.monotonic() > give_up_at or self.downloads.session.closed:
+                    raise FetchFailed(f"can't fetch {what}: {error}") from None
+                fresh = isinstance(error, Damaged)
+            except OSError as error:
+                kind = DiskFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else FetchFailed
+                raise kind(f"can't fetch {what}: {str(error) or 'it took too long'}") from None
+            await asyncio.sleep(random.uniform(0.1, 0.5))
+
+    @contextlib.asynccontextmanager
+    async def _exclusive(self) -> AsyncIterator[None]:
+        async with self._turn:
+            self.git_dir.mkdir(parents=True, exist_ok=True)
+            async with machine_lock(self.git_dir / "fetching"):
+                yield
+
+    async def _receive(self, url: str, group: str, fresh: bool = False) -> int:
+        async with self.downloads.get(url, fresh) as (frames, size):
+            await self.packs.receive(group, frames, size)
+        return size
+
+    def _empty(self) -> None:
+        for path in (self._holdings_file, *(self.git_dir / name for name in ("objects", "refs", "lfs"))):
+            shutil.rmtree(path, ignore_errors=True)
+            path.unlink(missing_ok=True)
+        init_bare(self.git_dir)
+
+    def _read(self) -> Holdings:
+        try:
+            holdings = msgspec.json.decode(self._holdings_file.read_bytes(), type=Holdings)
+        except (OSError, ValueError, msgspec.DecodeError):
+            holdings = Holdings()
+        self.generation = holdings.generation
+        return holdings
+
+    def _write(self, holdings: Holdings) -> None:
+        scratch = self.git_dir / f"holdings-{os.getpid()}"
+        scratch.write_bytes(msgspec.json.encode(holdings))
+        scratch.replace(self._holdings_file)
+        self.generation = holdings.generation

@@ -1,0 +1,105 @@
+"""A machine's copy of what it has fetched of one other repository, or of the origin's history."""
+
+import asyncio
+import functools
+from collections.abc import AsyncIterator, Iterable
+from pathlib import Path
+
+import aiohttp
+
+from tollgate.base.errors import NotFound
+from tollgate.packs.disk import LfsStore, folder_for, tidy
+from tollgate.packs.format import Damaged
+from tollgate.packs.requests import History, LfsObjects, Pointer, Question, Snapshot, Tags, Via, digest
+from tollgate.packs.transfer import CHUNK_BYTES, SourceRequest
+from tollgate.worker.cache.cache import ROOTS, ObjectCache
+from tollgate.worker.cache.repository import Downloads, Holdings, SharedRepository
+
+# So many fit in a request's address.
+POINTERS_AT_ONCE = 40
+KEPT_COMMITS = 256
+
+
+class Source(SharedRepository):
+    def __init__(self, folder: Path, downloads: Downloads, via: Via) -> None:
+        super().__init__(folder, downloads)
+        self.lfs = LfsStore(self.git_dir)
+        self._via = via
+
+    @property
+    def tags(self) -> bytes:
+        return self._read().tags
+
+    async def ensure_commit(self, commit: str, cell_url: str) -> None:
+        async def fetch(url: str, holdings: Holdings, fresh: bool) -> None:
+            if commit not in holdings.roots:
+                question = Snapshot(via=self._via, commit=commit, have=holdings.last_root)
+                await self._receive(_address(url, question), ROOTS, fresh)
+                holdings.roots = [*holdings.roots[-KEPT_COMMITS:], commit]
+
+        if commit not in self._read().roots:
+            await self._fill(cell_url, f"commit {commit}", fetch)
+
+    async def ensure_history(self, commit: str, tags_at: float, cell_url: str) -> None:
+        def held(holdings: Holdings) -> bool:
+            return commit in holdings.roots and holdings.tags_at >= tags_at
+
+        async def fetch(url: str, holdings: Holdings, fresh: bool) -> None:
+            if held(holdings):
+                return
+            had = digest(holdings.tags)
+            asked = Tags(via=self._via, commit=commit, at=tags_at, had=had)
+            async with self.downloads.get(_address(url, asked), fresh) as (body, _):
+                name, listing = (await body.readexactly(len(had))).decode("latin-1"), await body.read()
+            if name != had and name != digest(listing):
+                raise Damaged("a list of tags is damaged")
+            if name != had or commit not in holdings.roots:
+                question = History(via=self._via, commit=commit, tags=name, have=holdings.last_root, had=had)
+                try:
+                    await self._receive(_address(url, question), ROOTS, fresh)
+                except NotFound as error:
+                    # The cell kept a list that the present leader has not seen.
+                    raise Damaged(str(error)) from None
+                holdings.roots = [*holdings.roots[-KEPT_COMMITS:], commit]
+            holdings.tags = holdings.tags if name == had else listing
+            holdings.tags_at = max(holdings.tags_at, tags_at)
+
+        if not held(self._read()):
+            await self._fill(cell_url, f"the history of {commit}", fetch)
+
+    async def ensure_lfs(self, lfs_url: str | None, pointers: Iterable[Pointer], cell_url: str) -> None:
+        async def fetch(batch: list[Pointer], url: str, _: Holdings, fresh: bool) -> None:
+            if missing := tuple(pointer for pointer in batch if not self.lfs.has(pointer)):
+                question = LfsObjects(via=self._via, url=lfs_url, pointers=missing)
+                async with self.downloads.get(_address(url, question), fresh) as (body, _size):
+                    for pointer in missing:
+                        await self.lfs.put(pointer, _next_bytes(body, pointer.size))
+
+        wanted = sorted(pointer for pointer in set(pointers) if not self.lfs.has(pointer))
+        for first in range(0, len(wanted), POINTERS_AT_ONCE):
+            batch = wanted[first : first + POINTERS_AT_ONCE]
+            await self._fill(cell_url, "LFS content", functools.partial(fetch, batch))
+
+
+async def source_in(cache: ObjectCache, via: Via, *kind: object) -> Source:
+    parent = cache.git_dir / "sources"
+    source = _source(folder_for(parent, via, kind), cache.downloads, via)
+    source.git_dir.mkdir(parents=True, exist_ok=True)
+    source.git_dir.touch()
+    await tidy(parent)
+    return source
+
+
+# One for each folder, so that a process's nodes wait for each other without polling.
+_source = functools.lru_cache(maxsize=1024)(Source)
+
+
+def _address(url: str, question: Question) -> str:
+    return f"{url}/{SourceRequest.of(question).path}"
+
+
+async def _next_bytes(body: aiohttp.StreamReader, size: int) -> AsyncIterator[bytes]:
+    for left in range(size, 0, -CHUNK_BYTES):
+        yield await body.readexactly(min(left, CHUNK_BYTES))
+        # A fast sender never makes the read wait, and heartbeats share this loop.
+        await asyncio.sleep(0)

@@ -1,0 +1,1 @@
+"""Writes a build's tree to a clean checkout, and verifies it."""

@@ -1,0 +1,124 @@
+"""Removes from a checkout all that its next tree has no place for, looking only where something changed.
+
+`git clean` would leave a nested `.git`, and whatever is in a submodule's directory. And git takes a link to a
+directory for the directory itself, if the files behind it look unchanged.
+
+Adding, removing or renaming an entry changes its directory's ctime, which no job can set back. So a
+directory is listed only if its ctime or its tree differs from the last checkout's.
+"""
+
+import os
+import stat
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tollgate.worker.checkout.leftovers import remove
+from tollgate.worker.checkout.trees import SUBMODULE, Trees
+
+_SECOND = 10**9
+# Files that decide what git writes for the others.
+_RULES = (".gitattributes", ".lfsconfig")
+# A path has at most 2,048 parts, and each costs these walks a frame.
+sys.setrecursionlimit(max(sys.getrecursionlimit(), 3000))
+
+
+@dataclass(slots=True)
+class Folder:
+    """A directory of the tree. A submodule's has no id, and what is in it is not this checkout's."""
+
+    id: bytes | None = None
+    # The ids of its `_RULES`.
+    rules: bytes = b""
+    folders: dict[str, "Folder"] = field(default_factory=dict)
+    # The commit of each submodule at any depth below it, by path.
+    submodules: dict[str, str] = field(default_factory=dict)
+    # Git makes no directory for a tree with no file at any depth.
+    empty: bool = True
+    # Its inode and ctime on the disk, at a time when it held exactly the entries of `id`.
+    stamp: tuple[int, int] | None = None
+    # Which entries its files were last verified to be. See `verify.py`.
+    verified: bytes = b""
+
+    def settle(self, root: int, path: str, handed_over_ns: int) -> None:
+        """Stamps what git has just filled. Git counts in whole seconds, so the last stays in doubt."""
+        if self.stamp is None:
+            found = os.lstat(path[:-1] or ".", dir_fd=root)
+            if found.st_ctime_ns // _SECOND < handed_over_ns // _SECOND:
+                self.stamp = found.st_ino, found.st_ctime_ns
+        for name, folder in self.folders.items():
+            if folder.folders or folder.stamp is None:
+                folder.settle(root, f"{path}{name}/", handed_over_ns)
+
+
+class Sweep:
+    """`handed_over_ns` is when the last job got the checkout, and `mode` is that of a new directory."""
+
+    def __init__(self, trees: Trees, handed_over_ns: int, mode: int) -> None:
+        self.attributes_changed = False
+        self.removed_any = False
+        self._trees = trees
+        self._handed_over_ns = handed_over_ns
+        self._mode = mode
+
+    def plan(self, last: Folder | None, tree: bytes) -> Folder:
+        if last and last.id == tree:
+            return last
+        folder, before = Folder(tree, verified=last.verified if last else b""), last.folders if last else {}
+        entries, known = self._trees.entries(tree), {each.id for each in before.values()}
+        self._trees.read_ahead({id for kind, id in entries.values() if kind == stat.S_IFDIR} - known)
+        for name, (kind, id) in entries.items():
+            if kind == stat.S_IFDIR:
+                if (below := self.plan(before.get(name), id)).empty:
+                    continue
+                folder.folders[name] = below
+                folder.submodules |= {f"{name}/{path}": commit for path, commit in below.submodules.items()}
+            elif kind == SUBMODULE:
+                folder.folders[name], folder.submodules[name] = Folder(), id.hex()
+            elif name in _RULES:
+                folder.rules += id
+            folder.empty = False
+        if last and last.rules != folder.rules:
+            self.attributes_changed = True
+        return folder
+
+    def run(self, workdir: Path, root: Folder) -> None:
+        remove(workdir / ".git")
+        self._sweep(str(workdir), None, root)
+
+    def _sweep(self, name: str, parent: int | None, folder: Folder) -> None:
+        found = os.lstat(name, dir_fd=parent)
+        if folder.stamp != (found.st_ino, found.st_ctime_ns):
+            folder.stamp = None
+        elif not folder.folders:
+            return
+        # Going by descriptors, a link swapped in by a job can't lead the worker out of the checkout.
+        descriptor = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+        try:
+            if found.st_mode != self._mode:
+                os.fchmod(descriptor, stat.S_IMODE(self._mode))
+            for below in folder.folders if folder.stamp else self._clear(descriptor, folder):
+                self._sweep(below, descriptor, folder.folders[below])
+        finally:
+            os.close(descriptor)
+
+    def _clear(self, descriptor: int, folder: Folder) -> list[str]:
+        """Returns the directories that stay."""
+        if not folder.id:
+            # The superproject's git would read it.
+            remove(Path(".git"), descriptor)
+            return []
+        files = {name for name, entry in self._trees.entries(folder.id).items() if entry.is_file}
+        kept = []
+        for entry in list(os.scandir(descriptor)):
+            is_folder = entry.is_dir(follow_symlinks=False)
+            if is_folder and entry.name in folder.folders:
+                kept.append(entry.name)
+            elif is_folder or entry.name not in files or self._touched(entry):
+                remove(Path(entry.name), descriptor)
+                self.removed_any = True
+        return kept
+
+    def _touched(self, entry: os.DirEntry[str]) -> bool:
+        """Within the second of its writing, git compares only a file's content, and that through filters."""
+        return entry.stat(follow_symlinks=False).st_ctime_ns >= self._handed_over_ns

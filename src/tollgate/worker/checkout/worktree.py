@@ -1,0 +1,148 @@
+"""Brings the files of one repository, the build's or a submodule's, from their last tree to the next.
+
+The last job could write anything in the checkout, `.git` included. So `.git` is made anew each time, the
+index that says which files are still good is kept outside it, and the rest is known only from memory.
+"""
+
+import contextlib
+import os
+import pwd
+import time
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+from tollgate.git.command import GitFailed, environment, git
+from tollgate.worker.checkout.clean import Folder, Sweep
+from tollgate.worker.checkout.leftovers import remove
+from tollgate.worker.checkout.lfs_files import CLEAN
+from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.checkout.trees import Trees
+from tollgate.worker.checkout.verify import Verification, opened
+
+# About 10,000 files.
+LARGE_INDEX_BYTES = 2**20
+_SETTINGS = {
+    "core.fsync": "none",
+    "checkout.workers": "4",
+    "checkout.thresholdForParallelism": "1000",
+    "filter.lfs.clean": CLEAN,
+}
+
+
+@dataclass(slots=True)
+class Memory:
+    """Of a work tree. It ends with this process, as it must: after a power loss, any file may be hollow."""
+
+    root: Folder | None = None
+    # The index as git left it, and the last tree that it held.
+    index: tuple[int, int, int] | None = None
+    tree: bytes | None = None
+    # By the file system's clock: later than all that git did, and no later than anything that the job did.
+    handed_over_ns: int = 0
+    # The object directory of the source that last gave it LFS content.
+    lfs_objects: Path | None = None
+    # By path and URL.
+    submodules: dict[tuple[str, str], "Memory"] = field(default_factory=dict)
+
+
+class WorkTree:
+    """`state` is a folder out of the reach of jobs. `lock` is the checkout's, and serves as a clock."""
+
+    def __init__(
+        self, path: Path, state: Path, memory: Memory, account: pwd.struct_passwd | None, lock: int
+    ) -> None:
+        self.path = path
+        self.memory = memory
+        # Filled here, and moved into the work tree last.
+        self.git_dir = state / "git"
+        self._index = state / "index" / "index"
+        self._account = account
+        self._lock = lock
+
+    async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
+        places = {"GIT_INDEX_FILE": str(self._index), "GIT_WORK_TREE": str(self.path)}
+        run = partial(git, self.git_dir, env=environment(_SETTINGS) | places, inherit=[self._lock])
+        try:
+            return await run("-C", str(self.path), *arguments, stdin=stdin, account=self._account)
+        finally:
+            # A checkout that was cancelled is still of use to the next.
+            self.memory.index = self._index_stamp()
+
+    async def write(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, dict[str, bytes]]:
+        """Writes and verifies the files of HEAD, which has `tree`. Returns the LFS pointers written too."""
+        # The clock may have been set back.
+        since_ns = min(self.memory.handed_over_ns, self._disk_time())
+        folder, removed_any = await to_the_end(partial(self._sweep, trees, tree))
+        if removed_any and self.memory.tree and self._index.stat().st_size > LARGE_INDEX_BYTES:
+            await self._forget_deleted(self.memory.tree, tree)
+        # Unlike `read-tree`, this looks at the files in parallel.
+        await self.git("checkout", "--force", "--quiet")
+        verification = Verification(trees, root, since_ns)
+        await to_the_end(partial(verification.walk, folder))
+        await verification.check_conversions(self.git)
+        self.memory.tree = tree
+        return folder, verification.pointers
+
+    def open(self) -> contextlib.AbstractContextManager[int]:
+        if self.path.is_symlink():
+            self.path.unlink()
+        if not self.memory.root:
+            remove(self.path)
+        for folder in (self.path, self._index.parent):
+            folder.mkdir(parents=True, exist_ok=True)
+            self._give_away(folder)
+        return opened(str(self.path))
+
+    def hand_over(self, root: int) -> None:
+        """Call it in a thread."""
+        git_ended_ns = self._disk_time()
+        if self._account:
+            for path in reversed([self.git_dir, *self.git_dir.rglob("*")]):
+                self._give_away(path)
+        # Git replaces an index and never edits one. If anything else does, the stamp shows it.
+        os.link(self._index, self.git_dir / "index", follow_symlinks=False)
+        self.git_dir.rename(self.path / ".git")
+        # On many kernels that clock moves in ticks of some milliseconds.
+        while (now := self._disk_time()) == git_ended_ns:
+            time.sleep(0.001)
+        self.memory.handed_over_ns = now
+        if self.memory.root:
+            self.memory.root.settle(root, "", now)
+
+    def _sweep(self, trees: Trees, tree: bytes) -> tuple[Folder, bool]:
+        memory = self.memory
+        self._index.with_suffix(".lock").unlink(missing_ok=True)
+        sweep = Sweep(trees, memory.handed_over_ns, self.git_dir.stat().st_mode)
+        root = sweep.plan(memory.root, tree)
+        # Half a sweep leaves nothing to go by.
+        memory.root = None
+        sweep.run(self.path, root)
+        # Attributes decide line endings, but git doesn't rewrite a file when only they change.
+        if sweep.attributes_changed or memory.index != self._index_stamp():
+            self._index.unlink(missing_ok=True)
+            memory.tree = None
+        memory.root = root
+        return root, sweep.removed_any
+
+    def _index_stamp(self) -> tuple[int, int, int] | None:
+        with contextlib.suppress(FileNotFoundError):
+            found = self._index.lstat()
+            return found.st_ino, found.st_size, found.st_mtime_ns
+        return None
+
+    async def _forget_deleted(self, last: bytes, tree: bytes) -> None:
+        """Left to `checkout`, a few hundred deletions take seconds in a large index."""
+        # The cache may no longer have the last tree.
+        with contextlib.suppress(GitFailed):
+            deleted = ("diff-tree", "-r", "-z", "--name-only", "--diff-filter=D", last.hex(), tree.hex())
+            if gone := await self.git(*deleted):
+                await self.git("update-index", "--force-remove", "-z", "--stdin", stdin=gone)
+
+    def _disk_time(self) -> int:
+        os.utime(self._lock)
+        return os.fstat(self._lock).st_ctime_ns
+
+    def _give_away(self, path: Path) -> None:
+        if self._account:
+            os.chown(path, self._account.pw_uid, self._account.pw_gid, follow_symlinks=False)

@@ -1,0 +1,1 @@
+"""Hides the gate's secrets and other checkouts from a job."""

@@ -1,0 +1,154 @@
+"""Runs the operator's command in a clean checkout."""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import psutil
+
+from tollgate.base.errors import TollgateError
+from tollgate.protocol.connection import BEATS_PER_LEASE
+from tollgate.runtime.pipes import for_transport
+from tollgate.runtime.tasks import race
+from tollgate.worker.checkout.checkout import CHECKOUT, after_job, check_out
+from tollgate.worker.runner import LogSink, Runner, Verdict
+from tollgate.worker.shell import reaper
+from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
+from tollgate.worker.shell.process import JobProcess
+
+READ_BYTES = 64 * 1024
+# How long output is still read once the reaper has gone, and how long the reaper gets to kill the job.
+DRAIN_SECONDS = 2.0
+KILL_SECONDS = 5.0
+# Every process of a job inherits this, so it can be found even if its reaper was killed.
+MARK = "TOLLGATE_CHECKOUT"
+CUT_SHORT = {
+    reaper.NOT_STARTED: "the job could not be started: its log says why",
+    reaper.INTERRUPTED: "the job was cut short: its worker froze",
+    None: "the job was cut short: the process that watches over it died",
+}
+
+
+class ShellRunner(Runner):
+    @property
+    def _checkout(self) -> Path:
+        return self.dir / CHECKOUT
+
+    @property
+    def _running_flag(self) -> Path:
+        return self.dir / "job-running"
+
+    async def prepare(self) -> str:
+        if self._running_flag.exists():
+            await asyncio.to_thread(kill_strays, self._checkout)
+        return await check_out(self.cache, self._checkout, self.assignment.supply, self.sandbox.user)
+
+    async def run(self, log: LogSink) -> Verdict:
+        failed = False
+        try:
+            verdict = await self._run_to_verdict(log)
+            failed = not verdict.passed
+            return verdict
+        finally:
+            await after_job(self.cache.git_dir, self._checkout, failed=failed)
+
+    async def _run_to_verdict(self, log: LogSink) -> Verdict:
+        self._running_flag.touch()
+        # Started and ended in a task of its own, so that no cancellation can land half way through either.
+        stop = asyncio.Event()
+        watch = FailureWatch(self.assignment.job, self.report_failure)
+        job = asyncio.create_task(self._run_job(log, watch, stop))
+        try:
+            passed = await asyncio.shield(job)
+        finally:
+            stop.set()
+            while not job.done():
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.wait([job])
+        if passed:
+            return Verdict(True)
+        if watch.first_test or not (reports := self.assignment.job.junit):
+            return Verdict(False, watch.first_test)
+        return Verdict(
+            False, await asyncio.to_thread(first_junit_failure, self._checkout, reports, watch.preset)
+        )
+
+    async def _run_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+        environment = self.sandbox.environment() | self._variables()
+        given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
+        read_end, write_end = os.pipe()
+        with contextlib.ExitStack() as pipe:
+            with os.fdopen(write_end, "wb"):
+                transport, _ = await asyncio.get_running_loop().connect_read_pipe(
+                    lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
+                )
+                pipe.callback(transport.close)
+                job = JobProcess(
+                    self.sandbox.launcher(self._checkout, shared=[self.cache.git_dir]),
+                    given.job.command,
+                    self._checkout,
+                    watch.preset.adapt(environment) if watch.preset else environment,
+                    given.lease_seconds,
+                    write_end,
+                )
+            reading = asyncio.create_task(self._read(output, log, watch, stop))
+            pipe.callback(reading.cancel)
+            try:
+                await race(job.reassure(given.lease_seconds / BEATS_PER_LEASE), stop.wait())
+            finally:
+                if not (ending := await job.end(KILL_SECONDS)):
+                    await asyncio.to_thread(kill_strays, self._checkout)
+                self._running_flag.unlink(missing_ok=True)
+                await asyncio.wait([reading], timeout=DRAIN_SECONDS)
+            if reading.done():
+                reading.result()
+        if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
+            return ending == reaper.PASSED and not watch.failed
+        raise TollgateError(CUT_SHORT[ending])
+
+    async def _read(
+        self, output: asyncio.StreamReader, log: LogSink, watch: FailureWatch, stop: asyncio.Event
+    ) -> None:
+        while True:
+            data = await output.read(READ_BYTES)
+            log(data)
+            watch.feed(data)
+            if watch.failed:
+                stop.set()
+            if not data:
+                break
+            # A job that floods its output must not hold up the heartbeats.
+            await asyncio.sleep(0)
+
+    def _variables(self) -> dict[str, str]:
+        given = self.assignment
+        return {
+            "TOLLGATE_BUILD": str(given.build),
+            "TOLLGATE_TREE": given.tree,
+            "TOLLGATE_BASE": given.supply.ticket.base,
+            "TOLLGATE_JOB": given.job.name,
+            "TOLLGATE_SHARD": str(given.shard),
+            "TOLLGATE_SHARDS": str(given.job.shards),
+            MARK: str(self._checkout),
+        }
+
+
+def kill_strays(checkout: Path) -> None:
+    """Kills what is left of a job that ran in `checkout`, and raises if some of it won't die."""
+    deadline = time.monotonic() + KILL_SECONDS
+    while strays := [process for process in psutil.process_iter() if _marked(process, checkout)]:
+        if time.monotonic() > deadline:
+            raise TollgateError(f"process {strays[0].pid} of an earlier job outlived SIGKILL")
+        for process in strays:
+            with contextlib.suppress(psutil.Error):
+                process.kill()
+        time.sleep(0.02)
+
+
+def _marked(process: psutil.Process, checkout: Path) -> bool:
+    try:
+        return process.environ().get(MARK) == str(checkout)
+    except (psutil.Error, OSError):
+        return False
