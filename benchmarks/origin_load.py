@@ -30,7 +30,7 @@ from git_path import make_origin, run_origin
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.audit.shell import Git
 from tollgate.base.config import Cluster, Config, Job, Queue, Repo
-from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
@@ -114,7 +114,7 @@ class Load:
 
     async def approve(self):
         commit = next(self.commits)
-        await self.leader.desk.approve(ApprovalRequest(commit=commit, key=commit))
+        await self.leader.service.approve(ApprovalRequest(commit=commit, key=commit))
 
     async def approve_many(self, count):
         await asyncio.gather(*(self.approve() for _ in range(count)))
@@ -160,9 +160,9 @@ async def leading(folder, url, queue, **stand_ins):
     await mirror.open()
     await mirror.refresh()
     term, merger = await store.campaign("leader", "http://unused", 0), Merger(mirror)
-    premises = Premises(config, folder, None, None, store, mirror, merger, Metrics())
+    context = CoordinatorContext(config, folder, None, None, store, mirror, merger, Metrics())
     with mock.patch.multiple("tollgate.coordinator.leadership.leader", **stand_ins):
-        leader = Leader(premises, term, await load_state(store))
+        leader = Leader(context, term, await load_state(store))
     running = asyncio.create_task(leader.run())
     try:
         yield leader, mirror

@@ -26,10 +26,10 @@ from tollgate.core.planner import Planner
 from tollgate.lab.sim import Simulation
 from tollgate.lab.workloads.truth import Fate
 from tollgate.policy.scouted.inference import blame as infer
-from tollgate.policy.scouted.inference.evidence import Failure, Trial, is_test
+from tollgate.policy.scouted.inference.evidence import Failure, Observation, is_test
 from tollgate.policy.scouted.inference.hypotheses import Cause, explain
 from tollgate.policy.scouted.planning import scouts
-from tollgate.policy.scouted.planning.futures import Link
+from tollgate.policy.scouted.planning.futures import PlannedChange
 from tollgate.policy.scouted.policy import Scouted
 
 # A cause is searched while it is this likely to fail a change, and until one change has this much of it.
@@ -81,7 +81,7 @@ class Rerunning(Scouted):
         self._tried: set[tuple[str, int]] = set()
         self._confirmed: set[Failure] = set()
         # By test: the reruns in which it passed.
-        self.cleared: dict[str, list[Trial]] = {}
+        self.cleared: dict[str, list[Observation]] = {}
         read = self.evidence.read
         self.evidence.read = lambda id: None if id in asked else read(id)
 
@@ -103,7 +103,7 @@ class Rerunning(Scouted):
         if self._variant.confirms:
             self._confirm(planner, [link for link in links.values() if not link.out][-1:])
 
-    def _confirm(self, planner: Planner, tip: list[Link]) -> None:
+    def _confirm(self, planner: Planner, tip: list[PlannedChange]) -> None:
         for cause in self.blame.causes():
             news = (each for each in cause.failures if each not in self._confirmed)
             for prompt in (each for each in news if each.trial.build.id not in self._asked):
@@ -111,7 +111,7 @@ class Rerunning(Scouted):
                     self._confirmed.update(each for each in cause.failures if each.test == prompt.test)
                     self._start_round(planner, prompt, tip)
 
-    def _prefixes(self, cause: Cause, links: dict[int, Link]) -> list[Link]:
+    def _prefixes(self, cause: Cause, links: dict[int, PlannedChange]) -> list[PlannedChange]:
         """They split the suspects into stretches that are about equally likely."""
         suspects = sorted((links[id] for id in cause.chances if id in links), key=lambda link: link.position)
         if not suspects:
@@ -122,7 +122,7 @@ class Rerunning(Scouted):
         prefixes = {each for link in chosen for each in (link.ahead, link) if each}
         return sorted(prefixes, key=lambda link: link.position)
 
-    def _start_round(self, planner: Planner, prompt: Failure, prefixes: list[Link]) -> None:
+    def _start_round(self, planner: Planner, prompt: Failure, prefixes: list[PlannedChange]) -> None:
         tips = [tip for link in prefixes if (tip := link.realize(planner)) and not (tip.broken or tip.void)]
         tips = [tip for tip in tips if (prompt.test, tip.id) not in self._tried]
         if not tips or planner.spent:
@@ -151,12 +151,12 @@ class Rerunning(Scouted):
             if any(failure.test == test for failure in cause.failures):
                 cause.weighed_at = -math.inf
 
-    def _trial(self, build: Build) -> Trial:
+    def _trial(self, build: Build) -> Observation:
         """It ran no other test, so it reaches nowhere. Its kind keeps it out of the learnt rates."""
         evidence = self.evidence
         holds = evidence.holds(self._state.candidates[build.candidate])
         head = evidence._columns[self._state.queue[0]] if self._state.queue else evidence._offset
-        trial = Trial(replace(build, kind="rerun"), build.started_at, holds, head, [0.0] * build.shards)
+        trial = Observation(replace(build, kind="rerun"), build.started_at, holds, head, [0.0] * build.shards)
         trial.ended, evidence.trials[build.id] = True, trial
         return trial
 

@@ -4,7 +4,7 @@ import contextlib
 import pytest
 from aiohttp import web
 
-from tollgate.api.client import Client, Refused
+from tollgate.api.client import ApiError, Client
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.local.ports import reserve_url
@@ -54,7 +54,7 @@ async def test_the_same_request_is_sent_until_it_gets_a_definite_answer(coordina
 async def test_a_refusal_is_final(coordinator):
     seen = []
     async with Client([await coordinator((409, {"error": "too late"}), seen=seen)], "t") as client:
-        with pytest.raises(Refused, match="too late") as refusal:
+        with pytest.raises(ApiError, match="too late") as refusal:
             await client.call("DELETE", "/v1/changes/1")
     assert (refusal.value.status, len(seen)) == (409, 1)
 

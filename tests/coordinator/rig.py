@@ -22,9 +22,9 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.config import Cluster, Config, Job, Queue, Repo
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.leadership.metrics import Metrics
-from tollgate.coordinator.leadership.service import Desk
+from tollgate.coordinator.leadership.service import GateService
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.git.merge.merger import Merger
@@ -215,8 +215,8 @@ class Coordinator:
     task: asyncio.Task[None]
 
     @property
-    def desk(self) -> Desk:
-        return self.leader.desk
+    def service(self) -> GateService:
+        return self.leader.service
 
     def trap(self, point: str, *, alone: bool = False) -> Trap:
         self.checkpoints.traps.append(trap := Trap(point, alone=alone))
@@ -230,7 +230,7 @@ class Coordinator:
         """It goes on where it froze, and must find out that it no longer leads."""
         self.checkpoints.awake.set()
         with contextlib.suppress(Unavailable):
-            await asyncio.wait_for(self.desk.status(), PATIENCE_SECONDS)
+            await asyncio.wait_for(self.service.status(), PATIENCE_SECONDS)
             raise AssertionError("an old leader answered")
         await until(self.task.done)
         assert isinstance(self.task.exception(), Unavailable), self.task.exception()
@@ -274,11 +274,13 @@ class Site:
         self._stack.push_async_callback(merger.close)
         term = self._term = await store.campaign(name, "http://unused", above_epoch)
         tokens, watched = Tokens(self.folder / "tokens"), WatchedStore(store, checkpoints)
-        premises = Premises(self.config, self.folder / name, tokens, None, watched, mirror, merger, Metrics())
+        context = CoordinatorContext(
+            self.config, self.folder / name, tokens, None, watched, mirror, merger, Metrics()
+        )
         state = await load_state(store)
         with mock.patch("tollgate.coordinator.leadership.leader.Pool") as pool:
             pool.side_effect = lambda *arguments: FakePool(self.farm, mirror, checkpoints, *arguments)
-            leader = Leader(premises, term, state)
+            leader = Leader(context, term, state)
         self.current = Coordinator(leader, term, checkpoints, asyncio.create_task(leader.run()))
         self._stack.push_async_callback(self.current.kill)
         return self.current
@@ -288,12 +290,12 @@ class Site:
         self.configure("cluster", sqlite_file=str(path))
         self._term = None
 
-    async def ask(self, request: Callable[[Desk], Awaitable[T]]) -> T:
+    async def ask(self, request: Callable[[GateService], Awaitable[T]]) -> T:
         """As a client does: the same request again, to whoever leads, until one of them answers."""
         async with asyncio.timeout(PATIENCE_SECONDS):
             while True:
                 asked = self.current
-                task = asyncio.ensure_future(request(asked.desk))
+                task = asyncio.ensure_future(request(asked.service))
                 while not task.done() and asked is self.current:
                     await asyncio.wait([task], timeout=0.02)
                 if not task.done():
@@ -306,10 +308,10 @@ class Site:
 
     async def approve(self, commit: str, key: str | None = None, **more: Any) -> ChangeView:
         request = ApprovalRequest(commit=commit, key=key or commit, **more)
-        return (await self.ask(lambda desk: desk.approve(request)))[0]
+        return (await self.ask(lambda service: service.approve(request)))[0]
 
     async def change(self, id: int) -> ChangeView:
-        return await self.ask(lambda desk: desk.change(id))
+        return await self.ask(lambda service: service.change(id))
 
     async def verdict(self, id: int) -> ChangeView:
         async with asyncio.timeout(PATIENCE_SECONDS):
@@ -318,7 +320,7 @@ class Site:
         return change
 
     async def paused(self) -> str | None:
-        return (await self.ask(lambda desk: desk.status())).paused
+        return (await self.ask(lambda service: service.status())).paused
 
     async def events(self, kind: str | None = None) -> list[dict[str, Any]]:
         events: list[dict[str, Any]] = []

@@ -16,8 +16,8 @@ def request(commit, key=None, **more):
 
 async def at_once(site, *requests):
     """The answers to approvals that reach the leader in one batch."""
-    await site.ask(lambda desk: desk.changes())
-    asked = (site.current.desk.approve(each) for each in requests)
+    await site.ask(lambda service: service.changes())
+    asked = (site.current.service.approve(each) for each in requests)
     return await asyncio.gather(*asked, return_exceptions=True)
 
 
@@ -124,13 +124,13 @@ async def test_a_bad_approval_changes_nothing_and_spares_its_batch(site):
 
 async def test_a_refused_pin_is_no_approval_even_for_the_next_leader(site):
     old = await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     hook, commit = site.host.hook("pre-receive", "echo frozen for maintenance; exit 1"), site.host.change("A")
     with pytest.raises(Unavailable, match="frozen for maintenance"):
-        await old.desk.approve(request(commit))
+        await old.service.approve(request(commit))
     hook.unlink()
     await site.elect()
-    assert (await site.ask(lambda desk: desk.changes())).total == 0
+    assert (await site.ask(lambda service: service.changes())).total == 0
     assert not site.pins
 
 
@@ -140,8 +140,8 @@ async def test_a_deposed_leader_acknowledges_and_tells_nothing(site):
     change = await site.approve(site.host.change("A"))
     old.checkpoints.awake.clear()
     await site.elect()
-    asked = (old.desk.change(change.id), old.desk.change(99), old.desk.withdraw(change.id))
-    answers = asyncio.gather(*asked, old.desk.approve(request(change.commit)), return_exceptions=True)
+    asked = (old.service.change(change.id), old.service.change(99), old.service.withdraw(change.id))
+    answers = asyncio.gather(*asked, old.service.approve(request(change.commit)), return_exceptions=True)
     await old.wake()
     assert all(isinstance(answer, Unavailable) for answer in await answers)
     site.farm.held = False
@@ -156,7 +156,7 @@ async def test_without_a_quorum_nothing_is_acknowledged_or_landed_and_work_resum
     leader.checkpoints.quorum, site.farm.held = False, False
     await until(lambda: leader.leader.engine.trouble)
     with pytest.raises(Unavailable, match="no quorum"):
-        await leader.desk.approve(request(late))
+        await leader.service.approve(request(late))
     await asyncio.sleep(0.5)
     assert site.titles() == []
     leader.checkpoints.quorum = True
@@ -184,7 +184,7 @@ async def test_two_new_commits_in_one_batch_cannot_share_a_key(site):
 
 async def test_an_approval_is_compared_with_main_as_it_is_now(site):
     await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     for name in "ABC":
         pushed = site.host.change(name, site.host.main)
         child = site.host.change(f"{name}-child", pushed)
@@ -205,4 +205,4 @@ async def test_only_approvals_that_overlap_wait_for_company(site, monkeypatch):
         await site.approve(site.host.change(name))
     await at_once(site, *(request(site.host.change(name)) for name in "FG"))
     with pytest.raises(TimeoutError):
-        await asyncio.wait_for(site.current.desk.approve(request(site.host.change("H"))), 1)
+        await asyncio.wait_for(site.current.service.approve(request(site.host.change("H"))), 1)

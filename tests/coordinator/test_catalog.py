@@ -14,14 +14,14 @@ from tollgate.runtime.tokens import Caller
 
 
 async def found(site, query=""):
-    page = await site.ask(lambda desk: desk.changes(ended=True, query=query))
+    page = await site.ask(lambda service: service.changes(ended=True, query=query))
     assert (page.total, page.unindexed) == (len(page.changes), 0)
     return [change.id for change in page.changes]
 
 
 async def retry(site, *ids, key="once", alone=False):
     request = RetryRequest(changes=list(ids), key=key, alone=alone)
-    return (await site.ask(lambda desk: desk.retry(request, Caller("ann", "approver")))).changes
+    return (await site.ask(lambda service: service.retry(request, Caller("ann", "approver")))).changes
 
 
 def catalog_file(site):
@@ -40,7 +40,7 @@ async def test_archiving_and_a_new_leader_change_no_answer(site, request):
     merged, failed, withdrawn = await three_endings(site)
 
     async def answers():
-        report = await site.ask(lambda desk: desk.report(2, 10))
+        report = await site.ask(lambda service: service.report(2, 10))
         return await found(site), await found(site, failed.commit[:8]), report.total, report.projects
 
     before = await answers()
@@ -63,7 +63,7 @@ async def test_a_new_leader_indexes_the_newest_first_and_says_how_much_it_lacks(
     monkeypatch.setattr(indexer, "BATCH", 1)
     monkeypatch.setattr(service, "PATIENCE_SECONDS", 0)
     await site.elect()
-    page = await site.ask(lambda desk: desk.changes(ended=True))
+    page = await site.ask(lambda service: service.changes(ended=True))
     assert ([change.id for change in page.changes], page.unindexed) == ([3], 2)
 
 
@@ -83,7 +83,7 @@ async def test_a_standby_indexes_the_archive_and_another_store_voids_that(site, 
     reader.close()
 
     other = indexer.Indexer(site.config, tmp_path / "standby", EmptyStore(), indexer.State())
-    assert await service.History(other).search(service.Search.parse("", ""), 0, 10) == ([], 0, 0)
+    assert await service.HistoryQueries(other).search(service.Search.parse("", ""), 0, 10) == ([], 0, 0)
     other.catalog.close()
 
 
@@ -106,7 +106,7 @@ async def test_an_archived_stack_is_retried_once_however_often_the_request_is_se
     grandchild = await site.approve(site.host.change("G"), after=child.id)
     with pytest.raises(Conflict, match="still queued"):
         await retry(site, parent.id)
-    await site.ask(lambda desk: desk.withdraw(parent.id))
+    await site.ask(lambda service: service.withdraw(parent.id))
     site.farm.held = False
     assert (await site.verdict(grandchild.id)).because_of == (parent.id, child.id)
     await all_archived(site)

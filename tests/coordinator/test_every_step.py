@@ -15,7 +15,7 @@ async def day(site: Site) -> None:
     commits = [first, host.change("W"), host.change("broken"), host.change("C", parent=first)]
     site.farm.held = True
     changes = [await site.approve(commit) for commit in commits]
-    await site.ask(lambda desk: desk.withdraw(changes[1].id))
+    await site.ask(lambda service: service.withdraw(changes[1].id))
     # By id: an old leader's late push may give a change a second pin.
     queued = {change.id for change in changes} - {changes[1].id}
     await until(lambda: set(host.pins()) == queued and len(pins := host.pins_by_term()) == len(set(pins)))
@@ -55,7 +55,7 @@ async def test_a_leader_that_freezes_there_and_wakes_later_changes_nothing(site,
         tasks.create_task(day(site))
         await until(lambda: trap.sprung)
         new = await site.elect()
-        await until(lambda: new.leader.engine.gate.brakes.main_seen)
+        await until(lambda: new.leader.engine.gate.pauses.main_seen)
         await old.wake()
     await check_day(site)
 

@@ -6,18 +6,18 @@ async def test_one_query_explains_a_waiting_a_failed_and_a_merged_change(site):
     site.farm.held = True
     first, bad, last = [await site.approve(site.host.change(name)) for name in ("A", "broken", "C")]
     await until(lambda: len(site.farm.running) == 4)
-    await site.ask(lambda desk: desk.pause("release freeze"))
+    await site.ask(lambda service: service.pause("release freeze"))
     site.farm.held = False
     state = site.current.leader.engine.state
     await until(lambda: len(state.changes[last.id].builds) == 2 and not state.live_builds)
 
-    head, waiting = [await site.ask(lambda desk, id=each.id: desk.story(id)) for each in (first, last)]
+    head, waiting = [await site.ask(lambda service, id=each.id: service.story(id)) for each in (first, last)]
     assert (head.change.position, head.change.waiting_for) == (1, "the pause to end: release freeze")
     assert (waiting.change.position, waiting.change.waiting_for) == (3, "the 2 changes ahead to end")
 
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     await site.verdict(last.id)
-    failed, merged = [await site.ask(lambda desk, id=each.id: desk.story(id)) for each in (bad, last)]
+    failed, merged = [await site.ask(lambda service, id=each.id: service.story(id)) for each in (bad, last)]
     (failure,), (abandoned, deciding) = failed.builds, merged.builds
     assert (failure.id, failure.ahead, failure.reason) == (failed.change.build, [first.id], "tests")
     assert (abandoned.ahead, deciding.why) == ([first.id, bad.id], f"replaces build {abandoned.id}")

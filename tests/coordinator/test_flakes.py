@@ -5,7 +5,7 @@ import pytest
 from tests.coordinator.test_catalog import EmptyStore
 from tests.stories.story import Story
 from tollgate.coordinator.history.indexer import Indexer
-from tollgate.coordinator.history.service import History
+from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.core.model import Symptom
 
@@ -16,7 +16,7 @@ def history(tmp_path):
 
     def of(gate):
         indexers.append(Indexer(gate.world.config, tmp_path, EmptyStore(), gate.world.state))
-        return History(indexers[-1])
+        return HistoryQueries(indexers[-1])
 
     yield of
     for indexer in indexers:

@@ -15,7 +15,7 @@ async def three_endings(site):
     site.farm.held = True
     changes = [await site.approve(site.host.change(name)) for name in ("A", "broken", "W")]
     await site.approve(changes[0].commit, "second key")
-    await site.ask(lambda desk: desk.withdraw(changes[2].id))
+    await site.ask(lambda service: service.withdraw(changes[2].id))
     site.farm.held = False
     return [await site.verdict(change.id) for change in changes]
 
@@ -27,8 +27,8 @@ async def all_archived(site):
         saved = done["save_snapshot"]
         while state.changes or done["save_snapshot"] < saved + 2:
             saved = done["save_snapshot"] if state.changes else saved
-            await site.ask(lambda desk: desk.pause("for a moment"))
-            await site.ask(lambda desk: desk.resume())
+            await site.ask(lambda service: service.pause("for a moment"))
+            await site.ask(lambda service: service.resume())
 
 
 async def until_archived(site, first):
@@ -37,7 +37,7 @@ async def until_archived(site, first):
 
 
 async def answers(site, changes):
-    return [await site.ask(lambda desk, id=change.id: desk.story(id)) for change in changes]
+    return [await site.ask(lambda service, id=change.id: service.story(id)) for change in changes]
 
 
 async def test_an_archived_change_answers_as_it_did_before(site, request):
@@ -51,11 +51,11 @@ async def test_an_archived_change_answers_as_it_did_before(site, request):
     assert await answers(site, changes) == before
     assert [await site.approve(change.commit) for change in changes] == changes
     assert await site.approve(merged.commit, "second key") == merged
-    assert await site.ask(lambda desk: desk.withdraw(withdrawn.id)) == withdrawn
+    assert await site.ask(lambda service: service.withdraw(withdrawn.id)) == withdrawn
     with pytest.raises(Conflict, match="use a new key"):
         await site.approve(site.host.change("B"), failed.key)
     with pytest.raises(Conflict, match="it is merged"):
-        await site.ask(lambda desk: desk.withdraw(merged.id))
+        await site.ask(lambda service: service.withdraw(merged.id))
     with pytest.raises(NotFound):
         await site.change(4)
 
@@ -89,7 +89,7 @@ async def test_a_leader_that_dies_while_tidying_loses_nothing(site, when, step):
         tidying.cancel()
         await old.kill()
         await site.elect()
-        await site.ask(lambda desk: desk.resume())
+        await site.ask(lambda service: service.resume())
     changes = ended.result()
     await all_archived(site)
     assert [change.state for change in changes] == ["merged", "failed", "withdrawn"]
@@ -105,7 +105,7 @@ async def test_retention_drops_old_records_and_builds_but_no_verdict(site):
     await site.verdict((await site.approve(site.host.change("B"))).id)
     await all_archived(site)
     await site.elect()
-    assert (await site.ask(lambda desk: desk.events(0, 10))).events[0]["index"] > 20
+    assert (await site.ask(lambda service: service.events(0, 10))).events[0]["index"] > 20
     stories = await answers(site, [merged, failed, withdrawn])
     assert [[build.id for build in story.builds] for story in stories] == [[merged.build], [failed.build], []]
     assert stories[1].builds[0].ahead == [merged.id]
@@ -113,7 +113,7 @@ async def test_retention_drops_old_records_and_builds_but_no_verdict(site):
 
 async def test_a_snapshot_holds_nothing_that_is_not_stored(site, monkeypatch):
     leader = (await site.elect(Trap("before store paused", alone=True))).leader
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     engine, stored, saving = leader.engine, leader.engine.stored, asyncio.current_task()
 
     async def pause_once_stored():
@@ -151,7 +151,7 @@ async def test_no_row_snapshot_or_deleted_pin_gets_ahead_of_the_record(site, req
     change = await site.approve(site.host.change("A"))
     leader.checkpoints.tried.clear()
     trap = leader.trap(f"before store {record}", alone=True)
-    asked = leader.desk.withdraw(change.id) if record == "withdrawn" else leader.desk.pause("hold")
+    asked = leader.service.withdraw(change.id) if record == "withdrawn" else leader.service.pause("hold")
     site.unanswered.append(asyncio.create_task(asked))
     await until(lambda: trap.sprung)
     request.getfixturevalue("eager_snapshots")
@@ -204,7 +204,7 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
     assert (await site.approve(landed.commit)).merged_as == landed.merged_as
     assert f"These are queued: {queued.id}." in await site.paused()
     site.farm.held = False
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     assert (await site.verdict(queued.id)).state == "merged"
     assert set(site.farm.starts.values()) == {1}, "a build's id was used again"
     assert (await site.approve(site.host.change("D"))).id > queued.id
@@ -216,17 +216,17 @@ async def test_a_restored_store_catches_up_and_merges_nothing_again(site, crash)
 @pytest.mark.usefixtures("pin_layout")
 async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_restore(site, together):
     await site.elect()
-    await site.ask(lambda desk: desk.pause("hold"))
+    await site.ask(lambda service: service.pause("hold"))
     await take_backup(site)
     await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     bottom = site.host.change("A")
     approvals = site.approve(bottom), site.approve(site.host.change("B", parent=bottom))
     parent, child = await asyncio.gather(*approvals) if together else [await each for each in approvals]
-    await site.ask(lambda desk: desk.withdraw(parent.id))
+    await site.ask(lambda service: service.withdraw(parent.id))
     await until(lambda: site.pins == 1)
     await go_back_to_backup(site)
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     assert (await site.verdict(child.id)).reason == "parent"
 
 

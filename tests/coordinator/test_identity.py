@@ -28,15 +28,15 @@ async def other(site, tmp_path):
 
 async def until_refused(site):
     async with asyncio.timeout(PATIENCE_SECONDS):
-        while not (status := await site.ask(lambda desk: desk.status())).other_gate:
+        while not (status := await site.ask(lambda service: service.status())).other_gate:
             await asyncio.sleep(0.02)
     assert "tollgate take-over" in status.other_gate
     with pytest.raises(Unavailable, match="another gate holds main"):
-        await site.current.desk.approve(ApprovalRequest(commit=site.host.change("refused"), key="refused"))
+        await site.current.service.approve(ApprovalRequest(commit=site.host.change("refused"), key="refused"))
 
 
 async def take_over(site):
-    site.unanswered.append(asyncio.create_task(site.current.desk.take_over()))
+    site.unanswered.append(asyncio.create_task(site.current.service.take_over()))
     await elect_again(site)
 
 
@@ -59,7 +59,7 @@ async def test_gates_of_different_branches_work_side_by_side(site, other, branch
 
     for _ in range(2):
         await other.elect()
-        assert (await other.ask(lambda desk: desk.changes())).total == 0
+        assert (await other.ask(lambda service: service.changes())).total == 0
     assert (await other.verdict((await other.approve(host.change("R"))).id)).state == "merged"
     site.farm.held = False
     assert (await site.verdict(waiting.id)).state == "merged"
@@ -109,7 +109,7 @@ async def test_a_dry_run_beside_a_live_gate_writes_nothing(site, other, from_bac
         await other.elect()
     tried = await other.approve(commit)
     await until(lambda: other.current.leader.engine.state.changes[tried.id].builds)
-    await other.ask(lambda desk: desk.withdraw(tried.id))
+    await other.ask(lambda service: service.withdraw(tried.id))
     assert site.host.git("for-each-ref") == refs
     site.farm.held = False
     assert (await site.verdict(waiting.id)).state == "merged" and not live.task.done()
@@ -147,7 +147,7 @@ async def test_a_second_gate_for_a_branch_is_refused_until_it_takes_over(site, o
         found = await other.change(change.id)
         assert (found.state, found.build, found.commit) == (change.state, change.build, change.commit)
     assert f"queued: {waiting.id}." in await other.paused()
-    await other.ask(lambda desk: desk.resume())
+    await other.ask(lambda service: service.resume())
     assert (await other.verdict(waiting.id)).state == "merged"
     await other.check()
     await site.elect()
@@ -175,7 +175,7 @@ async def test_a_gate_that_is_taken_over_acknowledges_nothing_that_the_new_one_l
     await site.approve(site.host.change("A"))
     trap = old.trap(moment, alone=True)
     request = ApprovalRequest(commit=site.host.change("B"), key="late")
-    answer = asyncio.create_task(old.desk.approve(request))
+    answer = asyncio.create_task(old.service.approve(request))
     await until(lambda: trap.sprung)
     await other.elect()
     await until_refused(other)
@@ -184,7 +184,7 @@ async def test_a_gate_that_is_taken_over_acknowledges_nothing_that_the_new_one_l
     trap.go_on.set()
     with pytest.raises(Unavailable):
         await answer
-    again, created = await other.ask(lambda desk: desk.approve(request))
+    again, created = await other.ask(lambda service: service.approve(request))
     assert (again.state, created) == ("queued", moment == "before push pin")
 
 
@@ -219,9 +219,9 @@ async def test_a_dry_run_that_takes_over_keeps_both_queues_though_their_ids_clas
     await other.elect()
     await until_refused(other)
     with contextlib.suppress(Unavailable):
-        await other.current.desk.take_over()
-    await other.ask(lambda desk: desk.resume())
+        await other.current.service.take_over()
+    await other.ask(lambda service: service.resume())
     for change in (parent, child):
-        adopted = await other.ask(lambda desk, key=change.key: desk.by_key(key))
+        adopted = await other.ask(lambda service, key=change.key: service.by_key(key))
         assert (await other.verdict(adopted.id)).state == "merged"
     assert other.titles() == ["C", "A", "B"]

@@ -7,7 +7,7 @@ import pytest
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tests.git.rig import PINS
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.leadership import service as desk
+from tollgate.coordinator.leadership import service
 from tollgate.git.merge.merger import Merger
 
 REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
@@ -28,7 +28,7 @@ async def about_to_push(site, name="A"):
 
 async def test_a_withdrawal_during_a_push_is_refused_once_the_push_succeeds(site):
     change, trap = await about_to_push(site)
-    withdrawal = asyncio.create_task(site.current.desk.withdraw(change.id))
+    withdrawal = asyncio.create_task(site.current.service.withdraw(change.id))
     await asyncio.sleep(0.1)
     trap.go_on.set()
     with pytest.raises(Conflict):
@@ -37,10 +37,10 @@ async def test_a_withdrawal_during_a_push_is_refused_once_the_push_succeeds(site
 
 
 async def test_a_withdrawal_is_refused_while_the_outcome_of_a_push_stays_unknown(site, monkeypatch):
-    monkeypatch.setattr(desk, "LANDING_SECONDS", 0.1)
+    monkeypatch.setattr(service, "LANDING_SECONDS", 0.1)
     change, _ = await about_to_push(site)
     with pytest.raises(Conflict, match="being pushed"):
-        await site.current.desk.withdraw(change.id)
+        await site.current.service.withdraw(change.id)
 
 
 async def test_a_withdrawal_that_a_new_leader_acknowledged_beats_the_old_leaders_push(site):
@@ -50,7 +50,7 @@ async def test_a_withdrawal_that_a_new_leader_acknowledged_beats_the_old_leaders
     site.configure("queue", min_workers=1000)
     await site.elect()
     id = (await change).id
-    assert (await site.ask(lambda desk: desk.withdraw(id))).state == "withdrawn"
+    assert (await site.ask(lambda service: service.withdraw(id))).state == "withdrawn"
     trap.go_on.set()
     await until(lambda: old.checkpoints.tried["push main"])
     await old.wake()
@@ -64,7 +64,9 @@ async def test_a_push_from_outside_just_before_the_landing_is_not_overwritten(si
     trap.go_on.set()
     landed = await site.verdict(change.id)
     assert site.titles() == ["X", "A"]
-    assert (await site.ask(lambda desk: desk.build(landed.build))).base == site.host.git("rev-parse", "main^")
+    assert (await site.ask(lambda service: service.build(landed.build))).base == site.host.git(
+        "rev-parse", "main^"
+    )
     await site.check()
 
 
@@ -87,7 +89,7 @@ async def test_a_refused_push_pauses_with_the_hosts_words_and_frees_the_change(s
     hook = site.host.hook("pre-receive", REFUSE_MAIN)
     first, second = [await site.approve(site.host.change(name)) for name in "AB"]
     await until_paused(site, "main is protected")
-    await site.ask(lambda desk: desk.withdraw(first.id))
+    await site.ask(lambda service: service.withdraw(first.id))
     hook.unlink()
     await site.verdict(second.id)
     await site.check()
@@ -146,7 +148,7 @@ async def test_a_new_leader_lands_a_stack_on_passes_that_it_never_merged(site, m
     old, host = await site.elect(), site.host
     bottom = host.commit(host.first, {"src/A.txt": "one\n"})
     await site.verdict((await site.approve(bottom)).id)
-    await site.ask(lambda desk: desk.pause("hold"))
+    await site.ask(lambda service: service.pause("hold"))
     middle = host.commit(bottom, {"src/A.txt": "two\n"})
     changes = [
         await site.approve(commit) for commit in (middle, host.commit(middle, {"src/A.txt": "three\n"}))
@@ -156,7 +158,7 @@ async def test_a_new_leader_lands_a_stack_on_passes_that_it_never_merged(site, m
     await site.paused()
     await old.kill()
     await site.elect()
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     await site.verdict(changes[-1].id)
     await site.check()
     assert (host.git("show", "main:src/A.txt"), len(site.farm.starts)) == ("three", starts)
@@ -182,7 +184,7 @@ async def test_a_term_that_ends_in_the_middle_of_a_push_leaves_no_lock_on_the_or
 
 async def test_a_pass_does_not_land_if_the_new_leaders_git_merges_differently(site, monkeypatch):
     old = await site.elect()
-    await site.ask(lambda desk: desk.pause("hold"))
+    await site.ask(lambda service: service.pause("hold"))
     change = await site.approve(site.host.change("A"))
     await until(lambda: site.farm.starts and not old.leader.engine.state.live_builds)
     await site.paused()
@@ -190,9 +192,9 @@ async def test_a_pass_does_not_land_if_the_new_leaders_git_merges_differently(si
     merge, other = Merger.merge, site.host.change("B", parent=change.commit)
     monkeypatch.setattr(Merger, "merge", lambda self, onto, _, main, shared: merge(self, onto, other, main))
     await site.elect()
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     landed = await site.verdict(change.id)
-    assert (await site.ask(lambda desk: desk.build(landed.build))).tree == site.host.tree("main")
+    assert (await site.ask(lambda service: service.build(landed.build))).tree == site.host.tree("main")
     assert site.titles() == ["AB"]
     assert "merging again" in (await site.events("landing_cancelled"))[0]["why"]
 

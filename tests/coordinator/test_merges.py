@@ -11,7 +11,7 @@ from tests.git.rig import LINES, run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.git.mirror import maintenance as upkeep
+from tollgate.git.mirror import maintenance
 
 APPROVALS = 24
 
@@ -70,9 +70,9 @@ def toggle(site: Site, chance: random.Random, parent: str, name: str) -> str:
 async def test_every_merge_is_gits_with_shared_commits_rewinds_and_sweeps(
     site, compared, monkeypatch, method, seed
 ):
-    monkeypatch.setattr(upkeep, "TIDY_SECONDS", 0.5)
-    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
-    monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda self: 0 if self._sweep_before else 1)
+    monkeypatch.setattr(maintenance, "TIDY_SECONDS", 0.5)
+    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", -1)
+    monkeypatch.setattr(maintenance.Upkeep, "_work_bytes", lambda self: 0 if self._sweep_before else 1)
     monkeypatch.setattr(assembler, "FEW_MERGES", 1)
     chance, host = random.Random(f"{seed} {method}"), site.host
     site.configure("queue", policy="scouted")
@@ -91,9 +91,9 @@ async def test_every_merge_is_gits_with_shared_commits_rewinds_and_sweeps(
             changes.append(await site.approve(commit))
             id, luck = chance.choice(changes[-3:]).id, chance.random()
             if luck < 0.1:
-                await site.ask(lambda desk, id=id: desk.withdraw(id))
+                await site.ask(lambda service, id=id: service.withdraw(id))
             elif luck < 0.2:
-                await site.ask(lambda desk, id=id: desk.promote(id, urgent=False))
+                await site.ask(lambda service, id=id: service.promote(id, urgent=False))
             elif luck < 0.3:
                 await site.current.kill()
                 await site.elect()

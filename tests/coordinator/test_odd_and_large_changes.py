@@ -128,7 +128,7 @@ def slow(monkeypatch):
 @pytest.mark.parametrize("company", [2, 20])
 async def test_a_long_fetch_holds_up_neither_its_batch_nor_later_ones_nor_landings(site, slow, company):
     await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     large, *others = (site.host.change(f"c{number}") for number in range(1 + company))
     slow.commits.add(large)
     first, *rest = (asyncio.ensure_future(site.approve(commit)) for commit in (large, *others))

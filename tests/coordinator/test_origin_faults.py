@@ -46,7 +46,7 @@ async def test_a_day_goes_as_usual_when_every_so_many_replies_are_lost(site, mon
     changes = [await site.approve(site.host.change(name)) for name in ("A", "W", "broken", "B")]
     seen.clear()
     leader = await site.elect()
-    await site.ask(lambda desk: desk.withdraw(changes[1].id))
+    await site.ask(lambda service: service.withdraw(changes[1].id))
     site.farm.held = False
     states = [(await site.verdict(change.id)).state for change in changes]
     assert states == ["merged", "withdrawn", "failed", "merged"]
@@ -93,7 +93,7 @@ async def test_an_old_leader_does_not_land_when_its_successors_fence_is_deleted(
     site.configure("queue", min_workers=1000)
     new = await site.elect()
     id = (await change).id
-    await site.ask(lambda desk: desk.withdraw(id))
+    await site.ask(lambda service: service.withdraw(id))
     await new.kill()
     site.host.delete_refs("refs/tollgate")
     await old.wake()
@@ -137,7 +137,7 @@ async def test_paced_approvals_share_pushes_and_a_waiting_landing_holds_up_no_wi
     async with leader.leader._lander._mirror.pace.turn():
         site.farm.held = False
         await until(lambda: leader.leader.engine.state.landing)
-        withdrawal = asyncio.create_task(leader.desk.withdraw(first))
+        withdrawal = asyncio.create_task(leader.service.withdraw(first))
         await until(lambda: leader.leader.engine.state.changes[first].state == "withdrawn")
     await withdrawal
     await site.check()

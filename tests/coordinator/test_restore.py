@@ -15,13 +15,13 @@ from tollgate.coordinator.landing import queue_pins
 async def told(site, change):
     """What a client learns of an ended change and its deciding build."""
     view = await site.verdict(change.id)
-    build = view.build and await site.ask(lambda desk: desk.build(view.build))
+    build = view.build and await site.ask(lambda service: service.build(view.build))
     return msgspec.structs.replace(view, ended_at=None), build
 
 
 async def back_up_idle(site):
     await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     await take_backup(site)
 
 
@@ -32,7 +32,7 @@ async def test_endings_and_their_builds_outlast_a_restore(site, backup, host):
     if host == "keeps pins":
         site.host.hook("pre-receive", f"grep -q ' {'0' * 40} {PINS}' && exit 1; exit 0")
     await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     site.farm.held = True
     if backup == "before the approvals":
         await take_backup(site)
@@ -47,7 +47,7 @@ async def test_endings_and_their_builds_outlast_a_restore(site, backup, host):
         await site.paused()
         await take_backup(site)
     await site.elect()
-    await site.ask(lambda desk: desk.withdraw(changes[2].id, "not this week"))
+    await site.ask(lambda service: service.withdraw(changes[2].id, "not this week"))
     site.farm.held = False
     before = [await told(site, change) for change in changes]
     assert [view.reason for view, _ in before] == [None, "tests", None, "conflict", "parent"]
@@ -56,7 +56,7 @@ async def test_endings_and_their_builds_outlast_a_restore(site, backup, host):
     assert [await told(site, change) for change in changes] == before
     assert [(await site.approve(change.commit)).id for change in changes] == [each.id for each in changes]
     assert "Resume when you are ready" in await site.paused()
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     assert (await site.verdict((await site.approve(site.host.change("D"))).id)).state == "merged"
     assert site.titles() == ["A", "D"]
     if host == "deletes pins":
@@ -66,17 +66,17 @@ async def test_endings_and_their_builds_outlast_a_restore(site, backup, host):
 @pytest.mark.parametrize("admin_pauses", ["before the backup", "after the restore"])
 async def test_the_pause_of_a_restore_is_its_own(site, admin_pauses):
     await site.elect()
-    await site.ask(lambda desk: desk.changes())
+    await site.ask(lambda service: service.changes())
     if admin_pauses == "before the backup":
-        await site.ask(lambda desk: desk.pause("an incident"))
+        await site.ask(lambda service: service.pause("an incident"))
     await take_backup(site)
     await site.elect()
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     await go_back_to_backup(site)
     if admin_pauses == "after the restore":
-        await site.ask(lambda desk: desk.pause("an incident"))
-    await site.ask(lambda desk: desk.promote(change.id, urgent=True))
+        await site.ask(lambda service: service.pause("an incident"))
+    await site.ask(lambda service: service.promote(change.id, urgent=True))
     site.farm.held = False
     await site.elect()
     reason = await site.paused()
@@ -85,11 +85,11 @@ async def test_the_pause_of_a_restore_is_its_own(site, admin_pauses):
     state = site.current.leader.engine.state
     await until(lambda: (first := state.child(state.root, change.id)) and state.passed(first))
     if admin_pauses == "after the restore":
-        reason = (await site.ask(lambda desk: desk.resume())).paused
+        reason = (await site.ask(lambda service: service.resume())).paused
         assert "was restored" in reason and "an incident" not in reason
     await site.paused()
     assert not state.landing and site.titles() == []
-    await site.ask(lambda desk: desk.resume())
+    await site.ask(lambda service: service.resume())
     assert (await site.verdict(change.id)).state == "merged"
 
 
@@ -107,8 +107,8 @@ async def test_recovered_endings_are_the_same_from_the_archive_and_after_a_secon
         state = (await go_back_to_backup(site)).leader.engine.state
         await site.change(changes[0].id)
         while state.changes:
-            await site.ask(lambda desk: desk.resume())
-            await site.ask(lambda desk: desk.pause("for a moment"))
+            await site.ask(lambda service: service.resume())
+            await site.ask(lambda service: service.pause("for a moment"))
         assert [await told(site, change) for change in changes] == before
 
 
@@ -118,16 +118,16 @@ async def test_nobody_hears_of_an_ending_before_the_origin_has_it(site, ask):
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     trap = leader.trap("before push unpin", alone=True)
-    withdrawal = asyncio.create_task(leader.desk.withdraw(change.id))
+    withdrawal = asyncio.create_task(leader.service.withdraw(change.id))
     await until(lambda: trap.sprung)
     answer = asyncio.ensure_future(
         {
             "withdraw": lambda: withdrawal,
-            "change": lambda: leader.desk.change(change.id),
-            "by_key": lambda: leader.desk.by_key(change.key),
-            "story": lambda: leader.desk.story(change.id),
+            "change": lambda: leader.service.change(change.id),
+            "by_key": lambda: leader.service.by_key(change.key),
+            "story": lambda: leader.service.story(change.id),
             "approve": lambda: site.approve(change.commit),
-            "events": lambda: leader.desk.events(0, 1000),
+            "events": lambda: leader.service.events(0, 1000),
         }[ask]()
     )
     assert not (await asyncio.wait([answer], timeout=0.5))[0]
@@ -141,7 +141,7 @@ async def test_a_withdrawal_outlasts_a_lost_reply_to_its_push(site):
     await site.elect(Trap("before push unpin", lost_reply("push")))
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
-    await site.ask(lambda desk: desk.withdraw(change.id))
+    await site.ask(lambda service: service.withdraw(change.id))
     await go_back_to_backup(site)
     assert (await site.change(change.id)).state == "withdrawn"
 
@@ -154,8 +154,8 @@ async def test_a_withdrawal_is_taken_while_the_origin_is_down_and_status_says_wh
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     away = site.host.path.rename(site.folder / "away")
-    assert (await site.ask(lambda desk: desk.withdraw(change.id))).state == "withdrawn"
-    assert "a restore would lose them" in " ".join((await site.current.desk.status()).notices)
+    assert (await site.ask(lambda service: service.withdraw(change.id))).state == "withdrawn"
+    assert "a restore would lose them" in " ".join((await site.current.service.status()).notices)
     away.rename(site.host.path)
     await site.check()
 
@@ -178,7 +178,7 @@ async def test_with_the_refs_gone_too_it_drops_nothing_and_says_what_it_does_not
     await until(lambda: len(site.farm.running) == 3)
     await site.paused()
     await take_backup(site)
-    await site.ask(lambda desk: desk.withdraw(waiting.id))
+    await site.ask(lambda service: service.withdraw(waiting.id))
     site.farm.held = False
     landed = await site.verdict(landed.id)
     failed = await site.verdict((await site.approve(site.host.change("broken"))).id)
@@ -187,7 +187,7 @@ async def test_with_the_refs_gone_too_it_drops_nothing_and_says_what_it_does_not
 
     await site.elect()
     assert (await site.change(landed.id)).merged_as == landed.merged_as
-    assert (await site.ask(lambda desk: desk.build(landed.build))).state == "passed"
+    assert (await site.ask(lambda service: service.build(landed.build))).state == "passed"
     assert f"may have been withdrawn: {waiting.id}." in await site.paused()
     with pytest.raises(Gone, match="lost in a restore"):
         await site.change(failed.id)

@@ -23,7 +23,7 @@ async def landed(site, commit: str) -> int:
 
 
 async def revert(site, id: int) -> int:
-    change, _ = await site.ask(lambda desk: desk.revert(id, THE_GATE))
+    change, _ = await site.ask(lambda service: service.revert(id, THE_GATE))
     assert (await site.verdict(change.id)).state == "merged"
     return change.id
 
@@ -97,7 +97,7 @@ async def test_a_revert_that_cannot_be_made_says_why(site):
 
     async def refusal(id: int) -> str:
         with pytest.raises((Conflict, NotFound)) as raised:
-            await site.ask(lambda desk: desk.revert(id, THE_GATE))
+            await site.ask(lambda service: service.revert(id, THE_GATE))
         return str(raised.value)
 
     assert f"later edits in README, from change {second}. Revert" in await refusal(first)
@@ -114,12 +114,12 @@ async def test_asking_twice_makes_one_revert_and_a_withdrawn_one_can_be_made_aga
     await site.elect()
     id = await landed(site, site.host.change("A"))
     site.farm.held, ada = True, Caller("Ada", "approver")
-    answers = await asyncio.gather(*(site.current.desk.revert(id, ada) for _ in range(2)))
+    answers = await asyncio.gather(*(site.current.service.revert(id, ada) for _ in range(2)))
     assert [(change.id, change.author, new) for change, new in answers] == [
         (2, "Ada", True),
         (2, "Ada", False),
     ]
-    await site.ask(lambda desk: desk.withdraw(2))
+    await site.ask(lambda service: service.withdraw(2))
     site.farm.held = False
     assert (await revert(site, id), names(site)) == (3, "")
 
@@ -127,7 +127,7 @@ async def test_asking_twice_makes_one_revert_and_a_withdrawn_one_can_be_made_aga
 async def test_with_a_forge_only_an_admin_may_revert(site):
     leader = await site.elect()
     id = await landed(site, site.host.change("A"))
-    leader.desk.vet = pytest.fail
+    leader.service.vet = pytest.fail
     with pytest.raises(Forbidden, match="needs an admin"):
-        await leader.desk.revert(id, Caller("Ada", "approver"))
+        await leader.service.revert(id, Caller("Ada", "approver"))
     await revert(site, id)

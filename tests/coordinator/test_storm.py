@@ -60,9 +60,9 @@ async def test_every_approval_ends_once_and_the_audit_agrees(site, policy, metho
             id, luck = chance.choice(changes[-3:]).id, chance.random()
             with contextlib.suppress(Conflict):
                 if luck < 0.1:
-                    withdrawn.add((await site.ask(lambda desk, id=id: desk.withdraw(id))).id)
+                    withdrawn.add((await site.ask(lambda service, id=id: service.withdraw(id))).id)
                 elif luck < 0.2:
-                    await site.ask(lambda desk, id=id: desk.promote(id, urgent=False))
+                    await site.ask(lambda service, id=id: service.promote(id, urgent=False))
         verdicts = [await site.verdict(change.id) for change in changes]
         calm.set()
     assert [verdict.commit for verdict in verdicts] == [change.commit for change in changes]

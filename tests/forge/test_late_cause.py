@@ -4,7 +4,7 @@ import time
 from types import SimpleNamespace
 
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.interface import Event, Pull, Standing
+from tollgate.forge.interface import Event, Pull, Setup
 from tollgate.forge.messages import Messages
 from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.ticker import Ticker
@@ -13,7 +13,7 @@ from tollgate.forge.ticker import Ticker
 class World:
     """Both the gate, with one failed change, and the forge, with its pull request."""
 
-    terse, standing = True, Standing("gate", 0, [])
+    terse, standing = True, Setup("gate", 0, [])
 
     def __init__(self):
         ending = {"state": "failed", "reason": "tests", "build": 9, "note": "", "ended_at": time.time()}

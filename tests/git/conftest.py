@@ -1,7 +1,7 @@
 import pytest
 
 from tests.git.rig import Host, open_leaders
-from tollgate.git.mirror import maintenance as upkeep
+from tollgate.git.mirror import maintenance
 
 
 @pytest.fixture
@@ -22,5 +22,5 @@ async def leader(leaders):
 
 @pytest.fixture
 def eager_sweeps(monkeypatch):
-    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", -1)
-    monkeypatch.setattr(upkeep.Upkeep, "_work_bytes", lambda _: 1)
+    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", -1)
+    monkeypatch.setattr(maintenance.Upkeep, "_work_bytes", lambda _: 1)

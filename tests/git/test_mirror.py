@@ -10,8 +10,8 @@ import pytest
 from tests.git.rig import LINES, approval, damage, full_disk, run_git
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.git.command import GitFailed, summarize, write_loose
-from tollgate.git.mirror import fetcher as intake
-from tollgate.git.mirror import maintenance as upkeep
+from tollgate.git.mirror import fetcher as fetcher
+from tollgate.git.mirror import maintenance
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
 from tollgate.git.mirror.remote import OriginDown
@@ -235,9 +235,9 @@ async def test_a_damaged_mirror_rebuilds_itself(host, leader, harm):
 async def test_a_standby_rebuilds_a_mirror_with_a_damaged_index(host, leaders, monkeypatch, found):
     mirror = (await leaders.standby()).mirror
     await mirror.refresh()
-    _damage_packs(mirror.upkeep.fetched.parent)
+    _damage_packs(mirror.maintenance.fetched.parent)
     # So many complaints about indexes push git's last words out of the error.
-    [index] = mirror.upkeep.fetched.glob("objects/pack/*.idx")
+    [index] = mirror.maintenance.fetched.glob("objects/pack/*.idx")
     content = index.read_bytes()
     for number in range(30):
         shutil.copy(index.with_suffix(".pack"), index.with_name(f"pack-{number:040}.pack"))
@@ -245,7 +245,7 @@ async def test_a_standby_rebuilds_a_mirror_with_a_damaged_index(host, leaders, m
     host.set_main(host.change("a"))
     if found == "at the start":
         await mirror.open()
-        assert not list(mirror.upkeep.fetched.glob("objects/pack/*"))
+        assert not list(mirror.maintenance.fetched.glob("objects/pack/*"))
     elif found == "by failures alone":
         monkeypatch.setattr("tollgate.git.mirror.mirror.is_local_fault", lambda *_: False)
         monkeypatch.setattr("tollgate.git.mirror.remote._LOCAL_TROUBLE", re.compile("$^"))
@@ -253,7 +253,7 @@ async def test_a_standby_rebuilds_a_mirror_with_a_damaged_index(host, leaders, m
         with contextlib.suppress(GitFailed, OriginDown):
             await mirror.refresh()
     assert (await mirror.refresh()).commit == host.main
-    run_git(mirror.upkeep.fetched, "fsck")
+    run_git(mirror.maintenance.fetched, "fsck")
 
 
 async def test_a_sound_mirror_outlasts_a_restart(leader):
@@ -313,13 +313,13 @@ async def test_a_merged_file_that_was_swept_is_merged_again(host, leader):
 
 
 async def test_a_sweep_is_announced_once_the_merges_fill_their_room(leader, monkeypatch):
-    monkeypatch.setattr(upkeep, "MOST_WORK_BYTES", 2**16)
+    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", 2**16)
     await leader.mirror.tidy()
-    assert not leader.mirror.upkeep.sweeps
+    assert not leader.mirror.maintenance.sweeps
     for number in range(2000):
         write_loose(leader.mirror.git_dir, "blob", str(number))
     await leader.mirror.tidy()
-    assert leader.mirror.upkeep.sweeps == 1
+    assert leader.mirror.maintenance.sweeps == 1
 
 
 @pytest.mark.usefixtures("eager_sweeps")
@@ -340,8 +340,8 @@ async def test_merges_that_nobody_holds_are_swept_and_the_others_stay_whole(host
 
 
 async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch):
-    monkeypatch.setattr(upkeep, "MOST_PACKS", 2)
-    monkeypatch.setattr(upkeep, "MOST_LOOSE", -1)
+    monkeypatch.setattr(maintenance, "MOST_PACKS", 2)
+    monkeypatch.setattr(maintenance, "MOST_LOOSE", -1)
     onto = host.first
     for name in "abcdef":
         onto = await leader.merged(onto, host.change(name))
@@ -352,7 +352,7 @@ async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch
 
 
 async def test_a_large_commit_is_not_sent_back_with_its_pin(host, leader, monkeypatch):
-    monkeypatch.setattr(intake, "LARGE_PACK_BYTES", 100_000)
+    monkeypatch.setattr(fetcher, "LARGE_PACK_BYTES", 100_000)
     commit = host.commit(host.first, {"large": secrets.token_hex(200_000)})
     # A branch that has moved on does not tell a push that the origin has this commit.
     host.git(

@@ -2,11 +2,11 @@ import asyncio
 import itertools
 import time
 
-from tollgate.git.mirror.rate_limit import Pace
+from tollgate.git.mirror.rate_limit import PushRateLimit
 
 
 async def test_pushes_keep_their_distance_and_go_in_order_of_asking():
-    pace, sent = Pace(pushes_per_minute=1200), []
+    pace, sent = PushRateLimit(pushes_per_minute=1200), []
 
     async def push(name, filling_seconds):
         async with pace.turn():
@@ -20,7 +20,7 @@ async def test_pushes_keep_their_distance_and_go_in_order_of_asking():
 
 
 async def test_a_turn_that_is_not_used_costs_nothing():
-    pace = Pace(pushes_per_minute=1)
+    pace = PushRateLimit(pushes_per_minute=1)
     async with asyncio.timeout(30):
         async with pace.turn():
             pass
@@ -28,7 +28,7 @@ async def test_a_turn_that_is_not_used_costs_nothing():
 
 
 async def test_a_push_that_is_slow_to_reach_the_host_does_not_crowd_its_window():
-    pace, arrived = Pace(pushes_per_minute=1200), []
+    pace, arrived = PushRateLimit(pushes_per_minute=1200), []
     for delay in (0.04, *[0] * 7):
         await pace.spend()
         await asyncio.sleep(delay)

@@ -174,6 +174,6 @@ async def test_a_group_is_edited_after_the_mirror_has_swept_its_merges(host, lea
     for _ in range(4):
         await asyncio.sleep(0.02)
         await leader.mirror.tidy()
-    assert leader.mirror.upkeep.sweeps
+    assert leader.mirror.maintenance.sweeps
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])

@@ -2,7 +2,7 @@ import pytest
 
 from tests.git.rig import LINES, approval
 from tollgate.core.model import Approval
-from tollgate.git.merge.conflicts import Rivals
+from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.origin.origin import LandingStep
 
@@ -29,7 +29,7 @@ async def rivals(leader, commit: str, ahead: list[str], how: str = "queued") -> 
         onto = await leader.merged(onto, other.commit, main.history)
     conflict = await leader.merger.merge(onto, commit, main.history)
     assert isinstance(conflict, Conflicted)
-    ids = await Rivals(leader.mirror, leader.merger).find(change, conflict.paths, onto, main, queued)
+    ids = await ConflictFinder(leader.mirror, leader.merger).find(change, conflict.paths, onto, main, queued)
     return [{other.id: other.commit for other in others}.get(id) for id in ids]
 
 

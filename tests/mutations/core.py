@@ -52,9 +52,9 @@ LISTED = {
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
         ("a landing waits for the last", "state.landing is not None or self.now", "self.now"),
-        ("a landing obeys pauses", "if not brakes.may_decide(urgent=all(", "if not dict(urgent=all("),
+        ("a landing obeys pauses", "if not pauses.may_decide(urgent=all(", "if not dict(urgent=all("),
         ("a verdict waits for a landing", "if state.landing is not None:", "if False:"),
-        ("a verdict obeys pauses", " or not brakes.may_decide(urgent=change.urgent)", ""),
+        ("a verdict obeys pauses", " or not pauses.may_decide(urgent=change.urgent)", ""),
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
     ],
     "core/pauses.py": [
@@ -238,8 +238,8 @@ LISTED = {
         ("a sweep spares what is newer", " and path.stat().st_mtime < before", ""),
     ],
     "git/mirror/mirror.py": [
-        ("what was pushed outlasts a sweep", 'upkeep.in_use["pushed"] = self._pushed.values', "pass"),
-        ("a failed fetch leaves no pack", "self.upkeep.remove_partial_packs()", "pass"),
+        ("what was pushed outlasts a sweep", 'maintenance.in_use["pushed"] = self._pushed.values', "pass"),
+        ("a failed fetch leaves no pack", "self.maintenance.remove_partial_packs()", "pass"),
     ],
     "git/mirror/fetcher.py": [
         ("approved objects are checked", '"--strict", ', ""),

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.pool.test_scheduler import World
 from tollgate.core.effects import Dispatch
-from tollgate.pool.machine_health import DOUBTFUL_STREAK, Health
+from tollgate.pool.machine_health import DOUBTFUL_STREAK, MachineHealth
 from tollgate.protocol.messages import Ending
 
 MACHINES = [f"m{number}" for number in range(20)]
@@ -21,7 +21,7 @@ def spoil(health, machines):
 
 
 def test_a_machine_is_doubtful_from_a_streak_of_failures_until_its_next_pass():
-    health = Health(lambda build: set())
+    health = MachineHealth(lambda build: set())
     spoil(health, MACHINES[:2])
     assert health.doubtful(len(MACHINES)) == MACHINES[:2]
 
@@ -31,7 +31,7 @@ def test_a_machine_is_doubtful_from_a_streak_of_failures_until_its_next_pass():
 
 def test_a_red_main_leaves_no_machine_doubtful():
     """Otherwise every retry waits for the few machines that it spared, and the queue waits behind them."""
-    health = Health(lambda build: set())
+    health = MachineHealth(lambda build: set())
     spoil(health, MACHINES[1:])
     assert health.doubtful(len(MACHINES)) == []
 
@@ -147,7 +147,7 @@ def test_workers_of_a_machine_that_is_out_of_service_are_not_counted_as_busy():
 
 
 def test_failures_from_a_bad_hour_do_not_count_against_a_machine_after_it():
-    health = Health(lambda build: set())
+    health = MachineHealth(lambda build: set())
 
     def run(machine, now, *, fails):
         visits = health.started(now, [machine], now, whole=True)

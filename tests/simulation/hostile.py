@@ -9,7 +9,7 @@ from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.records import Record
-from tollgate.core.rules import Refused
+from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
 from tollgate.policy.classic import Classic
 
@@ -49,7 +49,7 @@ class Hostile:
         attacks = (self._build_anything, self._build_front, self._land, self._reject, self._cancel)
         for attack in chance.choices(attacks, weights=(2, 1, 12, 8, 0.3), k=8):
             # An IndexError is `choice` with nothing to choose from.
-            with suppress(Refused, IndexError):
+            with suppress(RuleViolation, IndexError):
                 attack(planner)
         if chance.random() < 0.02:
             raise Sabotage

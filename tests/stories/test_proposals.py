@@ -5,7 +5,7 @@ import pytest
 from tests.stories.story import Story
 from tollgate.core import rules
 from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
-from tollgate.core.rules import Refused
+from tollgate.core.rules import RuleViolation
 
 
 class Idle:
@@ -99,7 +99,7 @@ def test_a_carried_change_that_is_still_building_frees_its_workers(gate):
 
 
 def test_a_pass_carries_no_more_than_max_carry(gate):
-    with pytest.raises(Refused, match="too many changes"):
+    with pytest.raises(RuleViolation, match="too many changes"):
         land(gate, passed(gate, "ABC"))
 
 
@@ -107,14 +107,14 @@ def test_a_pass_carries_no_more_than_max_carry(gate):
 def test_carrying_can_be_off(begin, settings):
     gate = begin(Idle, **settings)
     gate.approve(*"AB")
-    with pytest.raises(Refused, match="too many changes"):
+    with pytest.raises(RuleViolation, match="too many changes"):
         land(gate, passed(gate, "AB"))
     withdraw_the_rest(gate)
 
 
 def test_a_landing_may_not_pass_a_queued_change(gate):
     for names in ("B", "AC"):
-        with pytest.raises(Refused, match="may not pass"):
+        with pytest.raises(RuleViolation, match="may not pass"):
             land(gate, passed(gate, names))
 
 
@@ -122,28 +122,28 @@ def test_each_pass_of_a_landing_must_be_on_top_of_the_last(gate):
     gate.withdraw("C")
     gate.approve("D")
     first = passed(gate, "A")
-    with pytest.raises(Refused, match="not on top"):
+    with pytest.raises(RuleViolation, match="not on top"):
         land(gate, first, first)
-    with pytest.raises(Refused, match="not on top"):
+    with pytest.raises(RuleViolation, match="not on top"):
         land(gate, passed(gate, "AB"), passed(gate, "ABD"), first)
 
 
 def test_a_pass_on_a_neighbours_branch_does_not_land_behind_the_head(begin):
     gate = begin(Idle)
     gate.approve(*"ABCD")
-    with pytest.raises(Refused, match="not on top"):
+    with pytest.raises(RuleViolation, match="not on top"):
         land(gate, passed(gate, "A"), passed(gate, "AB"), passed(gate, "ABC"), passed(gate, "BCD"))
     withdraw_the_rest(gate)
 
 
 def test_only_a_passed_chain_build_lands(gate):
-    with pytest.raises(Refused, match="only a chain build"):
+    with pytest.raises(RuleViolation, match="only a chain build"):
         land(gate, passed(gate, "A", "scout"))
-    with pytest.raises(Refused, match="has not passed"):
+    with pytest.raises(RuleViolation, match="has not passed"):
         land(gate, failed(gate, "A"))
-    with pytest.raises(Refused, match="has not passed"):
+    with pytest.raises(RuleViolation, match="has not passed"):
         land(gate, start(gate, "A"))
-    with pytest.raises(Refused, match="needs a build"):
+    with pytest.raises(RuleViolation, match="needs a build"):
         land(gate)
 
 
@@ -151,15 +151,15 @@ def test_a_void_build_stays_void_when_the_old_order_returns(gate):
     old_pass, old_failure = passed(gate, "A"), failed(gate, "A")
     gate.promote("B")
     gate.promote("A")
-    with pytest.raises(Refused, match="void"):
+    with pytest.raises(RuleViolation, match="void"):
         land(gate, old_pass)
-    with pytest.raises(Refused, match="void"):
+    with pytest.raises(RuleViolation, match="void"):
         reject(gate, old_failure)
     for propose in (
         lambda old: gate.planner.start(old, "chain", 0, ""),
         lambda old: gate.planner.extend(old, gate.change("C")),
     ):
-        with pytest.raises(Refused):
+        with pytest.raises(RuleViolation):
             propose(gate.world.state.candidates[old_pass.candidate])
 
 
@@ -169,9 +169,9 @@ def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
     assert land(gate, first)
     assert not land(gate, first)
     assert not reject(gate, failure)
-    with pytest.raises(Refused, match="under way"):
+    with pytest.raises(RuleViolation, match="under way"):
         rules.landing_steps(gate.world.state, [first], max_carry=1)
-    with pytest.raises(Refused, match="under way"):
+    with pytest.raises(RuleViolation, match="under way"):
         rules.check_rejection(gate.world.state, failure, machines=4)
 
 
@@ -183,16 +183,16 @@ def test_a_failure_on_a_change_that_came_and_went_blames_nobody(gate):
     gate.world.step(keep=lambda _: 1)
     gate.origin.line.pop()
     gate.fail_over()
-    with pytest.raises(Refused, match="prefix is not what has landed"):
+    with pytest.raises(RuleViolation, match="prefix is not what has landed"):
         reject(gate, failure)
 
 
 def test_only_the_head_is_failed_and_only_on_what_has_landed(gate):
-    with pytest.raises(Refused, match="earlier change has not ended"):
+    with pytest.raises(RuleViolation, match="earlier change has not ended"):
         reject(gate, failed(gate, "B"))
     on_a = failed(gate, "AB")
     assert reject(gate, failed(gate, "A"))
-    with pytest.raises(Refused):
+    with pytest.raises(RuleViolation):
         reject(gate, on_a)
 
 
@@ -201,16 +201,16 @@ def test_only_a_failed_chain_build_fails_a_change(gate):
     cancelled = start(gate, "A")
     gate.planner.cancel(cancelled, "proposed")
     for build in (failed(gate, "A", "scout"), passed(gate, "A"), cancelled, start(gate, "A")):
-        with pytest.raises(Refused, match="blames nobody"):
+        with pytest.raises(RuleViolation, match="blames nobody"):
             reject(gate, build)
 
 
 def test_a_candidate_keeps_the_queues_order_and_holds_only_queued_changes(gate):
     for names in ("BA", "AA"):
-        with pytest.raises(Refused, match="order"):
+        with pytest.raises(RuleViolation, match="order"):
             candidate(gate, names)
     gate.withdraw("C")
-    with pytest.raises(Refused, match="not queued"):
+    with pytest.raises(RuleViolation, match="not queued"):
         candidate(gate, "C")
 
 
@@ -218,13 +218,13 @@ def test_nothing_is_built_on_a_conflict(gate):
     gate.approve("D", conflicts_with="A")
     gate.approve("E")
     assert start(gate, "AD").reason == "conflict"
-    with pytest.raises(Refused, match="nothing can be built"):
+    with pytest.raises(RuleViolation, match="nothing can be built"):
         candidate(gate, "ADE")
 
 
 def test_a_change_cannot_pose_as_bare_main(gate):
     for names, kind in (("A", "main"), ("", "chain")):
-        with pytest.raises(Refused, match="bare main"):
+        with pytest.raises(RuleViolation, match="bare main"):
             start(gate, names, kind)
 
 
@@ -257,7 +257,7 @@ def test_a_pass_is_void_if_a_new_leader_merges_it_differently(gate, conflict):
         gate.world.gate.conflicted(gate.world.now, build.candidate, ["both.txt"])
     else:
         gate.world.gate.assembled(gate.world.now, build.candidate, "another tree")
-    with pytest.raises(Refused, match="void"):
+    with pytest.raises(RuleViolation, match="void"):
         land(gate, build)
 
 
@@ -270,9 +270,9 @@ def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_r
 
 
 def test_only_a_scout_may_leave_out_shards_and_only_real_ones(gate):
-    with pytest.raises(Refused, match="only a scout"):
+    with pytest.raises(RuleViolation, match="only a scout"):
         start(gate, "A", only=(1,))
-    with pytest.raises(Refused, match="no such shard"):
+    with pytest.raises(RuleViolation, match="no such shard"):
         start(gate, "A", "scout", only=(2,))
 
 

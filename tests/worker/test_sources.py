@@ -380,7 +380,7 @@ async def test_a_local_repository_of_another_account_is_read_if_git_is_told_to(
 
 
 async def test_a_change_can_not_bring_in_the_gates_own_files(machine, tmp_path):
-    host, mirror = machine.host, machine.network.leader.mirror.upkeep.fetched
+    host, mirror = machine.host, machine.network.leader.mirror.maintenance.fetched
     declare_private([machine.network.leader.folder])
     (tmp_path / "link.git").symlink_to(mirror)
     (tmp_path / "gitfile").mkdir()

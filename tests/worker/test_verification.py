@@ -125,7 +125,7 @@ async def test_wrong_content_from_the_leaders_mirror_makes_the_leader_mend_it(ma
     commit = host.commit(host.first, {"value": "good"})
     await network.leader.merged(host.first, commit)
     mirror, blob = network.leader.mirror, host.git("rev-parse", f"{commit}:value")
-    fetched = mirror.upkeep.fetched
+    fetched = mirror.maintenance.fetched
     for pack in list(fetched.glob("objects/pack/*.pack")):
         content = pack.read_bytes()
         for part in pack.parent.glob(f"{pack.stem}.*"):

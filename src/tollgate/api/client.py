@@ -37,9 +37,9 @@ class Reply(NamedTuple):
             ) from None
 
     def result(self) -> Any:
-        """The decoded answer. Raises `Refused` for an error."""
+        """The decoded answer. Raises `ApiError` for an error."""
         if self.status >= 300:
-            raise Refused(self)
+            raise ApiError(self)
         return self.json()
 
     @property
@@ -53,7 +53,7 @@ class Reply(NamedTuple):
         return f"{self.url}: {self.status or 'no answer'}: {self.body[:200].decode(errors='replace')}"
 
 
-class Refused(TollgateError):
+class ApiError(TollgateError):
     def __init__(self, reply: Reply) -> None:
         super().__init__(reply.error)
         self.status = reply.status
@@ -88,7 +88,7 @@ class Client:
         await self._session.close()
 
     async def call(self, method: str, path: str, body: object = None, query: Query | None = None) -> Any:
-        """The decoded answer. Raises `Refused` for an error, and `Unavailable` when out of patience."""
+        """The decoded answer. Raises `ApiError` for an error, and `Unavailable` when out of patience."""
         return (await self.request(method, path, body, query)).result()
 
     async def get(self, path: str, **query: str | int | None) -> Any:

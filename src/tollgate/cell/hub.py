@@ -10,7 +10,7 @@ from aiohttp import web
 
 from tollgate.base.config import Url
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.protocol.connection import LINK_ERRORS, MAX_BATCH_BYTES, Link, describe, hang_up
+from tollgate.protocol.connection import LINK_ERRORS, MAX_BATCH_BYTES, Connection, describe, hang_up
 from tollgate.protocol.messages import Forward, Gone, Report, Synced, Welcome
 from tollgate.runtime.tokens import Tokens
 
@@ -33,7 +33,7 @@ class LeaderQuery(msgspec.Struct):
 
 @dataclass(slots=True, eq=False)
 class Attachment:
-    link: Link
+    link: Connection
     authorization: str
     boot: str = ""
     report: Report | None = None
@@ -94,7 +94,7 @@ class Hub:
         if earlier and earlier.boot != query.boot:
             raise Conflict(f"another process is attached as {query.worker}: worker names must be unique")
         socket = await _accept(request, MAX_REPORT_BYTES)
-        worker = Attachment(Link(socket, self._lease), request.headers["Authorization"], query.boot)
+        worker = Attachment(Connection(socket, self._lease), request.headers["Authorization"], query.boot)
         self._workers[query.worker] = worker
         if earlier:
             earlier.link.drop()
@@ -124,7 +124,7 @@ class Hub:
         if query.epoch < self.epoch and (self.led or time.monotonic() - self._leader_left_at < self._lease):
             raise Conflict(f"this cell obeys the leader of epoch {self.epoch}")
         socket = await _accept(request, MAX_BATCH_BYTES)
-        leader = Attachment(Link(socket, self._lease), request.headers["Authorization"])
+        leader = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
         if self._leader:
             self._leader.link.drop()
         self._leader, self.epoch, self.leader_url, self.shedding = leader, query.epoch, query.url, False

@@ -12,7 +12,7 @@ from tollgate.base.config import Config
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
 from tollgate.cell.relay import Relay
-from tollgate.protocol.cell_status import Health, is_led
+from tollgate.protocol.cell_status import CellStatus, is_led
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, WORKER_PATH
 from tollgate.runtime.net import client_session, json_errors, json_response, serve
@@ -36,7 +36,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 
     async def health(_: web.Request) -> web.Response:
-        return json_response(Health(name, hub.led, hub.epoch, sum(1 for _ in hub.reports())))
+        return json_response(CellStatus(name, hub.led, hub.epoch, sum(1 for _ in hub.reports())))
 
     async def metrics(_: web.Request) -> web.Response:
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -12,8 +12,8 @@ from tollgate.base.errors import Unavailable
 from tollgate.packs.transfer import (
     CHUNK_BYTES,
     KEPT_STREAMS,
-    Log,
-    Shelf,
+    PackStream,
+    ResponseCache,
     SourceRequest,
     TreeRequest,
     download,
@@ -40,7 +40,7 @@ class _Copy:
     """As much of one stream as this cell has."""
 
     def __init__(self, folder: Path) -> None:
-        self.log = Log(folder)
+        self.log = PackStream(folder)
         self.extending: asyncio.Task[None] | None = None
 
 
@@ -57,8 +57,8 @@ class Relay:
         self._tokens = tokens
         self._leader_url = leader_url
         self._streams: dict[str, _Copy] = {}
-        self._trees = Shelf[TreeRequest](self._download_whole)
-        self._sources = Shelf[SourceRequest](self._download_whole)
+        self._trees = ResponseCache[TreeRequest](self._download_whole)
+        self._sources = ResponseCache[SourceRequest](self._download_whole)
         self.received = _byte_counter("received", "Bytes of packs from the leader.")
         self.sent = _byte_counter(
             "sent", "Bytes of packs to machines. An answer that breaks off counts in full."
@@ -98,12 +98,12 @@ class Relay:
             copy.extending.add_done_callback(lambda task: task.cancelled() or task.exception())
         return copy.extending
 
-    async def _download_whole(self, wanted: TreeRequest | SourceRequest, fresh: bool) -> Log:
-        log = Log(self._folder)
+    async def _download_whole(self, wanted: TreeRequest | SourceRequest, fresh: bool) -> PackStream:
+        log = PackStream(self._folder)
         await self._download(wanted.path, log, fresh)
         return log
 
-    async def _download(self, path: str, log: Log, fresh: bool = False) -> None:
+    async def _download(self, path: str, log: PackStream, fresh: bool = False) -> None:
         if not (leader := self._leader_url()):
             raise Unavailable("this cell has no leader to fetch from")
 

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import click
 
-from tollgate.api.client import Client, NoAnswer, Refused
+from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import json_option
 from tollgate.runtime.tokens import Tokens
@@ -43,7 +43,7 @@ class Gate(NamedTuple):
         except NoAnswer as error:
             hint = f"start it with {self.command('up')}" if self.folder else "check TOLLGATE_URL"
             raise NoAnswer(f"can't reach the gate: {hint} ({error})") from None
-        except Refused as error:
+        except ApiError as error:
             if error.status != 401 or self.folder:
                 raise
             raise TollgateError(

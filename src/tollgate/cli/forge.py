@@ -10,7 +10,7 @@ from tollgate.base.config import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import config_option
 from tollgate.cli.output import say
-from tollgate.forge.interface import ForgeError, Standing
+from tollgate.forge.interface import ForgeError, Setup
 from tollgate.forge.registry import open_forge
 from tollgate.forge.webhooks import secret_file
 from tollgate.runtime.net import client_session
@@ -34,7 +34,7 @@ def connect(context: click.Context, config_file: Path, gate_url: str | None) -> 
         raise TollgateError(f"{config_file} lists no coordinator: give the gate's own file, or --gate-url")
     tokens = Tokens(config.security.tokens_dir)
 
-    async def run() -> Standing:
+    async def run() -> Setup:
         async with client_session() as session:
             forge = open_forge(config, tokens, session)
             await forge.require_access()

@@ -8,7 +8,7 @@ from pathlib import Path
 from tollgate.base.config import Config
 from tollgate.coordinator.http.server import Api
 from tollgate.coordinator.leadership.election import Election
-from tollgate.coordinator.leadership.leader import Premises
+from tollgate.coordinator.leadership.leader import CoordinatorContext
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
@@ -31,11 +31,11 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         stack.push_async_callback(store.close)
         mirror = Mirror(folder / "mirror", config.repo, git_credentials(config))
         merger = Merger(mirror)
-        premises = Premises(config, folder, tokens, session, store, mirror, merger, Metrics())
-        election = Election(premises, name)
+        context = CoordinatorContext(config, folder, tokens, session, store, mirror, merger, Metrics())
+        election = Election(context, name)
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
-        await stack.enter_async_context(serve(Api(premises, election).app, url, config.security))
+        await stack.enter_async_context(serve(Api(context, election).app, url, config.security))
         await mirror.open()
         stack.push_async_callback(mirror.close)
         stack.push_async_callback(merger.close)

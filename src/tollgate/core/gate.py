@@ -17,7 +17,7 @@ from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Seat, ShardResult, Symptom
-from tollgate.core.pauses import Brakes
+from tollgate.core.pauses import Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import Requests
@@ -54,12 +54,12 @@ class Gate:
         self, config: Config, state: State, make_policy: MakePolicy, now: float, epoch: int, leader: str
     ) -> None:
         self.state = state
-        self.brakes = Brakes(config, state)
+        self.pauses = Pauses(config, state)
         self._config, self._make_policy = config, make_policy
         self._job_digest = config.job_digest
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
-        self.planner = Planner(config, self._ledger, self.brakes)
+        self.planner = Planner(config, self._ledger, self.pauses)
         self._at(now).write(r.Elected(now, epoch, leader))
         self._adopt_builds()
         self.policy = make_policy(config, state, state.memories.get(config.queue.policy, {}))
@@ -134,16 +134,16 @@ class Gate:
         if not self._is_configured():
             job, method = self._config.job_digest, self._config.repo.merge_method
             ledger.write(r.Configured(now, job, self._config.shards, method, state.next_candidate))
-        self.brakes.origin_down, self.brakes.main_seen = None, True
+        self.pauses.origin_down, self.pauses.main_seen = None, True
         self._main_is_fresh = True
 
     def origin_failed(self, message: str) -> None:
         """Pauses until the next `main_read`."""
-        self.brakes.origin_down = message
+        self.pauses.origin_down = message
 
     def doubt_main(self) -> None:
         """Main may have moved. Nothing is decided until the next `main_read`."""
-        self.brakes.origin_down = "main is being read from the origin"
+        self.pauses.origin_down = "main is being read from the origin"
 
     def landed(self, now: float, commits: Sequence[str]) -> None:
         assert self.state.landing is not None
@@ -155,7 +155,7 @@ class Gate:
         assert self.state.landing is not None
         self._at(now).write(r.LandingCancelled(now, self.state.landing.id, why))
         if refused:
-            self.brakes.push_refused(now, why)
+            self.pauses.push_refused(now, why)
 
     # Merges.
 
@@ -195,8 +195,8 @@ class Gate:
     # The pool.
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
-        self.brakes.workers, self.brakes.machines = live_workers, machines
-        self.brakes.pool_counted = True
+        self.pauses.workers, self.pauses.machines = live_workers, machines
+        self.pauses.pool_counted = True
 
     def hang_limit(self, shard: int) -> HangLimit:
         passes = self.state.passes.get(shard)
@@ -220,7 +220,7 @@ class Gate:
         unserved = sum(
             not any(build.state in served for build in state.builds_of(change)) for change in front
         )
-        return max(self.brakes.min_workers, self._ledger.workers_wanted + unserved * self._config.shards)
+        return max(self.pauses.min_workers, self._ledger.workers_wanted + unserved * self._config.shards)
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""
@@ -263,7 +263,7 @@ class Gate:
         ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
         if not machine or build.kind == "scout" or candidate.void or state.paused_over is not None:
             return
-        if pause := losses.deadly_pause(state, candidate, self.brakes.machines, now):
+        if pause := losses.deadly_pause(state, candidate, self.pauses.machines, now):
             ledger.write(pause)
             # Builds that have yet to start would take more machines down.
             for other in state.live():
@@ -275,7 +275,7 @@ class Gate:
         build = self.state.builds.get(build_id)
         if build is None or build.state != "running":
             return
-        if losses.fails_as_unbuildable(self.state, build, machine, self.brakes.machines):
+        if losses.fails_as_unbuildable(self.state, build, machine, self.pauses.machines):
             ending = r.BuildEnded(now, build_id, "failed", "unbuildable", why, aborted_on=machine)
         else:
             ending = r.BuildEnded(now, build_id, "lost", note=why, aborted_on=machine)
@@ -284,21 +284,21 @@ class Gate:
     # Deciding.
 
     def step(self, now: float) -> Ready:
-        state, ledger, brakes = self.state, self._at(now), self.brakes
+        state, ledger, pauses = self.state, self._at(now), self.pauses
         self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
         self._note_records()
         wakes, error = [ledger.dispatch_due()], None
         if state.main and self._is_configured():
-            brakes.forget_stale_refusal(now)
+            pauses.forget_stale_refusal(now)
             try:
                 wakes += self._plan()
             except _PolicyRaised as raised:
                 error, self._policy_is_stale = raised.error, True
                 wakes.append(now + 1)
-            wakes += [ledger.dispatch_due(), brakes.retry_at if brakes.retry_at > now else None]
+            wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
-        kind, reason = brakes.pause or (None, None)
+        kind, reason = pauses.pause or (None, None)
         if reason != state.shown_pause:
             ledger.write(r.PauseChanged(now, reason, kind))
         ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error)
@@ -342,16 +342,16 @@ class Gate:
         if self._archived:
             self._ledger.write(self._unrevised(self._archived))
             self._archived = None
-        if not self.brakes.may_build:
+        if not self.pauses.may_build:
             return []
-        retest_at = main_health.watch_main(state, planner, self.brakes)
+        retest_at = main_health.watch_main(state, planner, self.pauses)
         if state.health == "red":
             main_health.search_fix(state, planner)
             return [retest_at]
         with self._in_policy():
             wake_at = self.policy.plan(planner)
         # The policy may have cancelled the build that was going to clear main.
-        return [wake_at, main_health.watch_main(state, planner, self.brakes)]
+        return [wake_at, main_health.watch_main(state, planner, self.pauses)]
 
     @contextlib.contextmanager
     def _in_policy(self) -> Iterator[None]:
@@ -374,7 +374,7 @@ class Gate:
         """Why the front of the queue has not moved for a few run times, if it has not."""
         if self._policy_error:
             trouble = f"the policy keeps raising {self._policy_error!r}: see the leader's log"
-        return stalls.stall(self.state, self.brakes, now, trouble)
+        return stalls.stall(self.state, self.pauses, now, trouble)
 
     # Housekeeping.
 

@@ -13,7 +13,7 @@ from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, Effect, Release
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
 from tollgate.core.model import Build, Reason
-from tollgate.core.rules import Refused, hung_machine
+from tollgate.core.rules import RuleViolation, hung_machine
 from tollgate.core.state import State
 
 # A build that is lost this often is retried ever more slowly.
@@ -155,7 +155,7 @@ def fatal_errors(
     def guarded(self: Writer, /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
         try:
             return verb(self, *args, **kwargs)
-        except (Refused, TollgateError):
+        except (RuleViolation, TollgateError):
             raise
         except Exception as error:
             raise self._ledger.broken(error) from error

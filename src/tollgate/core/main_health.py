@@ -2,7 +2,7 @@
 
 from tollgate.core import rules
 from tollgate.core.model import Build, Candidate, Change
-from tollgate.core.pauses import Brakes
+from tollgate.core.pauses import Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.state import RED_AFTER_FAILURES, State
 
@@ -13,11 +13,11 @@ NEXT_IN_LINE = 16
 SEARCH = "looks for a change that repairs main"
 
 
-def watch_main(state: State, planner: Planner, brakes: Brakes) -> float | None:
+def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
     """Keeps a build of bare main going exactly while a verdict may depend on it. Returns when to retest."""
     builds = [build for build in state.builds_of(state.root) if build.kind == "main"]
     live = next((build for build in builds if build.live), None)
-    why = _doubt(state, planner, brakes)
+    why = _doubt(state, planner, pauses)
     if live and not why and live.priority == FIRST:
         planner.cancel(live, "main is no longer in doubt")
     if live or not why:
@@ -31,14 +31,14 @@ def watch_main(state: State, planner: Planner, brakes: Brakes) -> float | None:
     return None
 
 
-def _doubt(state: State, planner: Planner, brakes: Brakes) -> str | None:
+def _doubt(state: State, planner: Planner, pauses: Pauses) -> str | None:
     if state.main_failures:
         return "main failed its last test"
     if not state.queue:
         return None
     head = state.child(state.root, state.queue[0])
     if head and (failures := planner.failures(head)) and not state.passed(head):
-        if not (rules.main_is_cleared(state, head, brakes.machines) or _answer_is_coming(state, failures[0])):
+        if not (rules.main_is_cleared(state, head, pauses.machines) or _answer_is_coming(state, failures[0])):
             return f"tells whether change {head.change} fails, or main does"
     # In a short pool the head's own build comes first: if it passes, main is settled too.
     # But once that has hung, a pass of main teaches the limit that spares the repeat its full timeout.

@@ -7,7 +7,7 @@ from tollgate.core.state import State
 MAX_BACKOFF_SECONDS = 30.0
 
 
-class Brakes:
+class Pauses:
     def __init__(self, config: Config, state: State) -> None:
         self._config, self._state = config, state
         self.min_workers = max(config.queue.min_workers or 0, config.shards)

@@ -1,4 +1,4 @@
-"""All that a policy can do. Each verb is checked by `rules`, and raises `Refused` if it is not allowed."""
+"""All that a policy can do. `rules` checks each verb, and raises `RuleViolation` if it is not allowed."""
 
 from collections.abc import Collection, Sequence
 
@@ -9,7 +9,7 @@ from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
-from tollgate.core.pauses import Brakes
+from tollgate.core.pauses import Pauses
 from tollgate.core.state_view import StateView
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
@@ -18,20 +18,20 @@ MAX_STEPS_PER_PUSH = 500
 
 
 class Planner:
-    def __init__(self, config: Config, ledger: Ledger, brakes: Brakes) -> None:
+    def __init__(self, config: Config, ledger: Ledger, pauses: Pauses) -> None:
         self._state = ledger.state
         self.state: StateView = ledger.state
         self.shards = config.shards
         # A squashed commit holds one change, so no pass can carry another.
         self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
-        self._ledger, self._brakes = ledger, brakes
+        self._ledger, self._pauses = ledger, pauses
         self._pass_began = 0
         self._main_is_fresh = False
         self._reading_main = False
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._pass_began, self._main_is_fresh = self._state.index, main_is_fresh
-        if main_is_fresh or self._brakes.origin_down:
+        if main_is_fresh or self._pauses.origin_down:
             self._reading_main = False
 
     @property
@@ -51,12 +51,12 @@ class Planner:
     @property
     def capacity(self) -> int:
         """How many builds the pool can run at once."""
-        return self._brakes.workers // self.shards
+        return self._pauses.workers // self.shards
 
     @property
     def free_workers(self) -> int:
         """The workers that no live build holds or waits for. It is negative if builds must wait."""
-        return self._brakes.workers - self._ledger.workers_wanted
+        return self._pauses.workers - self._ledger.workers_wanted
 
     @property
     def room(self) -> int:
@@ -66,7 +66,7 @@ class Planner:
     @fatal_errors
     def failures(self, candidate: Candidate) -> list[Build]:
         """The failed builds that could reject the candidate's change, oldest first."""
-        return rules.failures(self._state, candidate, self._brakes.machines)
+        return rules.failures(self._state, candidate, self._pauses.machines)
 
     @fatal_errors
     def extend(self, parent: Candidate, change: Change) -> Candidate:
@@ -143,14 +143,14 @@ class Planner:
     @fatal_errors
     def land(self, builds: Sequence[Build]) -> bool:
         """Begins to land these passes, each on top of the last. False: not now, so propose it again."""
-        state, brakes = self._state, self._brakes
-        if state.landing is not None or self.now < brakes.retry_at:
+        state, pauses = self._state, self._pauses
+        if state.landing is not None or self.now < pauses.retry_at:
             return False
         # After a refusal, go one by one to find the commit that the host objects to.
-        builds = builds[: 1 if brakes.refusal else MAX_STEPS_PER_PUSH]
+        builds = builds[: 1 if pauses.refusal else MAX_STEPS_PER_PUSH]
         steps = []
         for step in rules.landing_steps(state, builds, self.max_carry):
-            if not brakes.may_decide(urgent=all(state.changes[id].urgent for id in step.changes)):
+            if not pauses.may_decide(urgent=all(state.changes[id].urgent for id in step.changes)):
                 break
             steps.append(step)
         if steps:
@@ -162,13 +162,13 @@ class Planner:
     @fatal_errors
     def reject(self, build: Build) -> bool:
         """Fails the head of the queue by this build. False: not now, so propose it again."""
-        state, brakes = self._state, self._brakes
+        state, pauses = self._state, self._pauses
         if state.landing is not None:
             return False
-        rules.check_rejection(state, build, brakes.machines)
+        rules.check_rejection(state, build, pauses.machines)
         change = state.changes[state.queue[0]]
-        cleared = rules.main_is_cleared(state, state.candidates[build.candidate], brakes.machines)
-        if not cleared or brakes.refusal or not brakes.may_decide(urgent=change.urgent):
+        cleared = rules.main_is_cleared(state, state.candidates[build.candidate], pauses.machines)
+        if not cleared or pauses.refusal or not pauses.may_decide(urgent=change.urgent):
             return False
         if not self._main_is_fresh:
             if not self._reading_main:

@@ -10,13 +10,13 @@ from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult
 from tollgate.core.state import State
 
 
-class Refused(Exception):
+class RuleViolation(Exception):
     """The proposal would break a promise, or makes no sense. Nothing was changed."""
 
 
 def require(condition: object, otherwise: str) -> None:
     if not condition:
-        raise Refused(otherwise)
+        raise RuleViolation(otherwise)
 
 
 def check_extension(state: State, parent: Candidate, change: Change) -> None:

@@ -3,7 +3,7 @@
 from tollgate.base.wording import duration
 from tollgate.core import rules
 from tollgate.core.model import Build
-from tollgate.core.pauses import Brakes
+from tollgate.core.pauses import Pauses
 from tollgate.core.state import State
 
 STALLED_AFTER_RUNS = 3
@@ -20,7 +20,7 @@ def seconds_without_progress(state: State, now: float) -> float:
     return max(0.0, now - (state.progress_at or state.head.approved_at)) if state.head else 0.0
 
 
-def stall(state: State, brakes: Brakes, now: float, trouble: str | None = None) -> str | None:
+def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) -> str | None:
     """`trouble` is what keeps builds from being planned or prepared, if the caller knows of anything."""
     if state.head is None:
         return None
@@ -33,9 +33,9 @@ def stall(state: State, brakes: Brakes, now: float, trouble: str | None = None) 
     lost = _lost_in_a_row(builds)
     if seconds < max(STALLED_AFTER_RUNS * run, LEAST_STALL_SECONDS) and not _keeps_losing(lost, builds, now):
         return None
-    why = f"merging is paused: {brakes.reason}" if brakes.reason else trouble
+    why = f"merging is paused: {pauses.reason}" if pauses.reason else trouble
     why = why or _cause(state, builds, lost, now)
-    if why is None and head and rules.failures(state, head, brakes.machines):
+    if why is None and head and rules.failures(state, head, pauses.machines):
         why = "it has failed, and its verdict waits for a pass that shows that main is not at fault"
     why = why or "it has no build"
     return f"change {state.head.id} has been first in the queue for {_roughly(seconds)}: {why}"

@@ -15,7 +15,7 @@ from aiohttp import web
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
-from tollgate.forge.interface import Deferred, Desk, ForgeError
+from tollgate.forge.interface import Deferred, ForgeError, GateService
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
@@ -41,16 +41,18 @@ MOST_ERRORS_SHOWN = 3
 
 
 class Bridge:
-    def __init__(self, config: Config, tokens: Tokens, session: aiohttp.ClientSession, desk: Desk) -> None:
+    def __init__(
+        self, config: Config, tokens: Tokens, session: aiohttp.ClientSession, service: GateService
+    ) -> None:
         self._forge, settings = open_forge(config, tokens, session), settings_of(config)
-        self._desk, self._sync_seconds = desk, settings.sync_seconds
-        desk.vet = self._vet
+        self._service, self._sync_seconds = service, settings.sync_seconds
+        service.vet = self._vet
         messages = Messages(config.dashboard_url, settings)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
-        reporter = Reporter(self._forge, desk, messages, silent=self._silent)
-        self._reconciler = Reconciler(self._forge, desk, reporter, settings, config.repo.branch)
-        self._ticker = Ticker(self._forge, desk, messages, self._reconciler)
+        reporter = Reporter(self._forge, service, messages, silent=self._silent)
+        self._reconciler = Reconciler(self._forge, service, reporter, settings, config.repo.branch)
+        self._ticker = Ticker(self._forge, service, messages, self._reconciler)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
         self._news: dict[int, None] = {}
@@ -107,7 +109,7 @@ class Bridge:
     async def _start(self) -> None:
         self._problems = (await self._forge.check()).problems
         queue = await self._ticker.read_queue()
-        ended = (await self._desk.changes(None, 0, RECENT_ENDINGS, True)).changes
+        ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
         numbers, since = await self._forge.updated(None)
         known = {each.id: number for each in (*queue, *ended) if (number := self._reconciler.adopt(each))}
         for id, number in known.items():

@@ -18,7 +18,7 @@ class ForgeError(Unavailable):
     """The forge is down or has refused. Nothing may be concluded from it about a pull request."""
 
 
-class Refused(ForgeError):
+class ForgeRefused(ForgeError):
     def __init__(self, text: str, code: int) -> None:
         super().__init__(text)
         self.code = code
@@ -84,7 +84,7 @@ class Ruling(Struct, frozen=True, kw_only=True):
     blocker: str = ""
 
 
-class Standing(Struct, frozen=True):
+class Setup(Struct, frozen=True):
     """The gate's place in the repository."""
 
     account: str
@@ -103,7 +103,7 @@ class Forge(Protocol):
     # Of the open pull requests for the gate's branch, as last seen.
     heads: dict[int, str]
     # As `check` last found it.
-    standing: Standing
+    standing: Setup
 
     @property
     def has_spare_quota(self) -> bool:
@@ -115,7 +115,7 @@ class Forge(Protocol):
     async def require_access(self) -> None:
         """Raises unless the gate's credential is enough for `connect`."""
 
-    async def check(self) -> Standing:
+    async def check(self) -> Setup:
         """Must succeed once before `pull`."""
 
     def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
@@ -148,7 +148,7 @@ class Forge(Protocol):
         """Those that it says it fixes, and that are still open."""
 
 
-class Desk(Protocol):
+class GateService(Protocol):
     # Asked about each approval by a token that is not an admin's.
     vet: Callable[[ApprovalRequest], Awaitable[int]] | None
 

@@ -11,7 +11,7 @@ import weakref
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.config import ForgeSettings
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.forge.interface import Desk, Forge, Pull, Ruling
+from tollgate.forge.interface import Forge, GateService, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.timeline import Signal, Timeline
 from tollgate.runtime.tokens import Caller
@@ -19,9 +19,9 @@ from tollgate.runtime.tokens import Caller
 
 class Reconciler:
     def __init__(
-        self, forge: Forge, desk: Desk, reporter: Reporter, settings: ForgeSettings, branch: str
+        self, forge: Forge, service: GateService, reporter: Reporter, settings: ForgeSettings, branch: str
     ) -> None:
-        self._forge, self._desk, self._reporter = forge, desk, reporter
+        self._forge, self._service, self._reporter = forge, service, reporter
         self._settings, self._branch = settings, branch
         self._turns: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
         # By change id, the pull requests that have yet to be told of an ending.
@@ -58,9 +58,9 @@ class Reconciler:
                 return True
             ruling = await self._forge.ruling(pull, timeline.speakers) if self._in_play(pull) else Ruling()
             signals = timeline.signals(ruling.mergers)
-            spent = {each: await self._desk.by_key(self._key(pull, each)) for each in signals}
+            spent = {each: await self._service.by_key(self._key(pull, each)) for each in signals}
             ids = {*watched, self._latest.get(number), *(change.id for change in spent.values() if change)}
-            changes = {id: await self._desk.change(id) for id in sorted(filter(None, ids))}
+            changes = {id: await self._service.change(id) for id in sorted(filter(None, ids))}
             settled = await self._withdraw_outdated(pull, ruling, changes)
             since = self._forge.standing.connected_at
             current = {signal: change for signal, change in spent.items() if signal.event.at >= since}
@@ -133,10 +133,10 @@ class Reconciler:
             own = change.state == "queued" and self.number_of(change) == pull.number
             if own and (objection := self._objection(pull, ruling, change)):
                 try:
-                    await self._desk.withdraw(change.id, objection)
+                    await self._service.withdraw(change.id, objection)
                 except Conflict:
                     settled = False
-                changes[change.id] = await self._desk.change(change.id)
+                changes[change.id] = await self._service.change(change.id)
         return settled
 
     async def _enqueue(
@@ -161,7 +161,9 @@ class Reconciler:
                 ref=pull.branch,
             )
             try:
-                change, _ = await self._desk.approve(request, Caller(signal.event.by, "admin"), pull.number)
+                change, _ = await self._service.approve(
+                    request, Caller(signal.event.by, "admin"), pull.number
+                )
             except Unavailable:
                 raise
             except TollgateError as refusal:
@@ -185,7 +187,7 @@ class Reconciler:
         return ""
 
     async def _is_queued(self, number: int, commit: str) -> bool:
-        changes = [await self._desk.change(id) for id in self._watched_for(number)]
+        changes = [await self._service.change(id) for id in self._watched_for(number)]
         return any(change.state == "queued" and change.commit == commit for change in changes)
 
     def _watched_for(self, number: int) -> list[int]:

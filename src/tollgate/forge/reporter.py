@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Set
 from msgspec import Struct
 
 from tollgate.api.schemas import ChangeView
-from tollgate.forge.interface import CommitStatus, Deferred, Desk, Event, Forge, Pull
+from tollgate.forge.interface import CommitStatus, Deferred, Event, Forge, GateService, Pull
 from tollgate.forge.messages import Messages, answer_marker, marker
 from tollgate.forge.timeline import Signal, is_command
 
@@ -32,8 +32,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
 
 class Reporter:
-    def __init__(self, forge: Forge, desk: Desk, messages: Messages, *, silent: bool) -> None:
-        self._forge, self._desk, self._messages, self._silent = forge, desk, messages, silent
+    def __init__(self, forge: Forge, service: GateService, messages: Messages, *, silent: bool) -> None:
+        self._forge, self._service, self._messages, self._silent = forge, service, messages, silent
 
     async def report(self, outcome: Outcome) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""
@@ -55,7 +55,7 @@ class Reporter:
         if not (said or queued) and change.commit != pull.head and (due or change.id in outcome.watched):
             await self._forge.set_status(change.commit, await self._ending(change))
         if due and (not said or change.because_of):
-            story = await self._desk.story(change.id)
+            story = await self._service.story(change.id)
             text = self._messages.comment(story, pull.head)
             if not said:
                 await self._forge.comment(pull.number, text)
@@ -109,7 +109,7 @@ class Reporter:
         return self._messages.not_asked() if reviewed else None
 
     async def _ending(self, change: ChangeView) -> CommitStatus:
-        return self._messages.ending(await self._desk.story(change.id))
+        return self._messages.ending(await self._service.story(change.id))
 
     def _said(self, pull: Pull, opening: str) -> Event | None:
         account = self._forge.standing.account

@@ -7,7 +7,7 @@ would cost the square of the queue's length. Instead one is set again once it is
 import time
 
 from tollgate.api.schemas import ChangeView
-from tollgate.forge.interface import Desk, Forge
+from tollgate.forge.interface import Forge, GateService
 from tollgate.forge.messages import Messages, stage
 from tollgate.forge.reconciler import Reconciler
 
@@ -21,8 +21,10 @@ LATE_SECONDS = 6 * 3600
 
 
 class Ticker:
-    def __init__(self, forge: Forge, desk: Desk, messages: Messages, reconciler: Reconciler) -> None:
-        self._forge, self._desk, self._messages, self._reconciler = forge, desk, messages, reconciler
+    def __init__(
+        self, forge: Forge, service: GateService, messages: Messages, reconciler: Reconciler
+    ) -> None:
+        self._forge, self._service, self._messages, self._reconciler = forge, service, messages, reconciler
         # By change id: the change and the pause as they were when its status was last set.
         self._shown: dict[int, tuple[ChangeView, str | None]] = {}
         self._warned: set[int] = set()
@@ -32,7 +34,7 @@ class Ticker:
     async def read_queue(self) -> list[ChangeView]:
         """The queued changes that have a pull request. One may be missed while the queue moves."""
         watched, queue = self._reconciler.watched, list[ChangeView]()
-        while page := (await self._desk.changes(None, len(queue), PAGE, False)).changes:
+        while page := (await self._service.changes(None, len(queue), PAGE, False)).changes:
             queue += page
         for change in queue:
             self._reconciler.adopt(change)
@@ -55,7 +57,7 @@ class Ticker:
         """The pull requests whose failure has been put down to another change since the verdict."""
         numbers = []
         for id, number in list(self._ended.items()):
-            change = await self._desk.change(id)
+            change = await self._service.change(id)
             unexplained = change.state == "failed" and not change.because_of
             if change.state != "queued" and (
                 not unexplained or time.time() - (change.ended_at or 0) > LATE_SECONDS
@@ -66,7 +68,7 @@ class Ticker:
         return numbers
 
     async def show(self, queue: list[ChangeView]) -> None:
-        paused = (await self._desk.status()).paused
+        paused = (await self._service.status()).paused
         stale = [change for change in queue if self._outdated(change, paused)]
         stale.sort(key=self._is_minor)
         for id in [change.id for change in stale[:MOST_STATUSES_A_ROUND]]:
@@ -75,7 +77,7 @@ class Ticker:
                 continue
             async with turn:
                 # Read again, or this could overwrite the status of its ending.
-                change = await self._desk.change(id)
+                change = await self._service.change(id)
                 if change.state == "queued":
                     status = self._messages.progress(change, paused, minor=self._is_minor(change))
                     await self._forge.set_status(change.commit, status)

@@ -116,7 +116,7 @@ async def chunks_of(path: Path) -> AsyncIterator[bytes]:
                 await asyncio.sleep(0)
 
 
-class Log:
+class PackStream:
     """Frames in a file with no name, which goes when its last reader has finished or the process dies."""
 
     def __init__(self, folder: Path) -> None:
@@ -128,7 +128,7 @@ class Log:
         self.length = 0
 
     @classmethod
-    async def of(cls, folder: Path, chunks: AsyncIterator[bytes]) -> "Log":
+    async def of(cls, folder: Path, chunks: AsyncIterator[bytes]) -> "PackStream":
         try:
             log = cls(folder)
             await log.append(chunks)
@@ -164,14 +164,14 @@ class Log:
         return response
 
 
-class Shelf(Generic[Wanted]):
+class ResponseCache(Generic[Wanted]):
     """Recent answers. Each is made once, however many ask for it at the same time."""
 
-    def __init__(self, make: Callable[[Wanted, bool], Awaitable[Log]]) -> None:
-        self._make: Callable[[Wanted, bool], Awaitable[Log]] = make
-        self._packs: dict[Wanted, asyncio.Future[Log]] = {}
+    def __init__(self, make: Callable[[Wanted, bool], Awaitable[PackStream]]) -> None:
+        self._make: Callable[[Wanted, bool], Awaitable[PackStream]] = make
+        self._packs: dict[Wanted, asyncio.Future[PackStream]] = {}
 
-    async def get(self, wanted: Wanted, fresh: bool) -> Log:
+    async def get(self, wanted: Wanted, fresh: bool) -> PackStream:
         pack = self._packs.pop(wanted, None)
         if pack is None or (pack.done() and (fresh or not _size(pack))):
             pack = asyncio.ensure_future(self._make(wanted, fresh))
@@ -190,5 +190,5 @@ class Shelf(Generic[Wanted]):
                 del self._packs[key]
 
 
-def _size(pack: asyncio.Future[Log]) -> int:
+def _size(pack: asyncio.Future[PackStream]) -> int:
     return 0 if pack.cancelled() or pack.exception() else pack.result().length

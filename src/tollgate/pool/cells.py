@@ -13,7 +13,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.protocol.connection import (
     LINK_ERRORS,
     MAX_BATCH_BYTES,
-    Link,
+    Connection,
     describe,
     hang_up,
     jittered,
@@ -40,7 +40,7 @@ class Cells:
         self._tokens = tokens
         self._session = session
         self._identity = {"epoch": str(epoch), "url": url}
-        self._links: dict[str, Link] = {}
+        self._links: dict[str, Connection] = {}
 
     @property
     def connected(self) -> bool:
@@ -75,7 +75,7 @@ class Cells:
                 headers=self._tokens.header("cluster"),
                 max_msg_size=MAX_BATCH_BYTES,
             )
-        link = self._links[cell] = Link(socket, lease)
+        link = self._links[cell] = Connection(socket, lease)
         log.info("connected to a cell", cell=cell)
         try:
             await link.run(_decoder, partial(heard, cell))

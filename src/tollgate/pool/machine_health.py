@@ -33,7 +33,7 @@ DOUBTFUL_STREAK = 3
 
 
 @dataclass(slots=True, eq=False)
-class Visit:
+class MachineRun:
     """The part of one build that ran on one machine."""
 
     build: int
@@ -66,13 +66,13 @@ class Visit:
 
 
 # Whether a visit went wrong in the way that is being judged. None: it has not shown either way.
-Reading = Callable[[Visit], bool | None]
+Reading = Callable[[MachineRun], bool | None]
 
 
-def failing_like(first: Visit, now: float) -> Reading:
+def failing_like(first: MachineRun, now: float) -> Reading:
     horizon = OUTLIVED_FACTOR * first.age(now) + 1
 
-    def reading(visit: Visit) -> bool | None:
+    def reading(visit: MachineRun) -> bool | None:
         if visit.passed or visit.age(now) > horizon:
             return False
         return True if visit.failed and visit.named_test == first.named_test else None
@@ -80,15 +80,15 @@ def failing_like(first: Visit, now: float) -> Reading:
     return reading
 
 
-def being_slow(visit: Visit) -> bool | None:
+def being_slow(visit: MachineRun) -> bool | None:
     return True if visit.overdue else False if visit.passed else None
 
 
-def _weight(visit: Visit, reading: Reading) -> int:
+def _weight(visit: MachineRun, reading: Reading) -> int:
     return 2 if reading is being_slow and visit.all_overdue else 1
 
 
-def _rate_around(visit: Visit, elsewhere: Sequence[Visit], reading: Reading) -> float:
+def _rate_around(visit: MachineRun, elsewhere: Sequence[MachineRun], reading: Reading) -> float:
     """The share that went wrong, of builds that started at about its time. `elsewhere` is newest first."""
     place = bisect_left(elsewhere, -visit.started, key=lambda each: -each.started)
     rates = [LEAST_NORMAL_RATE]
@@ -98,21 +98,24 @@ def _rate_around(visit: Visit, elsewhere: Sequence[Visit], reading: Reading) -> 
     return max(rates)
 
 
-class Health:
+class MachineHealth:
     def __init__(self, changes_in: Callable[[int], Set[int] | None]) -> None:
         self._changes_in = changes_in
-        self._visits: deque[Visit] = deque(maxlen=VISITS_KEPT)
-        self._by_machine: dict[str, deque[Visit]] = {}
-        self._not_yet_due: deque[Visit] = deque()
+        self._visits: deque[MachineRun] = deque(maxlen=VISITS_KEPT)
+        self._by_machine: dict[str, deque[MachineRun]] = {}
+        self._not_yet_due: deque[MachineRun] = deque()
         self._lengths: deque[float] = deque(maxlen=RECENT_BUILDS)
         self._usual_seconds: float | None = None
         # Builds that went wrong in a row, by machine.
         self._streaks: Counter[str] = Counter()
 
-    def started(self, build: int, machines: Iterable[str], now: float, *, whole: bool) -> dict[str, Visit]:
+    def started(
+        self, build: int, machines: Iterable[str], now: float, *, whole: bool
+    ) -> dict[str, MachineRun]:
         """`machines` has one for each shard."""
         visits = {
-            name: Visit(build, name, now, count, count, whole) for name, count in Counter(machines).items()
+            name: MachineRun(build, name, now, count, count, whole)
+            for name, count in Counter(machines).items()
         }
         for name, visit in visits.items():
             own = self._by_machine.pop(name, None) or deque(maxlen=VISITS_KEPT_PER_MACHINE)
@@ -124,7 +127,7 @@ class Health:
         self._not_yet_due += visits.values()
         return visits
 
-    def passed(self, visits: Iterable[Visit], now: float) -> None:
+    def passed(self, visits: Iterable[MachineRun], now: float) -> None:
         """Every shard of their build has passed."""
         for visit in visits:
             visit.passed = True
@@ -133,7 +136,7 @@ class Health:
                 self._lengths.append(visit.age(now))
                 self._usual_seconds = median(self._lengths)
 
-    def failed(self, visit: Visit, now: float, *, named_test: bool = False, died: bool = False) -> int:
+    def failed(self, visit: MachineRun, now: float, *, named_test: bool = False, died: bool = False) -> int:
         """Returns how many builds have gone wrong there, if they are too many for chance, else 0."""
         self._streaks[visit.machine] += 1
         own = self._by_machine.get(visit.machine, ())
@@ -162,7 +165,7 @@ class Health:
 
         One that went wrong sooner than `shortest` did so in another way.
         """
-        run: list[Visit] = []
+        run: list[MachineRun] = []
         for visit in reversed(self._by_machine.get(machine, ())):
             if (bad := reading(visit)) is False:
                 break
@@ -181,7 +184,9 @@ class Health:
             return 0
         return len(run) if self._surprise(rates, reading, good[:WITNESS_BUILDS]) >= THRESHOLD else 0
 
-    def _surprise(self, rates: dict[Visit, float], reading: Reading, good: Sequence[Visit]) -> float:
+    def _surprise(
+        self, rates: dict[MachineRun, float], reading: Reading, good: Sequence[MachineRun]
+    ) -> float:
         """How unlikely it is that these builds all went wrong by chance, or through their own changes."""
         sound = [changes for each in good if (changes := self._changes_in(each.build)) is not None]
         cleared, counted, surprise = set[int]().union(*sound), set[int](), 0.0

@@ -53,7 +53,7 @@ class Pool:
         self._unheard_cells = set(self._cell_names)
         self._announced: tuple[int, int] | None = None
         self._inbox: deque[tuple[str, News]] = deque()
-        self._stirred = asyncio.Event()
+        self._woken = asyncio.Event()
         self._results_due = asyncio.Event()
 
     @property
@@ -94,16 +94,16 @@ class Pool:
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         """May be repeated, which gives a build that is still queued its new priority."""
         self._scheduler.dispatch(dispatch, ticket)
-        self._stirred.set()
+        self._woken.set()
 
     def release(self, build: int) -> None:
         self._scheduler.release(build)
-        self._stirred.set()
+        self._woken.set()
 
     def set_drained(self, machines: set[str]) -> None:
         """These finish what they hold, and get nothing new."""
         self._roster.set_drained(machines)
-        self._stirred.set()
+        self._woken.set()
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
         running = self._scheduler.running_on(build, shard, worker)
@@ -124,7 +124,7 @@ class Pool:
 
     def _heard(self, cell: str, news: News) -> None:
         self._inbox.append((cell, news))
-        self._stirred.set()
+        self._woken.set()
 
     def _take_in(self, cell: str, news: News) -> None:
         if isinstance(news, Report):
@@ -146,7 +146,7 @@ class Pool:
                 self._unheard_cells.clear()
             self._scheduler.tick(TICK_SECONDS, blind=not self._cells.connected)
             self._announce()
-            self._stirred.set()
+            self._woken.set()
 
     def _announce(self) -> None:
         counts = (self._roster.live, self._roster.live_machines)
@@ -157,8 +157,8 @@ class Pool:
     async def _work(self) -> None:
         """Works in short turns, since the leader's lease and its API share this event loop."""
         while True:
-            await self._stirred.wait()
-            self._stirred.clear()
+            await self._woken.wait()
+            self._woken.clear()
             for _ in range(min(len(self._inbox), NEWS_PER_TURN)):
                 self._take_in(*self._inbox.popleft())
             if self._announced is None:
@@ -167,7 +167,7 @@ class Pool:
             if self._scheduler.unacknowledged:
                 self._results_due.set()
             if more_to_place or self._inbox:
-                self._stirred.set()
+                self._woken.set()
                 await asyncio.sleep(0)
 
     async def _acknowledge(self) -> None:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import structlog
 
-from tollgate.pool.machine_health import Reading, Visit, being_slow, failing_like
+from tollgate.pool.machine_health import MachineRun, Reading, being_slow, failing_like
 from tollgate.pool.roster import Roster
 
 log = structlog.get_logger()
@@ -19,14 +19,14 @@ LONGEST_QUARANTINE_SECONDS = 3600.0
 
 
 @dataclass(slots=True)
-class Case:
+class QuarantineEntry:
     why: str
     # The last build that went wrong there. None if the machine is slow.
-    failure: Visit | None
+    failure: MachineRun | None
     # When its trial begins. None during the trial.
     until: float | None = None
     seconds: float = FIRST_QUARANTINE_SECONDS
-    trial: Visit | None = None
+    trial: MachineRun | None = None
 
     def reading(self, now: float) -> Reading:
         return failing_like(self.failure, now) if self.failure else being_slow
@@ -35,20 +35,20 @@ class Case:
 class Quarantine:
     def __init__(self, roster: Roster, least_workers: int) -> None:
         self._roster, self._least_workers = roster, least_workers
-        self._cases: dict[str, Case] = {}
+        self._cases: dict[str, QuarantineEntry] = {}
 
-    def found_sour(self, failure: Visit, count: int, last: str, now: float) -> None:
+    def found_failing(self, failure: MachineRun, count: int, last: str, now: float) -> None:
         known = self._cases.get(failure.machine)
         if not (known and known.failure):
             why = f"{count} builds in a row went wrong here while others did well elsewhere. The last: {last}"
-            self._confine(failure.machine, Case(why, failure), now)
+            self._confine(failure.machine, QuarantineEntry(why, failure), now)
 
     def found_slow(self, machine: str, count: int, now: float) -> None:
         if machine not in self._cases:
             why = f"{count} builds in a row were overdue here while others were on time elsewhere"
-            self._confine(machine, Case(why, None), now)
+            self._confine(machine, QuarantineEntry(why, None), now)
 
-    def _confine(self, machine: str, case: Case, now: float) -> None:
+    def _confine(self, machine: str, case: QuarantineEntry, now: float) -> None:
         """A sour machine that the pool can't spare is avoided, as a slow one is."""
         self._cases[machine], case.until, case.trial = case, now + case.seconds, None
         self._roster.set_slow(machine, None if case.failure else case.why)
@@ -56,7 +56,7 @@ class Quarantine:
             self._roster.set_quarantined(machine, case.why)
         log.warning("avoiding a machine", machine=machine, seconds=case.seconds, why=case.why)
 
-    def started(self, visits: Iterable[Visit]) -> None:
+    def started(self, visits: Iterable[MachineRun]) -> None:
         for visit in visits:
             if (case := self._cases.get(visit.machine)) and case.until is None and case.trial is None:
                 case.trial = visit

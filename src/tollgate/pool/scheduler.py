@@ -16,7 +16,7 @@ from tollgate.core.effects import Dispatch
 from tollgate.core.model import Build, Seat, ShardResult
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.interface import PoolListener
-from tollgate.pool.machine_health import Health, Visit
+from tollgate.pool.machine_health import MachineHealth, MachineRun
 from tollgate.pool.quarantine import Quarantine
 from tollgate.pool.roster import Roster, Worker
 from tollgate.protocol.connection import silence_seconds
@@ -51,7 +51,7 @@ class Placement:
     # The machines on which a shard has been silent for unusually long.
     silent_on: set[str] = field(default_factory=set)
     # By machine. Empty if an earlier leader started it.
-    visits: dict[str, Visit] = field(default_factory=dict)
+    visits: dict[str, MachineRun] = field(default_factory=dict)
     # Empty until one of its workers has been heard.
     tree: str = ""
     # Shards by index: those not yet seen on their worker, and those whose result was passed on.
@@ -83,7 +83,7 @@ class Scheduler:
         self._epoch = epoch
         self._listener = listener
         self._send = send
-        self._health = Health(listener.changes_in)
+        self._health = MachineHealth(listener.changes_in)
         self._quarantine = Quarantine(self.roster, max(config.queue.min_workers or 0, config.shards))
         self._now = 0.0
         self._queued: dict[int, Request] = {}
@@ -480,7 +480,7 @@ class Scheduler:
         if (visit := placement.visits.get(machine)) and (
             count := self._health.failed(visit, self._now, named_test=named_test, died=died)
         ):
-            self._quarantine.found_sour(visit, count, why, self._now)
+            self._quarantine.found_failing(visit, count, why, self._now)
 
 
 def _fresh(held: Held) -> Held:

@@ -6,7 +6,7 @@ import msgspec
 from tollgate.protocol.connection import LINK_ERRORS
 
 
-class Health(msgspec.Struct):
+class CellStatus(msgspec.Struct):
     name: str
     # Whether a leader is connected, and the epoch of the last one that was.
     led: bool
@@ -17,6 +17,6 @@ class Health(msgspec.Struct):
 async def is_led(session: aiohttp.ClientSession, url: str, seconds: float) -> bool:
     try:
         async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(seconds)) as response:
-            return msgspec.json.decode(await response.read(), type=Health).led
+            return msgspec.json.decode(await response.read(), type=CellStatus).led
     except LINK_ERRORS:
         return False

@@ -70,7 +70,7 @@ async def hang_up(socket: Socket) -> None:
             await socket.close()
 
 
-class Link:
+class Connection:
     """Silence is counted in this side's own beats, so a process that was paused blames nobody for it."""
 
     def __init__(self, socket: Socket, lease_seconds: float) -> None:

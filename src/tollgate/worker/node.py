@@ -14,7 +14,7 @@ from tollgate.core.model import Symptom
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Held, Limit, Order, Report, Start
 from tollgate.runtime.tasks import race
-from tollgate.worker.run_log import History
+from tollgate.worker.run_log import RunLog
 from tollgate.worker.shard import Host, Shard
 from tollgate.worker.uplink import Uplink
 
@@ -49,7 +49,7 @@ class Node:
 
     async def run(self, drain: asyncio.Event) -> None:
         """Once `drain` is set, it takes no new shard, and returns when it is done with the one it holds."""
-        History(self._host.dir / self._name, self._name).note("boot")
+        RunLog(self._host.dir / self._name, self._name).note("boot")
         try:
             await race(self._uplink.run(), self._drain_after(drain))
         finally:

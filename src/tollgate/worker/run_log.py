@@ -8,7 +8,7 @@ import msgspec
 ROTATE_BYTES = 4 * 2**20
 
 
-class History:
+class RunLog:
     def __init__(self, folder: Path, worker: str) -> None:
         self._path = folder / "ran.jsonl"
         self._worker = worker

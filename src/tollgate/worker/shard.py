@@ -19,7 +19,7 @@ from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.checkout import CHECKOUT, make_room
 from tollgate.worker.job_log import JobLog
-from tollgate.worker.run_log import History
+from tollgate.worker.run_log import RunLog
 from tollgate.worker.runner import Assignment, Runner, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
@@ -65,7 +65,7 @@ class Shard:
         self._report = report
         self._symptoms = Symptoms(order.held.shard)
         self._ended = False
-        self._history = History(host.dir / worker, worker)
+        self._history = RunLog(host.dir / worker, worker)
 
     async def run(self) -> Ending:
         """Any exception means that the worker could not run it, and says nothing about the change."""

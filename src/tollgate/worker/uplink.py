@@ -16,7 +16,7 @@ from tollgate.protocol.connection import (
     BEATS_PER_LEASE,
     LINK_ERRORS,
     MAX_BATCH_BYTES,
-    Link,
+    Connection,
     describe,
     hang_up,
     jittered,
@@ -68,13 +68,13 @@ class Uplink:
         self._cells = deque(cells)
         self._session = session
         self._tokens = tokens
-        self._current: tuple[str, Link] | None = None
+        self._current: tuple[str, Connection] | None = None
         self._attached = asyncio.Event()
         self._welcomed = False
         self._lease_timer: asyncio.TimerHandle | None = None
         self._complaints: dict[str, str] = {}
 
-    async def attached(self) -> tuple[str, Link]:
+    async def attached(self) -> tuple[str, Connection]:
         """The cell's URL and the link to it, as soon as there is one."""
         while self._current is None:
             await self._attached.wait()
@@ -151,7 +151,7 @@ class Uplink:
     async def _converse(self, cell: str, socket: aiohttp.ClientWebSocketResponse) -> None:
         if self._lease_timer:
             self._lease_timer.cancel()
-        link = Link(socket, self.lease_seconds)
+        link = Connection(socket, self.lease_seconds)
         self._current = (cell, link)
         self._attached.set()
         link.send(self._owner.report())

@@ -124,7 +124,7 @@ class Admission:
         """Makes sure of main too. Each goes on as soon as its own commit is here."""
         fetches = {}
         try:
-            if why := self._engine.gate.brakes.origin_down:
+            if why := self._engine.gate.pauses.origin_down:
                 raise Unavailable(why)
             fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
             await self._lander.confirm_main()
@@ -173,7 +173,7 @@ class Admission:
                 except TollgateError as error:
                     for applicant in batch:
                         applicant.refuse(error)
-                self._engine.stir()
+                self._engine.wake()
 
     async def _admit(self, batch: list[_Applicant]) -> None:
         """Those left without an answer overlap with another of the batch, and go in the next.
@@ -184,7 +184,7 @@ class Admission:
         if not (unanswered := [each for each in batch if not each.answer.done()]):
             return
         if not (main := self._assembler.main):
-            raise Unavailable(self._engine.gate.brakes.origin_down or "main is being read: try again")
+            raise Unavailable(self._engine.gate.pauses.origin_down or "main is being read: try again")
         if len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._mirror.inspect([each.request.commit for each in unanswered], main)

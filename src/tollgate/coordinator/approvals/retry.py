@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
-from tollgate.coordinator.history.service import History
+from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
 from tollgate.core.state import State
@@ -17,7 +17,9 @@ Approve = Callable[[ApprovalRequest], Awaitable[tuple[ChangeView, bool]]]
 class Retry:
     """One request. It goes by commits, so a change stands for the latest approval of its commit."""
 
-    def __init__(self, request: RetryRequest, state: State, archive: Archive, history: History) -> None:
+    def __init__(
+        self, request: RetryRequest, state: State, archive: Archive, history: HistoryQueries
+    ) -> None:
         self._request, self._state, self._archive, self._history = request, state, archive, history
         # By commit: what is to be approved again, and the changes that this made.
         self._chosen: dict[str, Change] = {}

@@ -29,7 +29,7 @@ class Attempts(NamedTuple):
     children: list[int]
 
 
-class History:
+class HistoryQueries:
     def __init__(self, indexer: Indexer) -> None:
         self._indexer = indexer
 

@@ -18,7 +18,7 @@ from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.routes import ROUTES, Created, Route, get_status
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, reaches_everything
 from tollgate.coordinator.leadership.election import Election
-from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.leadership.standbys import CoordinatorHealth
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
@@ -39,8 +39,8 @@ OnLeader = Callable[[Leader], Coroutine[Any, Any, web.StreamResponse]]
 
 
 class Api:
-    def __init__(self, premises: Premises, election: Election) -> None:
-        self._premises, self._election = premises, election
+    def __init__(self, context: CoordinatorContext, election: Election) -> None:
+        self._context, self._election = context, election
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
@@ -50,10 +50,10 @@ class Api:
         self.app.router.add_get("/openapi.json", self._openapi)
         self.app.router.add_get("/internal/packs/{tail:.*}", self._packs)
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
-        add_routes(self.app, premises.config.cluster.coordinators.values())
+        add_routes(self.app, context.config.cluster.coordinators.values())
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
-        caller = self._premises.tokens.identify(request.headers.get("Authorization"), *route.rights)
+        caller = self._context.tokens.identify(request.headers.get("Authorization"), *route.rights)
         try:
             parameters = msgspec.convert(
                 {**request.query, **request.match_info}, route.parameters, strict=False
@@ -68,10 +68,10 @@ class Api:
             raise TollgateError("the body is not plain JSON in UTF-8") from None
 
         async def answer(leader: Leader) -> web.Response:
-            reply = await route.answer(leader.desk, parameters, body, *[caller] * route.takes_caller)
+            reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
             return json_response(reply.body, 201) if isinstance(reply, Created) else json_response(reply)
 
-        with self._premises.metrics.requests.labels(f"{route.method} {route.path}").time():
+        with self._context.metrics.requests.labels(f"{route.method} {route.path}").time():
             if route.answer is not get_status:
                 return await self.via_leader(request, answer)
             try:
@@ -80,7 +80,7 @@ class Api:
                 return json_response(self._leaderless(str(error)))
 
     def _leaderless(self, why: str) -> Status:
-        config = self._premises.config
+        config = self._context.config
         return Status(
             leader=None,
             paused=why,
@@ -122,7 +122,7 @@ class Api:
             name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
         }
         try:
-            async with self._premises.session.request(
+            async with self._context.session.request(
                 request.method,
                 term.url + request.raw_path,
                 data=await request.read(),
@@ -154,8 +154,8 @@ class Api:
         return await self._election.leader.publisher.handle(request)
 
     async def _reach(self, request: web.Request) -> web.Response:
-        self._premises.tokens.require(request.headers.get("Authorization"), "cluster")
-        if not await reaches_everything(self._premises):
+        self._context.tokens.require(request.headers.get("Authorization"), "cluster")
+        if not await reaches_everything(self._context):
             raise Unavailable("this coordinator can't reach the origin, or any cell")
         return json_response({})
 
@@ -174,14 +174,14 @@ class Api:
             raise Unavailable(leader.engine.trouble)
         if not (leader or self._election.other):
             raise Unavailable(self._election.why_leaderless)
-        config = self._premises.config
+        config = self._context.config
         return json_response(
             CoordinatorHealth("leader" if leader else "standby", config.job_digest, config.repo.merge_method)
         )
 
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = await self._sounded_leader()
-        body = self._premises.metrics.render(leader.readings() if leader else {})
+        body = self._context.metrics.render(leader.readings() if leader else {})
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _openapi(self, _: web.Request) -> web.Response:

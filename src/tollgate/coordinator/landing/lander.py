@@ -87,11 +87,11 @@ class Lander:
             except Fenced:
                 raise
             except Unavailable as error:
-                if str(error) != self._gate.brakes.origin_down:
+                if str(error) != self._gate.pauses.origin_down:
                     log.warning("trouble with the origin", error=str(error))
                 self._holds_branch &= not isinstance(error, FenceLost)
                 self._gate.origin_failed(str(error))
-                self._engine.stir()
+                self._engine.wake()
                 self._takeover.go_on_without_origin()
                 pause = REFUSED_SECONDS if self._takeover.refusal else RETRY_SECONDS
             with contextlib.suppress(TimeoutError):
@@ -232,7 +232,7 @@ class Lander:
             self._due.set()
         _pulse(self.outcome_known)
         _pulse(self._main_heard)
-        self._engine.stir()
+        self._engine.wake()
 
 
 def _pulse(event: asyncio.Event) -> None:

@@ -10,7 +10,7 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.history.indexer import follow_as_standby
 from tollgate.coordinator.landing.takeover import EpochTooLow
 from tollgate.coordinator.leadership.connectivity import Stranded, make_way
-from tollgate.coordinator.leadership.leader import Leader, Premises
+from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import StoreUnavailable, Term
@@ -25,9 +25,9 @@ RESIGN_SECONDS = 1.0
 
 
 class Election:
-    def __init__(self, premises: Premises, name: str) -> None:
-        self._premises, self._store, self._name = premises, premises.store, name
-        self._url = premises.config.cluster.coordinators[name]
+    def __init__(self, context: CoordinatorContext, name: str) -> None:
+        self._context, self._store, self._name = context, context.store, name
+        self._url = context.config.cluster.coordinators[name]
         self._above_epoch = 0
         # This process's own term, once it can answer.
         self.leader: Leader | None = None
@@ -39,7 +39,7 @@ class Election:
 
     async def run(self) -> None:
         while True:
-            indexing = follow_as_standby(self._premises.config, self._premises.folder, self._store)
+            indexing = follow_as_standby(self._context.config, self._context.folder, self._store)
             await self._lead(await race(self._win(), self._keep_mirror_warm(), indexing))
 
     def _announce(self, leader: Leader | None, other: Term | None) -> None:
@@ -67,13 +67,13 @@ class Election:
         while True:
             began = time.monotonic()
             with contextlib.suppress(Unavailable):
-                await self._premises.mirror.refresh()
+                await self._context.mirror.refresh()
             rest = MIRROR_REST_FACTOR * (time.monotonic() - began)
             await asyncio.sleep(min(max(rest, MIRROR_SECONDS), LONGEST_MIRROR_SECONDS))
 
     async def _lead(self, term: Term) -> None:
         log.info("leading", epoch=term.epoch)
-        rest = lease_seconds = self._premises.config.cluster.lease_seconds
+        rest = lease_seconds = self._context.config.cluster.lease_seconds
         try:
             await race(keep_lease(self._store, term, lease_seconds), self._serve(term))
         except EpochTooLow as error:
@@ -97,6 +97,6 @@ class Election:
         await asyncio.sleep(rest)
 
     async def _serve(self, term: Term) -> None:
-        leader = Leader(self._premises, term, await load_state(self._store))
+        leader = Leader(self._context, term, await load_state(self._store))
         self._announce(leader, None)
-        await race(leader.run(), make_way(self._premises, self._name, leader.is_cut_off))
+        await race(leader.run(), make_way(self._context, self._name, leader.is_cut_off))

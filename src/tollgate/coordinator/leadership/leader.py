@@ -1,6 +1,6 @@
 """One term as leader: wires the gate to the store, git and the pool, until the term is lost.
 
-approval ─> Desk ─> Admission ─> Gate ─> Engine (store) ─┬─> Assembler ─> Pool ─> results ─> Gate
+approval ─> GateService ─> Admission ─> Gate ─> Engine (store) ─┬─> Assembler ─> Pool ─> results ─> Gate
                                                          └─> Lander ─> origin
 """
 
@@ -18,12 +18,12 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.history.indexer import Indexer
-from tollgate.coordinator.history.service import History
+from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.metrics import Metrics
-from tollgate.coordinator.leadership.service import Desk
+from tollgate.coordinator.leadership.service import GateService
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
@@ -55,7 +55,7 @@ HOST_RECHECK_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
-class Premises:
+class CoordinatorContext:
     """What a coordinator keeps from one term to the next."""
 
     config: Config
@@ -73,27 +73,27 @@ class _PoolReports:
         self._engine, self._gate = engine, engine.gate
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
-        self._engine.stir()
+        self._engine.wake()
         self._gate.pool_changed(live_workers, machines)
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
-        self._engine.stir()
+        self._engine.wake()
         return self._gate.build_started(self._engine.now(), build, seats)
 
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
-        self._engine.stir()
+        self._engine.wake()
         self._gate.symptom_seen(self._engine.now(), build, symptom)
 
     def shard_ended(self, build: int, result: ShardResult) -> None:
-        self._engine.stir()
+        self._engine.wake()
         self._gate.shard_ended(self._engine.now(), build, result)
 
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        self._engine.stir()
+        self._engine.wake()
         self._gate.build_lost(self._engine.now(), build, why, machine)
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
-        self._engine.stir()
+        self._engine.wake()
         self._gate.build_aborted(self._engine.now(), build, why, machine)
 
     def hang_limit(self, shard: int) -> HangLimit:
@@ -107,47 +107,45 @@ class _PoolReports:
 
 
 class Leader:
-    def __init__(self, premises: Premises, term: Term, state: State) -> None:
-        config, store, mirror = premises.config, premises.store, premises.mirror
+    def __init__(self, context: CoordinatorContext, term: Term, state: State) -> None:
+        config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name)
         self.engine = engine = Engine(store, term, gate, last_index, now)
-        self.pool = Pool(
-            config, premises.tokens, premises.session, term.epoch, term.url, _PoolReports(engine)
-        )
+        self.pool = Pool(config, context.tokens, context.session, term.epoch, term.url, _PoolReports(engine))
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self.publisher = Publisher(
-            mirror, premises.folder, premises.tokens, term.epoch, config.checkout, git_credentials(config)
+            mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
         self._origin = origin = Origin(mirror)
-        self._assembler = Assembler(engine, mirror, premises.merger, self.publisher, self.pool)
+        self._assembler = Assembler(engine, mirror, context.merger, self.publisher, self.pool)
         archive = Archive(store, state)
         self._pins = pins = QueuePins(engine, archive, mirror, origin)
         self._takeover = Takeover(store, term, engine, mirror, origin, pins, last_epoch)
         self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover, pins)
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
-        self._indexer = Indexer(config, premises.folder, store, state)
-        self._standbys = Standbys(config, premises.session, term.name)
-        self._metrics = premises.metrics
+        self._indexer = Indexer(config, context.folder, store, state)
+        self._standbys = Standbys(config, context.session, term.name)
+        self._metrics = context.metrics
         self._host_problem: str | None = None
-        self.desk = Desk(
+        self.service = GateService(
             config,
             term,
             engine,
             archive,
             self._admission,
             self.pool,
-            History(self._indexer),
-            Reverts(archive, self._assembler, mirror, premises.merger),
+            HistoryQueries(self._indexer),
+            Reverts(archive, self._assembler, mirror, context.merger),
             takeover=self._takeover,
             lander=self._lander,
             pins=pins,
             notices=self._notices,
             stall=self._stall,
         )
-        self.bridge = Bridge(config, premises.tokens, premises.session, self.desk) if config.forge else None
+        self.bridge = Bridge(config, context.tokens, context.session, self.service) if config.forge else None
 
     async def run(self) -> None:
         """Only ends by raising."""
@@ -168,7 +166,7 @@ class Leader:
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)
-        self.desk.forecast.observe(self.engine.now())
+        self.service.forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))
         for effect in due:
@@ -202,14 +200,14 @@ class Leader:
                 await asyncio.Event().wait()
 
     def is_cut_off(self) -> bool:
-        return bool(self.engine.gate.brakes.origin_down) or self._lander.is_stuck or not self.pool.connected
+        return bool(self.engine.gate.pauses.origin_down) or self._lander.is_stuck or not self.pool.connected
 
     def readings(self) -> dict[str, float]:
         """For `metrics.GAUGES`."""
         engine, state = self.engine, self.engine.state
         return {
             "leader": 1,
-            "paused": bool(engine.trouble or engine.gate.brakes.reason),
+            "paused": bool(engine.trouble or engine.gate.pauses.reason),
             "store_up": not engine.trouble,
             "main_red": state.health == "red",
             "queued": len(state.queue),

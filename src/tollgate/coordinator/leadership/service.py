@@ -26,7 +26,7 @@ from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.history.search import Search
-from tollgate.coordinator.history.service import History
+from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
@@ -51,7 +51,7 @@ STORY_BUILDS = 100
 THE_GATE = Caller("", "admin")
 
 
-class Desk:
+class GateService:
     def __init__(
         self,
         config: Config,
@@ -60,7 +60,7 @@ class Desk:
         archive: Archive,
         admission: Admission,
         pool: Pool,
-        history: History,
+        history: HistoryQueries,
         reverts: Reverts,
         *,
         takeover: Takeover,

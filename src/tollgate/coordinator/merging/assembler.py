@@ -12,7 +12,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Candidate, Change
 from tollgate.git.command import GitFailed
-from tollgate.git.merge.conflicts import Rivals
+from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -53,7 +53,7 @@ class Assembler:
         self._last_kept, self._turn_ends = FEW_MERGES, 0.0
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
-        self._rivals = Rivals(mirror, merger)
+        self._rivals = ConflictFinder(mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
@@ -130,7 +130,7 @@ class Assembler:
             self._save(candidate, merged)
         if merged and merged.tree != candidate.tree:
             self._gate.assembled(self._engine.now(), candidate_id, merged.tree)
-            self._engine.stir()
+            self._engine.wake()
         return merged.tree if merged else None
 
     def require_main(self) -> Main:
@@ -173,11 +173,11 @@ class Assembler:
         history, shared = (None, None) if candidate.void else (main.history, self._shared(candidate, change))
         result = await self._merger.merge(onto, change.commit, history, shared=shared)
         self.merges += 1
-        self._engine.stir()
+        self._engine.wake()
         if isinstance(result, Conflicted):
             rivals = await self._find_rivals(onto, candidate, change, result)
             self._gate.conflicted(self._engine.now(), candidate.id, result.paths, rivals)
-            self._engine.stir()
+            self._engine.wake()
             return None
         self._gate.assembled(self._engine.now(), candidate.id, result.tree)
         return result
@@ -280,7 +280,7 @@ class Assembler:
         for build in self._state.builds_of(candidate) if candidate else ():
             if build.state == "waiting":
                 self._gate.build_lost(self._engine.now(), build.id, "its tree could not be made again", None)
-                self._engine.stir()
+                self._engine.wake()
 
     async def _back_off(self, error: Unavailable) -> None:
         self.trouble = f"can't prepare builds: {error}"

@@ -41,7 +41,7 @@ def slow_now(gate: Gate, paused: str | None, now: float) -> list[Delay]:
             changes[cause] += sample.step
     if paused:
         changes["paused"] = len(state.queue)
-    facts = {"paused": paused, "workers": gate.brakes.workers, "window": gate.policy.window}
+    facts = {"paused": paused, "workers": gate.pauses.workers, "window": gate.policy.window}
     facts["head"] = state.queue[0] if state.queue else None
     total = sum(seconds.values()) or 1.0
     return [
@@ -65,7 +65,7 @@ def _spans(gate: Gate, change: Change, ahead: int, now: float) -> Iterator[tuple
     elif current and not current.live:
         result = "order" if current.state == "passed" else _why_repeated(current)
         marks = [(current.ended_at, result), (current.started_at, "tests")]
-    if gate.brakes.reason and state.shown_pause and not (current and current.live):
+    if gate.pauses.reason and state.shown_pause and not (current and current.live):
         # A build goes on during a pause, so only the time after it is the pause's.
         marks.insert(0, (max(state.paused_at, (current and current.ended_at) or 0), "paused"))
     earlier = [each for each in state.builds_of(change) if each.kind == "chain" and each is not current]

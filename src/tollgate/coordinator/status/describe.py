@@ -45,7 +45,7 @@ def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Chan
     # While main is red, a failure says nothing about a change.
     view.evidence = tuple(gate.policy.suspicion(change)) if gate.state.health != "red" else ()
     view.suspect = bool(view.evidence)
-    if not (change.urgent and gate.brakes.may_decide(urgent=True)):
+    if not (change.urgent and gate.pauses.may_decide(urgent=True)):
         view.paused = pause_reason(config, gate)
     view.phase, view.waiting_for = standing(gate, view, change, build)
     if build and build.live and build.started_at is not None:
@@ -73,7 +73,7 @@ def _verdict(change: Change) -> str:
 
 
 def pause_reason(config: Config, gate: Gate) -> str | None:
-    reason, failure = gate.brakes.reason, main_failure(config, gate.state)
+    reason, failure = gate.pauses.reason, main_failure(config, gate.state)
     awaits_admin = gate.state.paused is not None or gate.state.restore_pause
     return f"{reason}. {failure.summary}" if reason and failure and not awaits_admin else reason
 

@@ -73,7 +73,7 @@ def standing(gate: Gate, view: ChangeView, change: Change, build: Build | None) 
         )
     if scouts := [each.id for each in state.builds_of(change) if each.live]:
         return "scouting", f"the early test in scout {scouts[-1]}, and for the first results of those ahead"
-    if paused and (not gate.brakes.may_build or state.health == "red"):
+    if paused and (not gate.pauses.may_build or state.health == "red"):
         return "waiting", f"the pause to end: {paused}"
     if ahead >= gate.policy.window:
         return "waiting", f"its turn: only the first {gate.policy.window} changes are built at once"

@@ -48,16 +48,16 @@ class Engine:
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
         self._rest_until = 0.0
-        self._stirred = False
-        self.stir()
+        self._woken = False
+        self.wake()
 
     @property
     def mark(self) -> Mark:
         return Mark(self._term.epoch, self.stored_index, self.state.next_change, self.state.next_build)
 
-    def stir(self) -> None:
+    def wake(self) -> None:
         """Call after telling the gate anything. Events that come close together share one step."""
-        self._stirred = True
+        self._woken = True
         self._has_work.set()
 
     def step(self) -> None:
@@ -67,7 +67,7 @@ class Engine:
             log.error("the policy raised, and is made anew", exc_info=ready.policy_error)
         self._records += ready.records
         self._effects += ready.effects
-        self._stirred = False
+        self._woken = False
         self._has_work.set()
         self._stir_in(None if ready.wake_at is None else ready.wake_at - now)
         cost = time.monotonic() - began
@@ -78,15 +78,15 @@ class Engine:
         if self._timer:
             self._timer.cancel()
         if seconds is not None:
-            self._timer = asyncio.get_running_loop().call_later(seconds + 0.001, self.stir)
+            self._timer = asyncio.get_running_loop().call_later(seconds + 0.001, self.wake)
 
     def _advance(self) -> None:
         """Records and effects never wait for planning's rest to end."""
         records, effects = self.gate.take_output()
         self._records += records
         self._effects += effects
-        if records or self._stirred:
-            self._stirred = True
+        if records or self._woken:
+            self._woken = True
             if (rest := self._rest_until - time.monotonic()) > 0:
                 self._stir_in(rest)
             else:

@@ -12,7 +12,7 @@ from yarl import URL
 
 from tollgate.base.config import Gitea, Security
 from tollgate.base.errors import TollgateError
-from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
 from tollgate.runtime.tokens import Tokens
 
@@ -66,7 +66,7 @@ class GiteaApi:
                 said = msgspec.json.decode(reply, type=_Complaint).message[:300] or said
             if moved := response.headers.get("Location"):
                 said = f"it is at {moved} now, so correct `url` or `repo` under [gitea]"
-            raise Refused(
+            raise ForgeRefused(
                 f"Gitea refused {method} {url.path} with {response.status}: {said}", response.status
             )
         self.clock = parsedate_to_datetime(response.headers["Date"]).timestamp()
@@ -83,7 +83,7 @@ class GiteaApi:
         """
         try:
             return await self.get(path, kind)
-        except Refused as error:
+        except ForgeRefused as error:
             if error.code != 404:
                 raise
         await self.send("GET", self.repo)

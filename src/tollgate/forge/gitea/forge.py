@@ -11,7 +11,7 @@ from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi
-from tollgate.forge.interface import CONTEXT, CommitStatus, Event, Pull, Refused, Ruling, Standing
+from tollgate.forge.interface import CONTEXT, CommitStatus, Event, ForgeRefused, Pull, Ruling, Setup
 from tollgate.forge.webhooks import require_signature
 from tollgate.runtime.tokens import Tokens
 
@@ -32,7 +32,7 @@ class GiteaForge:
     at_once = 4
     terse = False
     has_spare_quota = True
-    standing: Standing
+    standing: Setup
 
     def __init__(self, config: Config, gitea: Gitea, tokens: Tokens, session: aiohttp.ClientSession) -> None:
         self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
@@ -47,7 +47,7 @@ class GiteaForge:
     async def connect(self, gate_url: str, secret: str) -> None:
         await settings.connect(self._api, self._branch, gate_url, secret)
 
-    async def check(self) -> Standing:
+    async def check(self) -> Setup:
         self.standing, self._gated = await settings.read_standing(self._api, self._settings, self._branch)
         return self.standing
 
@@ -135,7 +135,7 @@ class GiteaForge:
         path, commit = f"{self._repo}/pulls/{pull.number}", change.merged_as or change.commit
         try:
             await self._api.send("POST", f"{path}/merge", {"Do": "manually-merged", "MergeCommitID": commit})
-        except Refused:
+        except ForgeRefused:
             # Gitea may have noticed the merge by itself.
             if not (await self._api.get(path, wire.PullRequest)).merged:
                 raise
@@ -174,7 +174,7 @@ class GiteaForge:
             async for issue in self._api.paged(path, list[wire.Issue], list):
                 if issue.state == "open":
                     return f"it depends on #{issue.number}, which is open"
-        except Refused as error:
+        except ForgeRefused as error:
             # The repository has dependencies switched off.
             if error.code != 404:
                 raise

@@ -4,7 +4,7 @@ import re
 
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
-from tollgate.forge.interface import Refused
+from tollgate.forge.interface import ForgeRefused
 
 MOST_ISSUES = 100
 _MENTION = re.compile(r"(?:\b(\w[\w.-]{0,99}/\w[\w.-]{0,99}))?(?:#|/issues/)([0-9]{1,9})\b", re.A)
@@ -18,7 +18,7 @@ async def close_fixed(api: GiteaApi, pull: wire.PullRequest, text: str) -> None:
         try:
             if (await api.get(path, wire.Issue)).state == "open" and await _is_fixed(api, path, pull):
                 await api.send("PATCH", path, {"state": "closed"})
-        except Refused as error:
+        except ForgeRefused as error:
             # It is gone, is not the gate's to close, or has an open dependency.
             if error.code not in (301, 307, 403, 404, 412, 423):
                 raise

@@ -4,7 +4,7 @@ import msgspec
 
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi, segment
-from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.interface import ForgeError, ForgeRefused
 
 WRITE = ("write", "admin", "owner")
 # The rest of a rule's fields, up to Gitea 28. They govern pushes, loosen a rule, or show in a review's own
@@ -68,7 +68,7 @@ async def hidden_teams(api: GiteaApi, rule: wire.Protection) -> list[str]:
 async def _teams(api: GiteaApi) -> list[wire.Team]:
     try:
         return await api.all(f"{api.repo}/teams", list[wire.Team])
-    except Refused as error:
+    except ForgeRefused as error:
         # The repository is a person's.
         if error.code != 405:
             raise
@@ -95,7 +95,7 @@ async def _in_any(api: GiteaApi, login: str, teams: list[wire.Team]) -> bool:
 async def _shows(api: GiteaApi, path: str) -> bool:
     try:
         await api.send("GET", path)
-    except Refused as error:
+    except ForgeRefused as error:
         if error.code not in (403, 404):
             raise
         return False

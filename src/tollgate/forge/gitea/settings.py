@@ -7,12 +7,12 @@ from yarl import URL
 from tollgate.base.config import Gitea
 from tollgate.forge.gitea import rights, rules, wire
 from tollgate.forge.gitea.api import GiteaApi, segment
-from tollgate.forge.interface import WEBHOOKS, ForgeError, Refused, Standing
+from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup
 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 
 
-async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> tuple[Standing, set[str]]:
+async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> tuple[Setup, set[str]]:
     """Also gives the branches that have a gate."""
     account, repository = await require_admin(api)
     every = await _hooks(api)
@@ -37,7 +37,7 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> tuple[St
         )
     if why := rules.beyond_judging(api.version, rule, settings):
         problems.append(f"No pull request is queued, as {why}.")
-    return Standing(account, min(hook.created_at for hook in hooks).timestamp(), problems), set(every)
+    return Setup(account, min(hook.created_at for hook in hooks).timestamp(), problems), set(every)
 
 
 async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> None:
@@ -60,7 +60,7 @@ async def require_admin(api: GiteaApi) -> tuple[str, wire.Repository]:
     name = api.repo.removeprefix("/repos/")
     try:
         repository = await api.get(api.repo, wire.Repository)
-    except Refused as error:
+    except ForgeRefused as error:
         if error.code != 404:
             raise
         raise ForgeError(f"Gitea has no repository {name} that {account} can see") from None
@@ -78,7 +78,7 @@ async def require_scopes(api: GiteaApi) -> None:
     for scope, (method, path) in probes.items():
         try:
             await api.send(method, path)
-        except Refused as error:
+        except ForgeRefused as error:
             if error.code == 403:
                 raise ForgeError(f"make the Gitea token anew, with {scope}") from None
 

@@ -12,7 +12,7 @@ from tollgate.base.config import GitHub, Security
 from tollgate.forge.github.app import App
 from tollgate.forge.github.client import Client
 from tollgate.forge.github.limits import Need, Resource
-from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.interface import ForgeError, ForgeRefused
 
 T = TypeVar("T")
 
@@ -34,7 +34,7 @@ class GitHubApi:
         try:
             async with self._calling(f"GET {path}", "core"):
                 return msgspec.convert(await self.client.getitem(path), kind)
-        except Refused as error:
+        except ForgeRefused as error:
             if error.code != 404 and not (error.code == 403 and or_forbidden):
                 raise
         return None
@@ -108,7 +108,7 @@ class GitHubApi:
         try:
             with self.client.explaining(call):
                 yield
-        except Refused as error:
+        except ForgeRefused as error:
             # The token was revoked.
             if error.code == 401:
                 self.app.forget()

@@ -11,7 +11,7 @@ from gidgethub.apps import get_jwt
 from tollgate.base.config import GitHub, Security
 from tollgate.forge.github import wire
 from tollgate.forge.github.client import Client
-from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.runtime.net import client_session
 
 KEY_FILE = "github.pem"
@@ -43,7 +43,7 @@ class App:
             with client.explaining("the App's sign-in"):
                 found = await client.getitem(f"/repos/{repo}/installation", jwt=self.proof())
                 return msgspec.convert(found, wire.Installation)
-        except Refused as error:
+        except ForgeRefused as error:
             advice = {
                 401: f"check `app_id`, the key in {KEY_FILE} and this machine's clock",
                 404: f"install the App on {repo}",

@@ -12,7 +12,7 @@ from yarl import URL
 
 from tollgate.base.config import GitHub, Security
 from tollgate.forge.github.limits import Limits, Resource
-from tollgate.forge.interface import ForgeError, Refused
+from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
 
 TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
@@ -68,7 +68,9 @@ class Client(gidgethub.abc.GitHubAPI):
             if 300 <= code < 400:
                 said = "it has moved, so correct `url` or `repo` under [github]"
             limited = "rate limit" in said.lower() or "retry-after" in getattr(error, "headers", ())
-            raise Refused(f"GitHub refused {call} with {code}: {said}", 429 if limited else code) from None
+            raise ForgeRefused(
+                f"GitHub refused {call} with {code}: {said}", 429 if limited else code
+            ) from None
         except gidgethub.GitHubException as error:
             raise ForgeError(f"GitHub refused {call}: {str(error)[:300]}") from None
         except (ValueError, msgspec.ValidationError) as error:

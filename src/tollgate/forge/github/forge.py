@@ -19,10 +19,10 @@ from tollgate.forge.interface import (
     Deferred,
     Event,
     ForgeError,
+    ForgeRefused,
     Pull,
-    Refused,
     Ruling,
-    Standing,
+    Setup,
 )
 from tollgate.forge.webhooks import require_signature
 from tollgate.runtime.tokens import Tokens
@@ -41,7 +41,7 @@ class GitHubForge:
     # Most of them only wait for the next push, which pins them all. Calls are limited apart.
     at_once = 64
     terse = True
-    standing: Standing
+    standing: Setup
 
     def __init__(self, config: Config, github: GitHub, tokens: Tokens, api: GitHubApi) -> None:
         self._api, self._repo, self._settings, self._tokens = api, config.repo, github, tokens
@@ -60,7 +60,7 @@ class GitHubForge:
     async def connect(self, gate_url: str, secret: str) -> None:
         await settings.connect(self._api, self._repo.branch, gate_url, secret)
 
-    async def check(self) -> Standing:
+    async def check(self) -> Setup:
         self.standing = await settings.read_standing(self._api, self._repo)
         return self.standing
 
@@ -165,7 +165,7 @@ class GitHubForge:
                 path = f"/repos/{issue.repository.name_with_owner}/issues/{issue.number}"
                 try:
                     await self._api.send("PATCH", path, {"state": "closed", "state_reason": "completed"})
-                except Refused as error:
+                except ForgeRefused as error:
                     # It is in a repository that the App is not installed on, or is gone.
                     if error.code not in (403, 404, 410):
                         raise

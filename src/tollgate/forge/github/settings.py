@@ -5,7 +5,7 @@ from typing import Any
 from tollgate.base.config import Repo
 from tollgate.forge.github import queries, rules, wire
 from tollgate.forge.github.api import GitHubApi
-from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, Standing
+from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, Setup
 
 PERMISSIONS = {
     "administration": "read",
@@ -54,7 +54,7 @@ async def require_access(api: GitHubApi) -> wire.Installation:
     return installation
 
 
-async def read_standing(api: GitHubApi, repo: Repo) -> Standing:
+async def read_standing(api: GitHubApi, repo: Repo) -> Setup:
     installation, branch = await require_access(api), repo.branch
     reading = await read_branch(api, branch)
     if not (reading.label and reading.label.created_at):
@@ -75,7 +75,7 @@ async def read_standing(api: GitHubApi, repo: Repo) -> Standing:
             )
     if why := rules.beyond_judging(found):
         problems.append(f"No pull request is queued, as {why}: see the guide to GitHub.")
-    return Standing(f"{installation.app_slug}[bot]", reading.label.created_at.timestamp(), problems)
+    return Setup(f"{installation.app_slug}[bot]", reading.label.created_at.timestamp(), problems)
 
 
 async def connect(api: GitHubApi, branch: str, gate_url: str, secret: str) -> None:

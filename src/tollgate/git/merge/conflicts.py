@@ -38,7 +38,7 @@ async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]
     return [each for id in touched if (each := parse_landed(id, objects.tree_of(id), objects.message_of(id)))]
 
 
-class Rivals:
+class ConflictFinder:
     def __init__(self, mirror: Mirror, merger: Merger) -> None:
         self._mirror, self._merger = mirror, merger
         # The same two changes meet in many futures.

@@ -17,7 +17,7 @@ MOST_OWN_COMMITS = 50
 REMEMBERED = 200_000
 
 
-class Forks:
+class MergeBases:
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
         self._turn = asyncio.Lock()

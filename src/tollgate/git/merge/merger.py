@@ -7,7 +7,7 @@ from weakref import WeakSet
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.attributes import AttributeFiles, Attributes
 from tollgate.git.merge.in_memory import Drafts, FileMerge, NeedsGit, TrivialMerges
-from tollgate.git.merge.merge_base import Forks
+from tollgate.git.merge.merge_base import MergeBases
 from tollgate.git.merge.merge_tree import Conflicted, MergeProcesses
 from tollgate.git.mirror.mirror import Mirror
 
@@ -34,16 +34,16 @@ class Merger:
         self._git = MergeProcesses(mirror)
         self.close = self._git.close
         self._saved: WeakSet[Merged] = WeakSet()
-        mirror.upkeep.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
-        mirror.upkeep.in_use["attributes"] = lambda: [self._attributes.tree]
+        mirror.maintenance.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
+        mirror.maintenance.in_use["attributes"] = lambda: [self._attributes.tree]
         # How many merges git had to make.
         self.by_git = 0
         self.forget()
 
     def forget(self) -> None:
         """Drops all that assumes an object to be on disk."""
-        self._generation, self._sweeps = self._mirror.generation, self._mirror.upkeep.sweeps
-        self._forks, self._trivial = Forks(self._mirror), TrivialMerges(self._objects.read_tree)
+        self._generation, self._sweeps = self._mirror.generation, self._mirror.maintenance.sweeps
+        self._forks, self._trivial = MergeBases(self._mirror), TrivialMerges(self._objects.read_tree)
         self._attributes = AttributeFiles(self._mirror)
         self._trees: dict[str, bytes] = {}
         # Two futures differ in few directories, so most of what a merge gives is on disk already.
@@ -101,8 +101,8 @@ class Merger:
         if self._generation != self._mirror.generation:
             self._saved.clear()
             self.forget()
-        if self._sweeps != self._mirror.upkeep.sweeps:
-            self._sweeps = self._mirror.upkeep.sweeps
+        if self._sweeps != self._mirror.maintenance.sweeps:
+            self._sweeps = self._mirror.maintenance.sweeps
             self._trivial.forget_files()
             self._trees.clear()
             self._written.clear()

@@ -42,7 +42,7 @@ async def write_revert(
     )
     commit = objects.write_commit(tree, [main.commit], message)
     # Only what came from the origin may be approved. This is an exception, and its pin takes it there.
-    target, wanted = f"{mirror.upkeep.fetched}/objects/pack/pack", f"{commit}\n^{main.commit}\n"
+    target, wanted = f"{mirror.maintenance.fetched}/objects/pack/pack", f"{commit}\n^{main.commit}\n"
     await git(mirror.git_dir, "pack-objects", "--revs", "--local", "--quiet", target, stdin=wanted.encode())
     return commit
 

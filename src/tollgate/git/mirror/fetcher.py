@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, git, init_bare
-from tollgate.git.mirror.maintenance import Upkeep
+from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import OriginDown, Remote
 from tollgate.runtime.tasks import race
 
@@ -29,11 +29,11 @@ _MALFORMED = re.compile(r"fsck error|bad revision")
 Problems = dict[str, TollgateError]
 
 
-class Intake:
+class Fetcher:
     """Commits that are asked for at the same moment share a fetch, and no commit is in two at once."""
 
-    def __init__(self, remote: Remote, upkeep: Upkeep) -> None:
-        self._remote, self._upkeep, self._from_origin = remote, upkeep, upkeep.from_origin
+    def __init__(self, remote: Remote, maintenance: Maintenance) -> None:
+        self._remote, self._maintenance, self._from_origin = remote, maintenance, maintenance.from_origin
         # Each gives what is wrong with the commit, or raises if the fetch failed.
         self._arrivals: dict[str, asyncio.Future[TollgateError | None]] = {}
         self._unsent: list[str] = []
@@ -62,7 +62,7 @@ class Intake:
     def _ask_for(self, commit: str) -> asyncio.Future[TollgateError | None]:
         if len(self._unsent) in (0, MOST_FETCHED_AT_ONCE):
             self._unsent = []
-            self._upkeep.start(self._bring(self._unsent))
+            self._maintenance.start(self._bring(self._unsent))
         self._unsent.append(commit)
         arrival = self._arrivals[commit] = asyncio.get_running_loop().create_future()
         # Whoever asked may have gone by the time it fails.
@@ -79,7 +79,7 @@ class Intake:
             if isinstance(outcome, int):
                 size = -(-len(commits) // outcome)
                 for first in range(0, len(commits), size):
-                    self._upkeep.start(self._bring(commits[first : first + size], is_part=True))
+                    self._maintenance.start(self._bring(commits[first : first + size], is_part=True))
                 return
             outcome = outcome or await self._non_commits(commits)
         except BaseException as error:
@@ -127,7 +127,7 @@ class Intake:
         problems = {}
         for commit in fetched:
             if not (kind := self._from_origin.kind(commit)):
-                await self._upkeep.repair()
+                await self._maintenance.repair()
                 raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
             if kind != "commit":
                 problems[commit] = _not_a_commit(commit, kind)
@@ -140,9 +140,11 @@ class Intake:
         the walk of the whole tree with which git ends a fetch, and which is most of its cost.
         `fetch.fsckObjects` would not do: it makes some of its checks only once the pack is in place.
         """
-        fetched = self._upkeep.fetched
+        fetched = self._maintenance.fetched
         try:
-            with tempfile.TemporaryDirectory(dir=self._upkeep.scratch, ignore_cleanup_errors=True) as folder:
+            with tempfile.TemporaryDirectory(
+                dir=self._maintenance.scratch, ignore_cleanup_errors=True
+            ) as folder:
                 init_bare(quarantine := Path(folder), borrow_from=fetched)
                 await race(self._remote.fetch(quarantine, *commits), _pack_arrives(quarantine))
                 for index in _indexes(quarantine):

@@ -38,7 +38,7 @@ def _matches_its_checksum(index: Path) -> bool:
     return hashlib.sha1(content[:-20]).digest() == content[-20:]
 
 
-class Upkeep:
+class Maintenance:
     def __init__(self, folder: Path, repo: Repo) -> None:
         self.fetched = folder.absolute() / "fetched.git"
         self.git_dir = folder.absolute() / "work.git"

@@ -17,9 +17,9 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, environment, git, is_local_fault, lock_files
 from tollgate.git.mirror import squash_history as history
-from tollgate.git.mirror.fetcher import Intake
+from tollgate.git.mirror.fetcher import Fetcher
 from tollgate.git.mirror.inspection import Inspected, Span, covered, describe, spans
-from tollgate.git.mirror.maintenance import Upkeep
+from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
 
 # Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
@@ -45,17 +45,26 @@ class Mirror:
         self.fence_ref, self.pins_folder = FENCE.format(repo.branch), PINS.format(repo.branch)
         # The last fence that the origin was seen to have, in case someone deletes it.
         self.last_fence: str | None = None
-        self.upkeep = upkeep = Upkeep(folder, repo)
-        self.git_dir, self.scratch, self.objects = upkeep.git_dir, upkeep.scratch, upkeep.objects
-        self.open, self.close, self.repair, self.tidy = upkeep.open, upkeep.close, upkeep.repair, upkeep.tidy
-        self._fetched, self._from_origin = upkeep.fetched, upkeep.from_origin
-        self._remote = Remote(repo, upkeep, credentials)
+        self.maintenance = maintenance = Maintenance(folder, repo)
+        self.git_dir, self.scratch, self.objects = (
+            maintenance.git_dir,
+            maintenance.scratch,
+            maintenance.objects,
+        )
+        self.open, self.close, self.repair, self.tidy = (
+            maintenance.open,
+            maintenance.close,
+            maintenance.repair,
+            maintenance.tidy,
+        )
+        self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
+        self._remote = Remote(repo, maintenance, credentials)
         self.pace = self._remote.pace
-        self.fetch = Intake(self._remote, upkeep).fetch
+        self.fetch = Fetcher(self._remote, maintenance).fetch
         self._refs_turn = asyncio.Lock()
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
-        upkeep.in_use["pushed"] = self._pushed.values
+        maintenance.in_use["pushed"] = self._pushed.values
         # By refspecs, since the last success: one fetch may keep failing while a narrower one works.
         self._local_faults: Counter[tuple[str, ...]] = Counter()
         # The other failed fetches since the last success.
@@ -66,7 +75,7 @@ class Mirror:
     @property
     def generation(self) -> int:
         """Rises whenever the speculative commits are dropped."""
-        return self.upkeep.generation
+        return self.maintenance.generation
 
     async def refresh(self, *, pins: bool = True, also: Sequence[str] = ()) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
@@ -178,7 +187,7 @@ class Mirror:
         try:
             await self._remote.fetch(self._fetched, "--prune", *refspecs)
         except OriginDown as error:
-            self.upkeep.remove_partial_packs()
+            self.maintenance.remove_partial_packs()
             if "couldn't find remote ref" in str(error):
                 missing = f"the origin has no branch {self.repo.branch}: push it, or set repo.branch"
                 raise OriginDown(missing) from None
@@ -190,7 +199,7 @@ class Mirror:
             self._local_faults[refspecs] += 1
             # Only once: if a new mirror fails too, the leader makes way.
             if self._local_faults[refspecs] == LOCAL_FAULTS_TO_REBUILD:
-                await self.upkeep.rebuild(error)
+                await self.maintenance.rebuild(error)
             raise OriginDown(f"this coordinator's mirror is at fault, so it {error}") from None
         del self._local_faults[refspecs]
         self._failures = 0

@@ -12,7 +12,7 @@ MARGIN = 1.03
 WINDOW_PUSHES = 6
 
 
-class Pace:
+class PushRateLimit:
     """Turns are given in order of asking, so neither pins nor landings can starve the other."""
 
     def __init__(self, pushes_per_minute: float | None) -> None:

@@ -10,8 +10,8 @@ from pathlib import Path
 from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.git.command import GitFailed, environment, git
-from tollgate.git.mirror.maintenance import Upkeep
-from tollgate.git.mirror.rate_limit import Pace
+from tollgate.git.mirror.maintenance import Maintenance
+from tollgate.git.mirror.rate_limit import PushRateLimit
 from tollgate.runtime.git_auth import sign_in
 
 # Gives the user and the password for the next command, such as a token that lasts an hour.
@@ -58,9 +58,9 @@ class OriginDown(Unavailable):
 
 
 class Remote:
-    def __init__(self, repo: Repo, upkeep: Upkeep, credentials: Credentials | None) -> None:
-        self._repo, self._upkeep, self._credentials = repo, upkeep, credentials
-        self.pace = Pace(repo.pushes_per_minute)
+    def __init__(self, repo: Repo, maintenance: Maintenance, credentials: Credentials | None) -> None:
+        self._repo, self._maintenance, self._credentials = repo, maintenance, credentials
+        self.pace = PushRateLimit(repo.pushes_per_minute)
         self._negotiate_until = 0.0
 
     def negotiate_for_a_while(self) -> None:
@@ -72,7 +72,7 @@ class Remote:
 
     async def tip(self, branch: str) -> str | None:
         try:
-            listing = await self._talk(self._upkeep.fetched, ("ls-remote", "--heads", _NAME, branch), {})
+            listing = await self._talk(self._maintenance.fetched, ("ls-remote", "--heads", _NAME, branch), {})
         except GitFailed as error:
             raise OriginDown(f"can't read the origin: {error}") from None
         refs = {name: commit for commit, name in map(bytes.split, listing.splitlines())}
@@ -80,7 +80,9 @@ class Remote:
 
     async def head(self) -> tuple[str, str]:
         try:
-            listing = await self._talk(self._upkeep.fetched, ("ls-remote", "--symref", _NAME, "HEAD"), {})
+            listing = await self._talk(
+                self._maintenance.fetched, ("ls-remote", "--symref", _NAME, "HEAD"), {}
+            )
         except GitFailed as error:
             raise OriginDown(f"can't read the origin: {error}") from None
         found = re.match(r"ref: (\S+)\tHEAD\n(\w+)\tHEAD", listing.decode(errors="replace"))
@@ -102,7 +104,7 @@ class Remote:
         refs = sum(":refs/" in each for each in arguments)
         await self.pace.spend()
         try:
-            await self._talk(self._upkeep.git_dir, command, settings, SECONDS_A_REF * refs)
+            await self._talk(self._maintenance.git_dir, command, settings, SECONDS_A_REF * refs)
         finally:
             self.pace.note_end()
 
@@ -114,7 +116,7 @@ class Remote:
             return await git(git_dir, *command, env=env, timeout=self._repo.timeout_seconds + extra_seconds)
         except GitFailed as error:
             if _LOCAL_TROUBLE.search(str(error)):
-                await self._upkeep.repair()
+                await self._maintenance.repair()
             raise
 
     async def _environment(self, settings: Mapping[str, str]) -> dict[str, str]:

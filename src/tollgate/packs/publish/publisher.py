@@ -17,7 +17,15 @@ from tollgate.packs.publish.packer import Objects, Packer
 from tollgate.packs.publish.parcels import Parcel, divide
 from tollgate.packs.publish.supplier import Supplier
 from tollgate.packs.ticket import Ticket
-from tollgate.packs.transfer import KEPT_STREAMS, Log, Shelf, SourceRequest, TreeRequest, parse, wants_fresh
+from tollgate.packs.transfer import (
+    KEPT_STREAMS,
+    PackStream,
+    ResponseCache,
+    SourceRequest,
+    TreeRequest,
+    parse,
+    wants_fresh,
+)
 from tollgate.runtime.tokens import Tokens
 
 # A new machine downloads all of the present stream, so a longer one is closed.
@@ -29,7 +37,7 @@ MOST_NEW_PARCELS = 8
 
 
 class _Stream:
-    def __init__(self, log: Log, epoch: int, root: str, generation: int) -> None:
+    def __init__(self, log: PackStream, epoch: int, root: str, generation: int) -> None:
         self.name = f"{epoch}-{secrets.token_hex(6)}"
         self.root = self.last_main = root
         self.log = log
@@ -62,13 +70,13 @@ class Publisher:
         self._mirror = mirror
         self._packer = Packer(mirror.git, mirror.scratch)
         self._checkout = checkout or Checkout()
-        self._sources = Shelf(Supplier(mirror, folder, tokens, self._checkout, credentials).answer)
+        self._sources = ResponseCache(Supplier(mirror, folder, tokens, self._checkout, credentials).answer)
         self._folder = folder
         self._tokens = tokens
         self._epoch = epoch
         # Oldest first. Only the last one grows.
         self._streams: list[_Stream] = []
-        self._trees = Shelf(self._pack_tree)
+        self._trees = ResponseCache(self._pack_tree)
         self._pending: dict[tuple[str, str], str] = {}
         self._turn = asyncio.Lock()
 
@@ -169,11 +177,11 @@ class Publisher:
         for last in self._streams[-1:]:
             if not last.is_full and last.generation == self._mirror.generation:
                 return last
-        fresh = _Stream(Log(self._folder), self._epoch, main.tree, self._mirror.generation)
+        fresh = _Stream(PackStream(self._folder), self._epoch, main.tree, self._mirror.generation)
         self._streams = [*self._streams, fresh][-KEPT_STREAMS:]
         return fresh
 
-    async def _pack_tree(self, wanted: TreeRequest, fresh: bool) -> Log:
+    async def _pack_tree(self, wanted: TreeRequest, fresh: bool) -> PackStream:
         if parcel := self._parcels().get(wanted.tree):
             frame = self._packer.parcel(parcel.files, verify=fresh)
         elif self._mirror.has(wanted.tree, "tree") or self._mirror.has(wanted.tree):
@@ -181,7 +189,7 @@ class Publisher:
         else:
             raise NotFound(f"this leader has no tree {wanted.tree}")
         try:
-            return await Log.of(self._folder, frame)
+            return await PackStream.of(self._folder, frame)
         except GitFailed:
             if fresh:
                 # The mirror was damaged, and what it has published may be too.

@@ -18,7 +18,7 @@ from tollgate.packs.publish.addresses import Address, Addresses
 from tollgate.packs.publish.clone import Clone
 from tollgate.packs.publish.lfs import LfsServer
 from tollgate.packs.requests import History, LfsObjects, Snapshot, Tags, Via, digest
-from tollgate.packs.transfer import Log, SourceRequest, chunks_of
+from tollgate.packs.transfer import PackStream, SourceRequest, chunks_of
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -46,18 +46,18 @@ class Supplier:
         self._turns: defaultdict[Path, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._tag_lists: dict[str, bytes] = {}
 
-    async def answer(self, request: SourceRequest, fresh: bool) -> Log:
+    async def answer(self, request: SourceRequest, fresh: bool) -> PackStream:
         """`fresh`: the last answer to this arrived damaged."""
         question = msgspec.json.decode(request.json, type=Snapshot | Tags | History | LfsObjects)
         await tidy(self._folder)
         try:
             match question:
                 case Tags():
-                    return await Log.of(self._folder, self._tags(question))
+                    return await PackStream.of(self._folder, self._tags(question))
                 case LfsObjects():
-                    return await Log.of(self._folder, self._lfs_objects(question, fresh))
+                    return await PackStream.of(self._folder, self._lfs_objects(question, fresh))
                 case _:
-                    return await Log.of(self._folder, self._pack(question, fresh))
+                    return await PackStream.of(self._folder, self._pack(question, fresh))
         except Unavailable as error:
             log.warning("can't supply a checkout", error=str(error))
             await asyncio.sleep(REST_SECONDS)

@@ -23,7 +23,7 @@ from tollgate.policy.scouted.inference.rates import Rates
 from tollgate.policy.scouted.planning import verdicts
 from tollgate.policy.scouted.planning.allocate import Allocator
 from tollgate.policy.scouted.planning.cancel import cut
-from tollgate.policy.scouted.planning.futures import Link, Outlook
+from tollgate.policy.scouted.planning.futures import FuturePlanner, PlannedChange
 from tollgate.policy.scouted.planning.partners import PartnerSearch
 from tollgate.policy.scouted.planning.scouts import Scouts
 from tollgate.policy.scouted.planning.window import Window
@@ -55,8 +55,8 @@ class Scouted:
         self._learner = Learner(state, self.evidence, self.rates)
         self._partners = PartnerSearch(self.evidence)
         self._window = Window(config.queue, self.rates, tuning.wasteful)
-        self.futures: list[list[Link]] = [[]]
-        self._left_out: dict[int, Link] = {}
+        self.futures: list[list[PlannedChange]] = [[]]
+        self._left_out: dict[int, PlannedChange] = {}
         # What is left of the pass under way.
         self._work: Iterator[int] | None = None
         self._passed_at = -math.inf
@@ -127,7 +127,7 @@ class Scouted:
         state, now, tuning, run = self._state, planner.now, self._tuning, self._learner.run
         ages = self.evidence.ages(now) / run
         risks = self.rates.still_hidden(ages)
-        self.futures = Outlook(planner, tuning, self.evidence, self.blame, risks.tolist()).futures()
+        self.futures = FuturePlanner(planner, tuning, self.evidence, self.blame, risks.tolist()).futures()
         chain = self.futures[0]
         self._left_out = {link.change.id: link for link in chain if link.out}
 

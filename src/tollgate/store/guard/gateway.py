@@ -1,4 +1,4 @@
-"""A guard's line to its own etcd: requests passed on, health, and upkeep of the file's size."""
+"""A guard's line to its own etcd: requests passed on, health, and maintenance of the file's size."""
 
 import asyncio
 import contextlib

@@ -10,7 +10,7 @@ from tollgate.packs.format import Damaged
 from tollgate.packs.ticket import Ticket
 from tollgate.packs.transfer import TreeRequest
 from tollgate.runtime.tokens import Tokens
-from tollgate.worker.cache.repository import Downloads, Holdings, SharedRepository
+from tollgate.worker.cache.repository import CacheManifest, Downloads, SharedRepository
 
 KEPT_STREAMS = 16
 KEPT_STREAM_BYTES = 256 * 2**20
@@ -35,7 +35,7 @@ class ObjectCache(SharedRepository):
             else:
                 await self._fill(cell_url, what, partial(self._fetch, ticket))
 
-    async def _fetch(self, ticket: Ticket, url: str, holdings: Holdings, fresh: bool) -> None:
+    async def _fetch(self, ticket: Ticket, url: str, holdings: CacheManifest, fresh: bool) -> None:
         if ticket.root not in holdings.roots:
             await self._fetch_root(url, ticket.root, holdings, fresh)
         for name in holdings.parcels.keys() & ticket.parcels:
@@ -53,14 +53,14 @@ class ObjectCache(SharedRepository):
         if not start:
             self._drop_old_streams(holdings)
 
-    async def _fetch_alone(self, ticket: Ticket, url: str, holdings: Holdings, fresh: bool) -> None:
+    async def _fetch_alone(self, ticket: Ticket, url: str, holdings: CacheManifest, fresh: bool) -> None:
         """The stream went with its leader, or is damaged. Any leader can serve the tree by itself."""
         for oid in (ticket.base, ticket.tree):
             if holdings.singles.get(oid) != ticket.stream:
                 await self._receive(f"{url}/trees/{oid}?have={ticket.root}", ticket.stream, fresh)
                 holdings.singles[oid] = ticket.stream
 
-    async def _fetch_parcels(self, ticket: Ticket, url: str, _: Holdings, fresh: bool) -> None:
+    async def _fetch_parcels(self, ticket: Ticket, url: str, _: CacheManifest, fresh: bool) -> None:
         for name in ticket.parcels:
             arrived = gone = False
             if name not in self._read().parcels and not _covers(self._read(), ticket):
@@ -78,13 +78,13 @@ class ObjectCache(SharedRepository):
                     holdings.parcels.setdefault(name, set()).add(ticket.stream)
                 self._write(holdings)
 
-    async def _fetch_root(self, url: str, root: str, holdings: Holdings, fresh: bool) -> None:
+    async def _fetch_root(self, url: str, root: str, holdings: CacheManifest, fresh: bool) -> None:
         # The leader lacks the old root if main was rewritten. It then sends the whole tree.
         await self._receive(f"{url}/{TreeRequest(root, holdings.last_root).path}", ROOTS, fresh)
         holdings.roots = [*holdings.roots[-KEPT_STREAMS:], root]
         self._write(holdings)
 
-    def _drop_old_streams(self, holdings: Holdings) -> None:
+    def _drop_old_streams(self, holdings: CacheManifest) -> None:
         streams = holdings.streams
         while len(streams) > KEPT_STREAMS or (len(streams) > 2 and sum(streams.values()) > KEPT_STREAM_BYTES):
             del streams[next(iter(streams))]
@@ -97,11 +97,11 @@ class ObjectCache(SharedRepository):
         self.packs.keep_only((ROOTS, *streams, *holdings.parcels))
 
 
-def _has_stream(holdings: Holdings, ticket: Ticket) -> bool:
+def _has_stream(holdings: CacheManifest, ticket: Ticket) -> bool:
     return ticket.root in holdings.roots and holdings.streams.get(ticket.stream, 0) >= ticket.length
 
 
-def _covers(holdings: Holdings, ticket: Ticket) -> bool:
+def _covers(holdings: CacheManifest, ticket: Ticket) -> bool:
     has_parcels = all(ticket.stream in holdings.parcels.get(name, ()) for name in ticket.parcels)
     alone = all(holdings.singles.get(oid) == ticket.stream for oid in (ticket.tree, ticket.base))
     return (_has_stream(holdings, ticket) and has_parcels) or (ticket.root in holdings.roots and alone)

@@ -32,7 +32,7 @@ DEADLINE_SECONDS = 1800.0
 _MISSHAPEN = (FolderDamaged, FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError)
 
 
-class Holdings(Struct):
+class CacheManifest(Struct):
     """Written after the packs that it describes."""
 
     version: Literal[1] = 1
@@ -57,7 +57,7 @@ class Holdings(Struct):
 
 
 # Takes the address of a cell's packs, the holdings, and whether to pass over the cell's copies.
-Filler = Callable[[str, Holdings, bool], Awaitable[None]]
+Filler = Callable[[str, CacheManifest, bool], Awaitable[None]]
 
 
 class Downloads:
@@ -112,7 +112,7 @@ class SharedRepository:
         async with self._exclusive():
             if generation in (None, self._read().generation):
                 self._empty()
-                self._write(Holdings(doubt_leader=doubt_leader))
+                self._write(CacheManifest(doubt_leader=doubt_leader))
 
     async def _fill(self, cell_url: str, what: str, fetch: Filler) -> None:
         """Calls `fetch` alone on the machine, and then writes the holdings as it left them."""
@@ -162,15 +162,15 @@ class SharedRepository:
             path.unlink(missing_ok=True)
         init_bare(self.git_dir)
 
-    def _read(self) -> Holdings:
+    def _read(self) -> CacheManifest:
         try:
-            holdings = msgspec.json.decode(self._holdings_file.read_bytes(), type=Holdings)
+            holdings = msgspec.json.decode(self._holdings_file.read_bytes(), type=CacheManifest)
         except (OSError, ValueError, msgspec.DecodeError):
-            holdings = Holdings()
+            holdings = CacheManifest()
         self.generation = holdings.generation
         return holdings
 
-    def _write(self, holdings: Holdings) -> None:
+    def _write(self, holdings: CacheManifest) -> None:
         scratch = self.git_dir / f"holdings-{os.getpid()}"
         scratch.write_bytes(msgspec.json.encode(holdings))
         scratch.replace(self._holdings_file)

@@ -13,7 +13,7 @@ from tollgate.packs.format import Damaged
 from tollgate.packs.requests import History, LfsObjects, Pointer, Question, Snapshot, Tags, Via, digest
 from tollgate.packs.transfer import CHUNK_BYTES, SourceRequest
 from tollgate.worker.cache.cache import ROOTS, ObjectCache
-from tollgate.worker.cache.repository import Downloads, Holdings, SharedRepository
+from tollgate.worker.cache.repository import CacheManifest, Downloads, SharedRepository
 
 # So many fit in a request's address.
 POINTERS_AT_ONCE = 40
@@ -31,7 +31,7 @@ class Source(SharedRepository):
         return self._read().tags
 
     async def ensure_commit(self, commit: str, cell_url: str) -> None:
-        async def fetch(url: str, holdings: Holdings, fresh: bool) -> None:
+        async def fetch(url: str, holdings: CacheManifest, fresh: bool) -> None:
             if commit not in holdings.roots:
                 question = Snapshot(via=self._via, commit=commit, have=holdings.last_root)
                 await self._receive(_address(url, question), ROOTS, fresh)
@@ -41,10 +41,10 @@ class Source(SharedRepository):
             await self._fill(cell_url, f"commit {commit}", fetch)
 
     async def ensure_history(self, commit: str, tags_at: float, cell_url: str) -> None:
-        def held(holdings: Holdings) -> bool:
+        def held(holdings: CacheManifest) -> bool:
             return commit in holdings.roots and holdings.tags_at >= tags_at
 
-        async def fetch(url: str, holdings: Holdings, fresh: bool) -> None:
+        async def fetch(url: str, holdings: CacheManifest, fresh: bool) -> None:
             if held(holdings):
                 return
             had = digest(holdings.tags)
@@ -68,7 +68,7 @@ class Source(SharedRepository):
             await self._fill(cell_url, f"the history of {commit}", fetch)
 
     async def ensure_lfs(self, lfs_url: str | None, pointers: Iterable[Pointer], cell_url: str) -> None:
-        async def fetch(batch: list[Pointer], url: str, _: Holdings, fresh: bool) -> None:
+        async def fetch(batch: list[Pointer], url: str, _: CacheManifest, fresh: bool) -> None:
             if missing := tuple(pointer for pointer in batch if not self.lfs.has(pointer)):
                 question = LfsObjects(via=self._via, url=lfs_url, pointers=missing)
                 async with self.downloads.get(_address(url, question), fresh) as (body, _size):

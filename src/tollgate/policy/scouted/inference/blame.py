@@ -10,7 +10,7 @@ import numpy as np
 
 from tollgate.core.state_view import StateView
 from tollgate.policy.scouted.inference.evidence import Evidence, Failure, Table, is_test
-from tollgate.policy.scouted.inference.hypotheses import Cause, Standing, explain
+from tollgate.policy.scouted.inference.hypotheses import Cause, ChangeFlags, explain
 from tollgate.policy.scouted.inference.rates import Rates
 
 # Without news, a cause is weighed again after these shares of a run: if its culprit is settled, and if not.
@@ -141,7 +141,13 @@ class Blame:
         return age > (REVIEW_IN_DOUBT if matters else REVIEW)
 
     def _review(
-        self, name: str, news: list[Failure], due: list[Cause], table: Table, standing: Standing, now: float
+        self,
+        name: str,
+        news: list[Failure],
+        due: list[Cause],
+        table: Table,
+        standing: ChangeFlags,
+        now: float,
     ) -> Iterator[int]:
         """Fits each due cause again, given the others. Then adds causes for what is still unexplained."""
         failures, causes = self._evidence.failures[name], self._causes[name]
@@ -198,7 +204,7 @@ class Blame:
             if wanted and each.trial.holds & looked_at == wanted and cause.fits(each)
         ]
 
-    def _standing(self, table: Table, doomed: Container[int]) -> Standing:
+    def _standing(self, table: Table, doomed: Container[int]) -> ChangeFlags:
         landed = table.flags(self._evidence.holds(self._state.root))
         queued, guilty = np.zeros((2, len(table.ids)), bool)
         for column, id in enumerate(table.ids):
@@ -209,7 +215,7 @@ class Blame:
             else:
                 landed[column] = change.state == "merged"
                 guilty[column] = change.reason in ("tests", "timeout")
-        return Standing(landed, landed | queued, guilty, self._evidence.related)
+        return ChangeFlags(landed, landed | queued, guilty, self._evidence.related)
 
 
 def _overlap(one: Cause, other: Cause) -> float:

@@ -39,7 +39,7 @@ def is_test(name: str) -> bool:
 
 
 @dataclass(slots=True, eq=False)
-class Trial:
+class Observation:
     """A build that has started, as evidence."""
 
     build: Build
@@ -59,7 +59,7 @@ class Trial:
 
 @dataclass(slots=True, eq=False)
 class Failure:
-    trial: Trial
+    trial: Observation
     test: str
     shard: int
     seconds: float
@@ -78,7 +78,7 @@ class Evidence:
 
     def __init__(self, state: StateView, settings: Queue, flaky_names: Container[str]) -> None:
         self._state, self._settings, self._flaky_names = state, settings, flaky_names
-        self.trials: dict[int, Trial] = {}
+        self.trials: dict[int, Observation] = {}
         # By name.
         self.failures: dict[str, list[Failure]] = {}
         self._seen_once: dict[str, Failure] = {}
@@ -93,7 +93,7 @@ class Evidence:
         self.conflicting: set[int] = set()
         # The changes that an admin moved to the front, such as the fix for a red main.
         self.promoted: set[int] = set()
-        # Changes have columns in queue order. Bit 0 of `Trial.holds` is column `_offset`.
+        # Changes have columns in queue order. Bit 0 of `Observation.holds` is column `_offset`.
         self.ids: list[int] = []
         self._columns: dict[int, int] = {}
         self._offset = 0
@@ -179,7 +179,7 @@ class Evidence:
             holds = self._holds[each.id] = holds | self.bit(each.change or 0)
         return holds
 
-    def read(self, id: int) -> Trial | None:
+    def read(self, id: int) -> Observation | None:
         """Returns its trial if that has now ended."""
         state = self._state
         build = state.builds.get(id)
@@ -187,7 +187,7 @@ class Evidence:
             return None
         if (trial := self.trials.get(id)) is None:
             is_new = id >= self._first_new_build and state.queue
-            trial = self.trials[id] = Trial(
+            trial = self.trials[id] = Observation(
                 build,
                 build.started_at,
                 self.holds(state.candidates[build.candidate]),
@@ -210,13 +210,13 @@ class Evidence:
                 del self.trials[id]
         return trial if trial.ended else None
 
-    def _recall_tested(self, trial: Trial) -> None:
+    def _recall_tested(self, trial: Observation) -> None:
         found, self._recalled = trial.holds & ~self._recalled, trial.holds | self._recalled
         while found:
             found ^= 1 << (column := found.bit_length() - 1)
             self.tested_at[self.ids[column]] = trial.started
 
-    def _read_shards(self, trial: Trial) -> None:
+    def _read_shards(self, trial: Observation) -> None:
         """A shard that has its reach is read no further."""
         unread, trial.symptoms_read = trial.build.symptoms[trial.symptoms_read :], len(trial.build.symptoms)
         for symptom in unread:
@@ -236,7 +236,7 @@ class Evidence:
                 own[-1].stops = own[-1].seconds >= (1 - STOPPED_WITHIN) * seconds
                 trial.reach[shard] = SURELY_REACHED * own[-1].seconds if own[-1].stops else seconds
 
-    def _fail(self, trial: Trial, test: str, shard: int, seconds: float) -> list[Failure]:
+    def _fail(self, trial: Observation, test: str, shard: int, seconds: float) -> list[Failure]:
         """Returns the shard's failures so far."""
         own = [failure for failure in trial.failures.values() if failure.shard == shard]
         if (test, shard) in trial.failures:
@@ -333,7 +333,7 @@ class Table:
         self._heard_until = heard_until
 
     @cached_property
-    def rows(self) -> dict[Trial, int]:
+    def rows(self) -> dict[Observation, int]:
         return {trial: row for row, trial in enumerate(self._trials)}
 
     @cached_property

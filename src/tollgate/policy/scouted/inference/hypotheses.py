@@ -23,7 +23,7 @@ from tollgate.policy.scouted.inference.evidence import (
     Table,
     is_test,
 )
-from tollgate.policy.scouted.inference.likelihood import Manners
+from tollgate.policy.scouted.inference.likelihood import Likelihood
 from tollgate.policy.scouted.inference.rates import Rates
 
 # That a change which fails breaks a given test, and that one which was failed broke it too.
@@ -71,7 +71,7 @@ class Cause:
         return failure.seconds >= self.soonest and (anywhere or failure.shard == self.shard)
 
 
-class Standing(NamedTuple):
+class ChangeFlags(NamedTuple):
     """What is known of the changes, by column."""
 
     landed: Flags
@@ -99,11 +99,11 @@ def explain(
     seed: Failure,
     flake_rate: float,
     table: Table,
-    standing: Standing,
+    standing: ChangeFlags,
     rates: Rates,
 ) -> Cause | None:
     """Searches at the time and shard of `seed`. None if flakes are by far the likeliest."""
-    manners = Manners(seed, rates, table.run)
+    manners = Likelihood(seed, rates, table.run)
     # Short silences are left out, so failures as early must be too: else "at any time" would win unopposed.
     timely = [each for each in failures if each in unexplained and each.seconds >= manners.earliest]
     rows = _telling_rows(table, [table.rows[each.trial] for each in timely], seed, manners)
@@ -162,7 +162,7 @@ def explain(
     )
 
 
-def _telling_rows(table: Table, failed: list[int], seed: Failure, manners: Manners) -> Indexes:
+def _telling_rows(table: Table, failed: list[int], seed: Failure, manners: Likelihood) -> Indexes:
     """The builds that ran long enough to fail so: all that are near the failures, and some of the rest."""
     reach = table.reach.max(axis=1) if manners.may_move else table.reach[:, seed.shard]
     long = reach >= manners.earliest
@@ -200,7 +200,7 @@ def _shortlist(evidence: Floats, holds: Floats, seed: int, priors: Floats) -> tu
     return np.union1d(changes[0], changes[1]), np.argsort(best)[-PAIRED_MANNERS:]
 
 
-def _prior_of_the_other(paired: Indexes, ids: list[int], start: int, standing: Standing) -> Floats:
+def _prior_of_the_other(paired: Indexes, ids: list[int], start: int, standing: ChangeFlags) -> Floats:
     """A partner or a need is ahead, and as likely to share a project with the culprit as not."""
     prior = np.zeros((len(paired), len(ids)), np.float32)
     for row, column in zip(prior, paired.tolist(), strict=True):
@@ -237,7 +237,7 @@ def _nobody(ratios: Floats, since: Flags, log_prior: Floats, flake_rate: float, 
 def _cause(
     scores: _Scores,
     nobody: Callable[[list[int]], float],
-    manners: Manners,
+    manners: Likelihood,
     seed: Failure,
     failures: list[Failure],
     in_failures: Flags,

@@ -9,7 +9,7 @@ from tollgate.core import records as r
 from tollgate.core.model import Build
 from tollgate.core.state_view import StateView
 from tollgate.policy.scouted.inference.blame import Blame
-from tollgate.policy.scouted.inference.evidence import NAMELESS, Evidence, Trial
+from tollgate.policy.scouted.inference.evidence import NAMELESS, Evidence, Observation
 from tollgate.policy.scouted.inference.rates import STEPS, STEPS_PER_RUN, Rates
 
 # A cause teaches once it is this sure, and teaches its manner once it has this many failures in scouts.
@@ -65,7 +65,7 @@ class Learner:
         self._landed_depth = state.root.depth
         return state.root.depth - before
 
-    def trial_ended(self, trial: Trial | None) -> None:
+    def trial_ended(self, trial: Observation | None) -> None:
         # A new leader reads again what the last one has learnt from.
         is_news = self._passed_at is not None or not self._rates.passes
         if trial and is_news and trial.new_names and not trial.build.only:

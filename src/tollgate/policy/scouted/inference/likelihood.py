@@ -22,7 +22,7 @@ LATE, MISS = 0.03, 0.002
 AT_THE_END = 0.2
 
 
-class Manners:
+class Likelihood:
     """Each of the moments and then "any time", first in the seed's shard and then in any."""
 
     def __init__(self, seed: Failure, rates: Rates, run: float) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.inference.rates import Rates
-from tollgate.policy.scouted.planning.futures import Link
+from tollgate.policy.scouted.planning.futures import PlannedChange
 from tollgate.policy.scouted.tuning import Tuning
 
 MOST_COPIES = 5
@@ -28,12 +28,12 @@ class Allocator:
     straggling: float
     window: int
     # How many more failed builds a link needs before its change can be failed.
-    failures_wanted: Callable[[Link], int]
+    failures_wanted: Callable[[PlannedChange], int]
 
-    def _waited(self, link: Link) -> float:
+    def _waited(self, link: PlannedChange) -> float:
         return (self.planner.now - link.change.approved_at) / self.run
 
-    def _promising(self, link: Link) -> list[Build]:
+    def _promising(self, link: PlannedChange) -> list[Build]:
         """Its builds that have passed, or still may on time."""
         if not (link.candidate and link.candidate.builds):
             return []
@@ -44,7 +44,7 @@ class Allocator:
         # If a second one runs long too, then this tree just takes longer.
         return on_time if len(hopeful) - len(on_time) == 1 else hopeful
 
-    def _start(self, link: Link, why: str) -> bool:
+    def _start(self, link: PlannedChange, why: str) -> bool:
         candidate = link.realize(self.planner)
         if candidate is None or candidate.void or self.planner.spent:
             return False
@@ -56,18 +56,18 @@ class Allocator:
         self.planner.start(candidate, "chain", link.position, why)
         return True
 
-    def _keep(self, link: Link, copies: int, have: int, why: str) -> None:
+    def _keep(self, link: PlannedChange, copies: int, have: int, why: str) -> None:
         for _ in range(have, copies):
             # Scouts may overdraw the pool further, so that a backlog can't crowd them out.
             overdraft = self.tuning.reserve * self.planner.capacity / 2 + 1
             if (link.position and self.planner.room < -overdraft) or not self._start(link, why):
                 return
 
-    def build_needed(self, links: list[Link], *, likeliest: bool) -> None:
+    def build_needed(self, links: list[PlannedChange], *, likeliest: bool) -> None:
         """The builds that landing can't do without: a few that carry the rest, and the suspects' own."""
         tuning, planner = self.tuning, self.planner
         (early, late), stride = tuning.urgent_between, max(1, planner.max_carry // 2)
-        ready: list[Link] = []
+        ready: list[PlannedChange] = []
         for link in links:
             waited = self._waited(link)
             urgency = min(1.0, max(0.0, (waited - early) / (late - early)))
@@ -80,7 +80,7 @@ class Allocator:
         if ready and not ready[0].position:
             self._end_long_waits(ready[0])
         promising = [self._promising(link) for link in ready]
-        uncovered: list[Link] = []
+        uncovered: list[PlannedChange] = []
         for n, (link, builds) in enumerate(zip(ready, promising, strict=True)):
             behind = len(planner.state.queue) - link.position - 1
             if link.out:
@@ -105,7 +105,7 @@ class Allocator:
                 continue
             uncovered = []
 
-    def _end_long_waits(self, head: Link) -> None:
+    def _end_long_waits(self, head: PlannedChange) -> None:
         """A build keeps the priority that it was planned with, so newer ones could pass it for ever."""
         planner = self.planner
         for build in planner.state.chain_builds(head.candidate) if head.candidate else ():
@@ -113,7 +113,12 @@ class Allocator:
                 planner.cancel(build, "it is planned again, at the front")
 
     def _needs_carrier(
-        self, uncovered: list[Link], ready: list[Link], promising: list[list[Build]], n: int, stride: int
+        self,
+        uncovered: list[PlannedChange],
+        ready: list[PlannedChange],
+        promising: list[list[Build]],
+        n: int,
+        stride: int,
     ) -> bool:
         last = ready[n]
         if n + 1 == len(ready):
@@ -135,7 +140,7 @@ class Allocator:
         )
         return int(np.clip(math.ceil(wanted), 1, max(1, min(MOST_COPIES, self.planner.capacity // 8))))
 
-    def _try_suspect(self, link: Link, behind: int) -> None:
+    def _try_suspect(self, link: PlannedChange, behind: int) -> None:
         builds = self.planner.state.chain_builds(link.candidate) if link.candidate else []
         if link.unmergeable:
             self._keep(link, 1, sum(build.live for build in builds), "It is expected not to merge")
@@ -147,11 +152,11 @@ class Allocator:
                 link, max(wanted, 1 + spare), len(live), "It is expected to fail, and this build decides it"
             )
 
-    def build_the_rest(self, links: list[Link], likely: float) -> None:
+    def build_the_rest(self, links: list[PlannedChange], likely: float) -> None:
         """A build of its own for each change whose prefix is likely enough, while there is room."""
         planner, state = self.planner, self.planner.state
         reserve = int(self.tuning.reserve * planner.capacity)
-        wanting: list[Link] = []
+        wanting: list[PlannedChange] = []
         for link in links:
             if link.position >= self.window or link.likely < likely or not self.tuning.own_builds:
                 break

@@ -8,11 +8,11 @@ from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.inference.blame import Blame
 from tollgate.policy.scouted.inference.evidence import Evidence
-from tollgate.policy.scouted.planning.futures import Link
+from tollgate.policy.scouted.planning.futures import PlannedChange
 
 
 def cut(
-    planner: Planner, futures: list[list[Link]], evidence: Evidence, blame: Blame, below: float
+    planner: Planner, futures: list[list[PlannedChange]], evidence: Evidence, blame: Blame, below: float
 ) -> list[Build]:
     """Returns the builds that it cancelled."""
     state, bit = planner.state, evidence.bit

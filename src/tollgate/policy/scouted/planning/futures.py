@@ -22,13 +22,13 @@ MOST_FUTURES = 12
 
 
 @dataclass(slots=True, eq=False)
-class Link:
+class PlannedChange:
     """One change in one future."""
 
     change: Change
     position: int
     # The nearest link ahead that is in the chain. None: it is built on main.
-    ahead: "Link | None"
+    ahead: "PlannedChange | None"
     candidate: Candidate | None
     # That its prefix is what will land, and that it fails there.
     likely: float
@@ -42,8 +42,8 @@ class Link:
 
     def realize(self, planner: Planner) -> Candidate | None:
         """Its candidate, made if need be. None if something ahead has turned out not to merge."""
-        path: list[Link] = []
-        link: Link | None = self
+        path: list[PlannedChange] = []
+        link: PlannedChange | None = self
         while link and not link.candidate:
             path.append(link)
             link = link.ahead
@@ -56,7 +56,7 @@ class Link:
 
 
 def extend_with(
-    planner: Planner, base: Link | None, ids: Iterable[int], links: Mapping[int, Link]
+    planner: Planner, base: PlannedChange | None, ids: Iterable[int], links: Mapping[int, PlannedChange]
 ) -> Candidate | None:
     """The chain up to `base`, and then just these changes and their parents. None if not now."""
     state = planner.state
@@ -73,7 +73,7 @@ def extend_with(
 @dataclass(slots=True)
 class _Walk:
     position: int = 0
-    ahead: Link | None = None
+    ahead: PlannedChange | None = None
     likely: float = 1.0
     # Against the likeliest future.
     odds: float = 1.0
@@ -85,7 +85,7 @@ class _Walk:
 
 
 @dataclass
-class Outlook:
+class FuturePlanner:
     planner: Planner
     tuning: Tuning
     evidence: Evidence
@@ -101,9 +101,9 @@ class Outlook:
         trials = {failure.trial for failure in failures if (failure.flake or 0) > 0.5 or not trusted}
         return Counter(trial.build.candidate for trial in trials if trial.build.kind == "chain")
 
-    def futures(self) -> list[list[Link]]:
+    def futures(self) -> list[list[PlannedChange]]:
         """The likeliest first, whole. Each of the others begins where it parts from an earlier one."""
-        futures: list[list[Link]] = []
+        futures: list[list[PlannedChange]] = []
         serial = itertools.count()
         waiting = [(-1.0, next(serial), _Walk())]
         while waiting and len(futures) < MOST_FUTURES:
@@ -113,8 +113,8 @@ class Outlook:
                 heapq.heappush(waiting, (-branch.odds, next(serial), branch))
         return futures
 
-    def _walk(self, walk: _Walk, branches: list[_Walk]) -> list[Link]:
-        state, links = self.planner.state, list[Link]()
+    def _walk(self, walk: _Walk, branches: list[_Walk]) -> list[PlannedChange]:
+        state, links = self.planner.state, list[PlannedChange]()
         is_branch = walk.first_out is not None
         for position in range(walk.position, len(state.queue)):
             change = state.changes[state.queue[position]]
@@ -122,7 +122,7 @@ class Outlook:
             candidate = tip and state.child(tip, change.id)
             if is_branch and links and walk.likely < self.tuning.urgent_at:
                 break
-            link = Link(change, position, walk.ahead, candidate, walk.likely, 0.0, False)
+            link = PlannedChange(change, position, walk.ahead, candidate, walk.likely, 0.0, False)
             links.append(link)
             if self._is_unmergeable(change, candidate, walk):
                 link.chance, link.out, link.unmergeable = 1.0, True, True
@@ -146,7 +146,7 @@ class Outlook:
             for need in change.needs
         )
 
-    def _decide(self, link: Link, walk: _Walk, branches: list[_Walk]) -> None:
+    def _decide(self, link: PlannedChange, walk: _Walk, branches: list[_Walk]) -> None:
         id, clean = link.change.id, 1.0
         causes = [cause for cause in self.blame.against(id) if walk.left.get(cause, 1)]
         shares = [min(1.0, cause.chances[id] / walk.left.get(cause, 1)) for cause in causes]

@@ -6,7 +6,7 @@ from tollgate.policy.scouted.inference.blame import SETTLED, Blame
 from tollgate.policy.scouted.inference.evidence import Evidence
 from tollgate.policy.scouted.inference.hypotheses import Cause
 from tollgate.policy.scouted.planning import verdicts
-from tollgate.policy.scouted.planning.futures import Link, extend_with
+from tollgate.policy.scouted.planning.futures import PlannedChange, extend_with
 
 MOST_ROUNDS, FEW_CANDIDATES, MOST_CANDIDATES = 3, 15, 255
 WELL_PAST = 1.8
@@ -18,7 +18,7 @@ class PartnerSearch:
         # By change: the builds of each round.
         self._rounds: dict[int, list[list[Build]]] = {}
 
-    def search(self, planner: Planner, chain: list[Link], blame: Blame) -> None:
+    def search(self, planner: Planner, chain: list[PlannedChange], blame: Blame) -> None:
         state = planner.state
         self._rounds = {id: rounds for id, rounds in self._rounds.items() if id in state.changes}
         for id, rounds in list(self._rounds.items()):
@@ -53,7 +53,7 @@ class PartnerSearch:
         return any(build.live for build in builds)
 
     def _start_round(
-        self, planner: Planner, chain: list[Link], link: Link, cause: Cause, *, first: bool
+        self, planner: Planner, chain: list[PlannedChange], link: PlannedChange, cause: Cause, *, first: bool
     ) -> list[Build]:
         """The change alone, and with each candidate in its own pattern if that is cheap or called for."""
         if sum(cause.partners.values()) < 1 - SETTLED or cause.partners.get(cause.partner, 0) >= SETTLED:

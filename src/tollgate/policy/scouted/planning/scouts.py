@@ -19,7 +19,7 @@ from tollgate.policy.scouted.inference.blame import Blame
 from tollgate.policy.scouted.inference.evidence import Evidence, Floats, is_test
 from tollgate.policy.scouted.inference.hypotheses import Cause
 from tollgate.policy.scouted.inference.rates import Rates
-from tollgate.policy.scouted.planning.futures import Link, extend_with
+from tollgate.policy.scouted.planning.futures import PlannedChange, extend_with
 from tollgate.policy.scouted.tuning import BARE, Tuning
 
 # Scouts never hold more of the pool than this.
@@ -63,7 +63,13 @@ class Scouts:
         self._unsent: list[Scout] = []
 
     def send(
-        self, planner: Planner, chain: list[Link], hidden: Floats, ages: Floats, blame: Blame, run: float
+        self,
+        planner: Planner,
+        chain: list[PlannedChange],
+        hidden: Floats,
+        ages: Floats,
+        blame: Blame,
+        run: float,
     ) -> None:
         """By position: the dropouts likely `hidden` up to there, and the `ages` in runs under test."""
         links = {link.change.id: link for link in chain if not link.out}
@@ -87,7 +93,9 @@ class Scouts:
             else:
                 self._unsent.append(scout)
 
-    def _gather(self, planner: Planner, links: Mapping[int, Link], run: float, *, all_safe: bool) -> None:
+    def _gather(
+        self, planner: Planner, links: Mapping[int, PlannedChange], run: float, *, all_safe: bool
+    ) -> None:
         tuning, rates, tested_at, new = self._tuning, self._rates, self._evidence.tested_at, []
         for id, link in links.items():
             if id in tested_at:
@@ -119,7 +127,9 @@ class Scouts:
             self._unsent += scouts
             tested_at |= dict.fromkeys(batch, planner.now)
 
-    def _start(self, planner: Planner, scout: Scout, prefix: list[Link], links: Mapping[int, Link]) -> bool:
+    def _start(
+        self, planner: Planner, scout: Scout, prefix: list[PlannedChange], links: Mapping[int, PlannedChange]
+    ) -> bool:
         first = min(links[id].position for id in scout.batch if id in links)
         base = next((link for link in reversed(prefix[:first]) if not link.out), None)
         wanted = set(scout.members)
@@ -132,7 +142,7 @@ class Scouts:
             scout.build = planner.start(tip, "scout", PRIORITY, why, fail_fast=False, only=scout.shards)
         return bool(tip)
 
-    def _resend(self, planner: Planner, links: Mapping[int, Link], blame: Blame, run: float) -> None:
+    def _resend(self, planner: Planner, links: Mapping[int, PlannedChange], blame: Blame, run: float) -> None:
         """A defect that stops a shard hides the rest of it. Once that is known, scout without it."""
         masks, landed = [0] * planner.shards, self._evidence.holds(planner.state.root)
         for cause in blame.causes() if self._tuning.resend else ():

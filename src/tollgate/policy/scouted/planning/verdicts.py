@@ -7,7 +7,7 @@ from tollgate.core.planner import Planner
 from tollgate.policy.scouted.inference.blame import Blame
 from tollgate.policy.scouted.inference.evidence import ABORTED, NAMELESS, SILENCE
 from tollgate.policy.scouted.inference.hypotheses import Cause
-from tollgate.policy.scouted.planning.futures import Link
+from tollgate.policy.scouted.planning.futures import PlannedChange
 
 # Whatever blame believes, a change fails once flakes would fail it this rarely, within these bounds.
 WRONGLY_FAILED, FEWEST_FAILURES, MOST_FAILURES = 1e-5, 4, 12
@@ -16,7 +16,7 @@ TRIES_AT_ONCE = 3
 PARTNER_NAMED_AT = 0.7
 
 
-def failures_wanted(planner: Planner, blame: Blame, link: Link, sure: float) -> int:
+def failures_wanted(planner: Planner, blame: Blame, link: PlannedChange, sure: float) -> int:
     """How many builds on exactly this prefix should be running. 0: those that have failed are enough."""
     failures = planner.failures(link.candidate) if link.candidate else []
     if any(build.reason != "tests" for build in failures):
@@ -69,7 +69,7 @@ def sentences(causes: list[Cause], id: int) -> list[str]:
     return lines
 
 
-def suspicion(blame: Blame, link: Link) -> list[str]:
+def suspicion(blame: Blame, link: PlannedChange) -> list[str]:
     change = link.change
     if not link.unmergeable:
         chance = (
