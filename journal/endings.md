@@ -30,7 +30,7 @@ All on a busy 32-core VM. A cluster on etcd was killed under load and restored f
 clients had been told of 61 merged, 57 withdrawn and 7 failed. None of those, nor their 68 deciding builds, differed afterwards.
 A withdrawal took 0.07 s at the median and 0.10 s at most. The endings took 53 kB on the origin, or about 400 bytes each.
 
-`benchmarks/origin_load.py --seconds 15`, alternately, twice each, at a load of 18-29:
+`benchmarks/origin_load.py --seconds 15` (in commit 332c2bb), alternately, twice each, at a load of 18-29:
 
 | | without endings | with |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A policy that tests changes in context merges each 20-40 times. `benchmarks/futures.py` asks that of a real leader, with a stand-in policy, on
+A policy that tests changes in context merges each 20-40 times. `benchmarks/futures.py` (in commit 332c2bb) asks that of a real leader, with a stand-in policy, on
 500,000 files at 60 times the speed of `peak`. Ten times that did not keep up: futures waited a minute for their merges.
 
 ## What the profile showed

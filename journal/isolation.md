@@ -14,7 +14,7 @@ sandbox has to take a few things away from everything, and can't start from noth
 | An account for each worker | Not built. It needs root. |
 | bubblewrap | Chosen. It binds the whole machine, and then covers single paths. |
 
-A job starts in 13 to 17 ms, against 2 to 3 ms without it (`benchmarks/job_start.py`, busy host). Building the mounts in Python takes 1 ms of that.
+A job starts in 13 to 17 ms, against 2 to 3 ms without it (`benchmarks/job_start.py` in commit 332c2bb, busy host). Building the mounts in Python takes 1 ms of that.
 With the paths of other running gates to hide as well, one run took 20 ms. How starts contend in the kernel when hundreds happen at once
 was not measured.
 

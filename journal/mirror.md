@@ -9,7 +9,7 @@ whole, which is all the garbage collection that speculation needs.
 
 ## The cost was git's connectivity check
 
-First measurement, 500,000 files, medians of 15 or more:
+`benchmarks/git_path.py` (in commit 332c2bb) times these steps. First measurement, 500,000 files, medians of 15 or more:
 
 | step | before, s | after, s |
 | --- | --- | --- |

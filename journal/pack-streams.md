@@ -30,6 +30,7 @@ A ticket from the dead leader still works. The cell may have the bytes. If not, 
 
 ## Results
 
+`benchmarks/git_path.py` (in commit 332c2bb) measures this.
 The chain of 300 is merged and published in 1.3-1.6 s. With 250 caches in three processes, fetching it brings the total to 3.4, 4.0, 4.5 and
 5.3 s (medians of four runs, at loads of 39-60 on 32 cores; worst 5.8). The aim was 3 s, so this is a miss on one machine. With 10 caches it was 1.1 s.
 

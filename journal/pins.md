@@ -35,7 +35,7 @@ changes every later commit's id. That was not tried. The walk took 0.19 s with g
 
 ## Before and after
 
-`benchmarks/origin_load.py --seconds 25`, alternately, three times each, at a load of 12-34. Merging was made cheaper between the two as well.
+`benchmarks/origin_load.py --seconds 25` (in commit 332c2bb), alternately, three times each, at a load of 12-34. Merging was made cheaper between the two as well.
 The pace was changed once more afterwards, and [docs/git.md](../docs/git.md) has the figures from then.
 
 | | before | after |

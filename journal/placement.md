@@ -13,7 +13,7 @@ scatter, so a running build has no single owner; and priority order would have t
 a second, cross-cell placer beside the first.
 
 So the leader has the only placer. A cell absorbs heartbeats and forwards changes of state. The doubt was the
-leader's cost, which `benchmarks/pool_storm.py` measured:
+leader's cost, which `benchmarks/pool_storm.py` (in commit 332c2bb) measured:
 
 | leader's CPU | 3,000 workers | 30,000 workers |
 | --- | --- | --- |

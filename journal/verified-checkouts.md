@@ -21,7 +21,7 @@ hashed too. That made `write-tree` needless. It could not have passed a tree wit
 
 ## Cost
 
-`benchmarks/checkout_cost.py`, against 693b42d, in turn, twice each, at a load of about 20 on 32 cores. Milliseconds of CPU in the worker + in git.
+`benchmarks/checkout_cost.py` (in commit 332c2bb), against 693b42d, in turn, twice each, at a load of about 20 on 32 cores. Milliseconds of CPU in the worker + in git.
 
 | | before | after |
 | --- | --- | --- |
