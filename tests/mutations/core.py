@@ -104,6 +104,7 @@ LISTED = {
     "core/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
+        ("one outage is one death", " and build.started_index > last_loss", ""),
     ],
     "core/ledger.py": [
         ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),

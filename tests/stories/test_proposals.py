@@ -269,6 +269,15 @@ def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_r
     assert f"change {gate.ids['A']} keep taking workers down" in gate.paused
 
 
+def test_one_outage_under_many_copies_of_a_build_does_not_make_its_change_deadly(gate):
+    for _ in range(8):
+        start(gate, "A")
+    gate.has_workers(0)
+    assert sum(bool(build.lost_machine) for build in gate.builds("A")) == 8
+    gate.has_workers(60)
+    assert gate.paused is None
+
+
 def test_only_a_scout_may_leave_out_shards_and_only_real_ones(gate):
     with pytest.raises(RuleViolation, match="only a scout"):
         start(gate, "A", only=(1,))

@@ -2,7 +2,7 @@
 
 A build is *aborted* if its worker could not check the tree out, or the job destroyed its own run. A tree is
 unbuildable if several machines abort it, those machines then pass another tree, and it is aborted once more.
-A build is *deadly* if its machine went away under it. Enough of those pause the gate.
+A build is *deadly* if its machine went away under it. Enough of those, one after another, pause the gate.
 """
 
 from collections.abc import Sequence
@@ -107,7 +107,13 @@ def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) 
 
 
 def _deaths(state: State, candidate: Candidate) -> list[str]:
-    builds = state.builds_of(candidate)
-    return [
-        each.lost_machine for each in builds if each.lost_machine and each.ended_index > state.resumed_index
-    ]
+    """One machine for each time that the candidate was tried again after a loss, and lost again.
+
+    Copies that ran side by side count once, since one outage takes them all.
+    """
+    machines, last_loss = [], 0
+    for build in sorted(state.builds_of(candidate), key=lambda each: each.ended_index):
+        if build.lost_machine and build.ended_index > state.resumed_index and build.started_index > last_loss:
+            machines.append(build.lost_machine)
+            last_loss = build.ended_index
+    return machines
