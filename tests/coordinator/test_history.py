@@ -123,8 +123,8 @@ async def test_a_snapshot_holds_nothing_that_is_not_stored(site, monkeypatch):
 
     monkeypatch.setattr(engine, "stored", pause_once_stored)
     await leader._snapshots.save()
-    assert engine.state.paused and await site.store.load_snapshot()
-    assert (await snapshots.load_state(site.store)).paused is None
+    assert engine.state.pauses and await site.store.load_snapshot()
+    assert not (await snapshots.load_state(site.store)).pauses
 
 
 @pytest.mark.usefixtures("eager_snapshots")

@@ -58,11 +58,11 @@ LISTED = {
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
     ],
     "core/pauses.py": [
-        ("enough workers", "self.workers >= self.min_workers", "True"),
-        ("an admin's pause", "held or ", ""),
-        ("only urgent changes pass a pause", " and not urgent", " and False"),
-        ("the origin answers", " or self.origin_down", ""),
-        ("a dry run decides nothing", " or self._config.repo.dry_run", ""),
+        ("enough workers", "workers < self.min_workers", "False"),
+        ("an admin's pause", '"admin": Stops.ROUTINE_DECISIONS', '"admin": Stops.NOTHING'),
+        ("only urgent changes pass a pause", "DECISIONS if urgent else", "DECISIONS if True else"),
+        ("the origin answers", '"origin": Stops.DECISIONS', '"origin": Stops.NOTHING'),
+        ("a dry run decides nothing", '"dry_run": Stops.DECISIONS', '"dry_run": Stops.NOTHING'),
     ],
     "core/requests.py": [
         ("a key is taken once", "if key in state.keys:", "if False:"),

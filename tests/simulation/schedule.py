@@ -159,7 +159,7 @@ class Simulation:
             world.gate.requests.promote(world.now, world.change(id), urgent=self._chance.random() < 0.5)
 
     def _pause(self) -> None:
-        if self.world.state.paused is None:
+        if not self.world.state.pauses:
             self.world.gate.requests.pause(self.world.now, "an admin says so")
         else:
             self.world.gate.requests.resume(self.world.now)
@@ -406,7 +406,7 @@ class Simulation:
                 break
             world.time += CALM_ROUND_SECONDS
         raise AssertionError(
-            f"the queue does not drain: {world.state.queue}, paused: {world.state.shown_pause}"
+            f"the queue does not drain: {world.state.queue}, paused: {world.gate.pauses.reason}"
         )
 
     def _check_stall(self) -> None:
@@ -424,10 +424,11 @@ class Simulation:
     def _act_as_admin(self) -> None:
         """Does only what the gate's pauses ask for."""
         world, state = self.world, self.world.state
-        if state.paused_over == MAIN and not self._origin.is_red(self._origin.content()):
+        deadly = pause.change if (pause := state.pauses.get("deadly_builds")) else None
+        if deadly == MAIN and not self._origin.is_red(self._origin.content()):
             world.gate.requests.resume(world.now)
-        elif state.paused_over and not state.landing:
-            world.withdraw(state.paused_over)
+        elif deadly and not state.landing:
+            world.withdraw(deadly)
         if culprit := self._origin.culprit(self._origin.content()):
             world.push_from_outside(Patch(f"p{len(self._origin.patches)}", repairs=culprit.name))
 

@@ -225,7 +225,7 @@ class Story:
 
     @property
     def paused(self) -> str | None:
-        return self.world.state.shown_pause
+        return self.world.gate.pauses.reason
 
     @property
     def window(self) -> int:

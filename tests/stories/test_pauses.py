@@ -1,10 +1,15 @@
 """When the gate can't decide safely it says why, blames nobody, and goes on by itself afterwards."""
 
+from typing import get_args
+
 import pytest
 
 from tollgate.base.config import Job
 from tollgate.core import records as r
 from tollgate.core.main_health import likely_fix
+from tollgate.core.model import PauseKind
+from tollgate.core.pause_wording import SENTENCES
+from tollgate.core.pauses import STOPS
 from tollgate.core.requests import LandingUnderWay
 
 
@@ -122,6 +127,18 @@ def test_too_few_workers_hold_back_a_pass(begin):
     gate.has_workers(10)
     gate.passes("AB")
     assert gate.paused is None
+
+
+def test_a_pause_is_one_record_while_its_particulars_change(begin):
+    gate = begin(min_workers=50)
+    before = len(gate.records(r.PauseChanged))
+    for workers in range(40, 51):
+        gate.has_workers(workers)
+    assert [each.kind for each in gate.records(r.PauseChanged)[before:]] == ["too_few_workers", None]
+
+
+def test_every_kind_of_pause_has_a_rule_and_a_sentence():
+    assert set(get_args(PauseKind)) == STOPS.keys() == SENTENCES.keys()
 
 
 def test_one_build_worth_of_workers_is_the_default_minimum(begin):

@@ -8,7 +8,7 @@ import msgspec
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
-from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult
+from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, Pause, ShardResult
 from tollgate.core.state import State
 
 REMEMBERED_TIMEOUTS = 100
@@ -106,8 +106,8 @@ def apply(state: State, record: r.Record) -> None:
         case r.Resumed():
             _resume(state)
         case r.PauseChanged():
-            state.paused_at = state.paused_at if state.shown_pause else record.at
-            state.shown_pause = record.reason
+            state.paused_at = state.paused_at if state.announced_pause else record.at
+            state.announced_pause = record.kind
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
         case r.Learned():
@@ -199,30 +199,21 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
 
 
 def _pause(state: State, record: r.Paused) -> None:
-    """An admin's pause, a restore's and one over deadly builds each hold until their own end."""
-    state.paused_since_restore = not record.restored
-    if record.restored:
-        state.restore_pause = record.reason
-        return
-    if record.change is None and state.paused_over is not None:
-        state.paused_anyway = (record.reason, record.by)
-        return
-    if record.change is not None and state.paused is not None and state.paused_over is None:
-        state.paused_anyway = (state.paused, state.paused_by)
-    state.paused, state.paused_over, state.paused_by = record.reason, record.change, record.by
+    kind = record.kind
+    state.pauses.pop(kind, None)
+    state.pauses[kind] = Pause(kind, record.reason, record.change, record.by)
 
 
 def _resume(state: State) -> None:
-    if state.paused is None or not state.paused_since_restore:
-        state.restore_pause = None
-    state.paused = state.paused_over = state.paused_anyway = None
+    """A restore's pause outlasts the end of a later one: the admin may not have checked the restore."""
+    earlier = list(state.pauses.values())[:-1]
+    state.pauses = {pause.kind: pause for pause in earlier if pause.kind == "restored"}
     state.resumed_index = state.index
 
 
 def _end_pause_over(state: State, change: int) -> None:
-    if state.paused_over == change:
-        state.paused, state.paused_by = state.paused_anyway or (None, "")
-        state.paused_over = state.paused_anyway = None
+    if (pause := state.pauses.get("deadly_builds")) and pause.change == change:
+        del state.pauses["deadly_builds"]
 
 
 def _recover(state: State, record: r.Recovered) -> None:

@@ -16,8 +16,8 @@ from tollgate.core import records as r
 from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Seat, ShardResult, Symptom
-from tollgate.core.pauses import Pauses
+from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Pause, Seat, ShardResult, Symptom
+from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import Requests
@@ -134,16 +134,16 @@ class Gate:
         if not self._is_configured():
             job, method = self._config.job_digest, self._config.repo.merge_method
             ledger.write(r.Configured(now, job, self._config.shards, method, state.next_candidate))
-        self.pauses.origin_down, self.pauses.main_seen = None, True
+        self.pauses.end(*MAIN_IN_DOUBT)
         self._main_is_fresh = True
 
     def origin_failed(self, message: str) -> None:
         """Pauses until the next `main_read`."""
-        self.pauses.origin_down = message
+        self.pauses.begin(Pause("origin", message))
 
     def doubt_main(self) -> None:
         """Main may have moved. Nothing is decided until the next `main_read`."""
-        self.pauses.origin_down = "main is being read from the origin"
+        self.pauses.begin(Pause("rereading_main"))
 
     def landed(self, now: float, commits: Sequence[str]) -> None:
         assert self.state.landing is not None
@@ -195,8 +195,7 @@ class Gate:
     # The pool.
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
-        self.pauses.workers, self.pauses.machines = live_workers, machines
-        self.pauses.pool_counted = True
+        self.pauses.pool_counted(live_workers, machines)
 
     def hang_limit(self, shard: int) -> HangLimit:
         passes = self.state.passes.get(shard)
@@ -261,7 +260,7 @@ class Gate:
             return
         ledger, candidate = self._at(now), state.candidates[build.candidate]
         ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
-        if not machine or build.kind == "scout" or candidate.void or state.paused_over is not None:
+        if not machine or build.kind == "scout" or candidate.void or "deadly_builds" in state.pauses:
             return
         if pause := losses.deadly_pause(state, candidate, self.pauses.machines, now):
             ledger.write(pause)
@@ -298,9 +297,9 @@ class Gate:
                 wakes.append(now + 1)
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
-        kind, reason = pauses.pause or (None, None)
-        if reason != state.shown_pause:
-            ledger.write(r.PauseChanged(now, reason, kind))
+        kind = pause.kind if (pause := pauses.current) else None
+        if kind != state.announced_pause:
+            ledger.write(r.PauseChanged(now, pauses.reason, kind))
         ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error)
         if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
             ready.wake_at = now

@@ -23,6 +23,8 @@ PauseKind = Literal[
     "deadly_builds",
     "restored",
     "origin",
+    "main_unread",
+    "rereading_main",
     "counting_workers",
     "too_few_workers",
     "push_refused",
@@ -33,6 +35,17 @@ Outcome = Literal["passed", "failed", "timeout"]
 
 # The most symptoms that are kept of one shard.
 MAX_SYMPTOMS = 20
+
+
+class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
+    """One reason not to merge."""
+
+    kind: PauseKind
+    # Particulars to show, such as an admin's reason or the host's message.
+    detail: str = ""
+    # The change that it is about, if any.
+    change: int | None = None
+    by: str = ""
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):

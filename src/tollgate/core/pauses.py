@@ -1,72 +1,127 @@
-"""Every reason for merging to pause. A new leader works out again all that are not in the state."""
+"""Whether the gate may merge, and if not, why. Every pause is a `Pause`, and `STOPS` says what it holds back.
+
+A pause that waits for an admin is stored, in `State.pauses`. A new leader works out the others again.
+"""
+
+from enum import IntEnum, auto
 
 from tollgate.base.config import Config
-from tollgate.core.model import PauseKind
+from tollgate.core.model import Pause, PauseKind
+from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.state import State
 
 MAX_BACKOFF_SECONDS = 30.0
 
 
+class Stops(IntEnum):
+    """Each level includes the ones before it."""
+
+    # The gate keeps trying, since only a success can end the pause.
+    NOTHING = auto()
+    # Landings and rejections, except those of urgent changes.
+    ROUTINE_DECISIONS = auto()
+    DECISIONS = auto()
+    BUILDS = auto()
+
+
+# The most pressing comes first. It is the one that is shown.
+STOPS: dict[PauseKind, Stops] = {
+    "restored": Stops.DECISIONS,
+    "deadly_builds": Stops.BUILDS,
+    "admin": Stops.ROUTINE_DECISIONS,
+    "origin": Stops.DECISIONS,
+    "main_unread": Stops.BUILDS,
+    "rereading_main": Stops.DECISIONS,
+    "counting_workers": Stops.BUILDS,
+    "too_few_workers": Stops.BUILDS,
+    "push_refused": Stops.NOTHING,
+    "red_main": Stops.NOTHING,
+    "dry_run": Stops.DECISIONS,
+}
+_RANK = {kind: rank for rank, kind in enumerate(STOPS)}
+# While one of these holds, main may not be what the state says. Reading main ends them all.
+MAIN_IN_DOUBT: tuple[PauseKind, ...] = ("origin", "main_unread", "rereading_main")
+
+
 class Pauses:
     def __init__(self, config: Config, state: State) -> None:
-        self._config, self._state = config, state
+        self._state = state
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self.workers = 0
         self.machines = 0
-        self.pool_counted = False
-        # Until the origin was read in this term, main may not be what the state says.
-        self.origin_down: str | None = "the origin has not been read yet"
-        self.main_seen = False
-        self.refusal: str | None = None
+        # When a refused push may be tried again.
         self.retry_at = 0.0
         self._refusals = 0
-        self._refused_head = 0
+        self._of_this_term: dict[PauseKind, Pause] = {}
+        self.begin(Pause("main_unread"))
+        self.begin(Pause("counting_workers"))
+        if config.repo.dry_run:
+            self.begin(Pause("dry_run"))
+
+    def begin(self, pause: Pause) -> None:
+        """It holds until `end`, or until this leader's term ends. It replaces one of the same kind."""
+        self._of_this_term[pause.kind] = pause
+
+    def end(self, *kinds: PauseKind) -> None:
+        for kind in kinds:
+            self._of_this_term.pop(kind, None)
+
+    def pool_counted(self, workers: int, machines: int) -> None:
+        self.workers, self.machines = workers, machines
+        self.end("counting_workers", "too_few_workers")
+        if workers < self.min_workers:
+            self.begin(Pause("too_few_workers", f"{workers} live, {self.min_workers} needed"))
 
     def push_refused(self, now: float, message: str) -> None:
-        self.refusal, self._refused_head = message, self._state.queue[0]
+        self.begin(Pause("push_refused", message, change=self._state.queue[0]))
         self.retry_at = now + min(2.0 ** min(self._refusals, 10), MAX_BACKOFF_SECONDS)
         self._refusals += 1
 
     def forget_stale_refusal(self, now: float) -> None:
         """The refused change has landed, or is no longer first, or main is another."""
+        if not (refusal := self._of_this_term.get("push_refused")):
+            return
         state = self._state
         # The clock may have gone back.
         self.retry_at = min(self.retry_at, now + MAX_BACKOFF_SECONDS)
-        refused = state.child(state.root, self._refused_head) if self.refusal else None
-        if not (refused and state.queue[0] == self._refused_head and state.passed(refused)):
-            self.refusal, self._refusals, self.retry_at = None, 0, 0.0
+        head = state.child(state.root, state.queue[0]) if state.queue else None
+        if not (head and head.change == refusal.change and state.passed(head)):
+            self.end("push_refused")
+            self._refusals, self.retry_at = 0, 0.0
+
+    def _holding(self) -> dict[PauseKind, Pause]:
+        holding = self._of_this_term | self._state.pauses
+        if self._state.health == "red":
+            holding["red_main"] = Pause("red_main")
+        return holding
+
+    def find(self, *kinds: PauseKind) -> Pause | None:
+        """The first of these kinds that holds."""
+        return next(filter(None, map(self._holding().get, kinds)), None)
+
+    @property
+    def current(self) -> Pause | None:
+        """The most pressing pause. None means that the gate is merging."""
+        holding = self._holding()
+        return holding[min(holding, key=_RANK.__getitem__)] if holding else None
+
+    @property
+    def _stops(self) -> Stops:
+        return max(map(STOPS.__getitem__, self._holding()), default=Stops.NOTHING)
 
     @property
     def may_build(self) -> bool:
-        return self.main_seen and self.workers >= self.min_workers and self._state.paused_over is None
+        return self._stops < Stops.BUILDS
 
     def may_decide(self, *, urgent: bool) -> bool:
-        held = self._state.restore_pause or (self._state.paused is not None and not urgent)
-        return self.may_build and not (held or self.origin_down or self._config.repo.dry_run)
+        return self._stops < (Stops.DECISIONS if urgent else Stops.ROUTINE_DECISIONS)
 
     @property
     def reason(self) -> str | None:
-        return pause[1] if (pause := self.pause) else None
-
-    @property
-    def pause(self) -> tuple[PauseKind, str] | None:
-        """The most pressing of the pauses that hold, with its reason in words."""
-        state = self._state
-        if state.restore_pause:
-            also = "" if state.paused is None else f" It is also paused for this: {state.paused}"
-            return "restored", state.restore_pause + also
-        if state.paused is not None:
-            return "admin" if state.paused_over is None else "deadly_builds", state.paused
-        if self.origin_down:
-            return "origin", self.origin_down
-        if not self.pool_counted:
-            return "counting_workers", "the new leader is counting the workers"
-        if self.workers < self.min_workers:
-            return "too_few_workers", f"too few workers: {self.workers} live, {self.min_workers} needed"
-        if self.refusal:
-            return "push_refused", f"the origin refused to take change {self._refused_head}: {self.refusal}"
-        if state.health == "red":
-            return "red_main", "main itself fails its tests: promote a fix, or push one"
-        if self._config.repo.dry_run:
-            return "dry_run", "dry run: changes are built, and none is landed or failed"
-        return None
+        """`current` in words, for people. Code asks `current` or `find`."""
+        if not (pause := self.current):
+            return None
+        # One `resume` may not end both, so the admin must hear of both.
+        if pause.kind == "restored" and (other := self.find("deadly_builds", "admin")):
+            return f"{pause_in_words(pause)} It is also paused for this: {pause_in_words(other)}"
+        return pause_in_words(pause)

@@ -9,7 +9,7 @@ from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing
-from tollgate.core.pauses import Pauses
+from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
@@ -31,7 +31,7 @@ class Planner:
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._pass_began, self._main_is_fresh = self._state.index, main_is_fresh
-        if main_is_fresh or self._pauses.origin_down:
+        if main_is_fresh or self._pauses.find(*MAIN_IN_DOUBT):
             self._reading_main = False
 
     @property
@@ -147,7 +147,7 @@ class Planner:
         if state.landing is not None or self.now < pauses.retry_at:
             return False
         # After a refusal, go one by one to find the commit that the host objects to.
-        builds = builds[: 1 if pauses.refusal else MAX_STEPS_PER_PUSH]
+        builds = builds[: 1 if pauses.find("push_refused") else MAX_STEPS_PER_PUSH]
         steps = []
         for step in rules.landing_steps(state, builds, self.max_carry):
             if not pauses.may_decide(urgent=all(state.changes[id].urgent for id in step.changes)):
@@ -168,7 +168,7 @@ class Planner:
         rules.check_rejection(state, build, pauses.machines)
         change = state.changes[state.queue[0]]
         cleared = rules.main_is_cleared(state, state.candidates[build.candidate], pauses.machines)
-        if not cleared or pauses.refusal or not pauses.may_decide(urgent=change.urgent):
+        if not cleared or pauses.find("push_refused") or not pauses.may_decide(urgent=change.urgent):
             return False
         if not self._main_is_fresh:
             if not self._reading_main:

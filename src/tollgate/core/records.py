@@ -19,7 +19,7 @@ from tollgate.core.model import (
 )
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
-FORMAT = 2
+FORMAT = 3
 
 
 def _snake_case(name: str) -> str:
@@ -221,13 +221,17 @@ class Paused(Fact, frozen=True):
     # The queue came back from a backup or another gate, and waits for an admin to check it.
     restored: bool = False
 
+    @property
+    def kind(self) -> PauseKind:
+        return "restored" if self.restored else "admin" if self.change is None else "deadly_builds"
+
 
 class Resumed(Fact, frozen=True):
     by: str = ""
 
 
 class PauseChanged(Fact, frozen=True):
-    """What `status` gives as the reason for a pause, whatever its cause."""
+    """Merging has stopped, has resumed, or is now stopped by another kind of pause."""
 
     reason: str | None
     kind: PauseKind | None = None

@@ -81,7 +81,7 @@ class Requests:
 
     @fatal_errors
     def resume(self, now: float, by: str = "") -> None:
-        if self._state.paused is not None or self._state.restore_pause:
+        if self._state.pauses:
             self._write(r.Resumed(now, by))
 
     @fatal_errors

@@ -7,7 +7,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from tollgate.core.hangs import Passes
-from tollgate.core.model import Build, Candidate, Change, Landing
+from tollgate.core.model import Build, Candidate, Change, Landing, Pause, PauseKind
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
 
@@ -69,17 +69,11 @@ class State(Struct, kw_only=True):
     # When the first change of the queue became first. Format 1 did not keep it.
     progress_at: float = 0.0
 
-    paused: str | None = None
-    paused_by: str = ""
-    # The change whose builds keep taking machines down, if that is why.
-    paused_over: int | None = None
-    # The reason and the author of an admin's pause that holds meanwhile, and outlasts that one.
-    paused_anyway: tuple[str, str] | None = None
-    # The reason of a restore's pause. The `resume` that ends a later pause leaves it in place.
-    restore_pause: str | None = None
-    paused_since_restore: bool = False
+    # Those that wait for an admin, oldest first. `Pauses` adds the ones that are not stored.
+    pauses: dict[PauseKind, Pause] = field(default_factory=dict)
     resumed_index: int = 0
-    shown_pause: str | None = None
+    # Of the last `PauseChanged`.
+    announced_pause: PauseKind | None = None
     # When merging last stopped, whatever the cause.
     paused_at: float = 0.0
     drained: set[str] = field(default_factory=set)

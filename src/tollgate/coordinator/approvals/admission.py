@@ -14,6 +14,8 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Approval, Change
+from tollgate.core.pause_wording import pause_in_words
+from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import same_approval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
@@ -124,8 +126,7 @@ class Admission:
         """Makes sure of main too. Each goes on as soon as its own commit is here."""
         fetches = {}
         try:
-            if why := self._engine.gate.pauses.origin_down:
-                raise Unavailable(why)
+            self._require_known_main()
             fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
             await self._lander.confirm_main()
         except TollgateError as error:
@@ -145,6 +146,10 @@ class Admission:
             for applicant in ready:
                 del self._fetching[applicant]
             self._to_admit.join(ready)
+
+    def _require_known_main(self) -> None:
+        if pause := self._engine.gate.pauses.find(*MAIN_IN_DOUBT):
+            raise Unavailable(pause_in_words(pause))
 
     async def _fetch_one(self, applicant: _Applicant) -> None:
         try:
@@ -184,7 +189,8 @@ class Admission:
         if not (unanswered := [each for each in batch if not each.answer.done()]):
             return
         if not (main := self._assembler.main):
-            raise Unavailable(self._engine.gate.pauses.origin_down or "main is being read: try again")
+            self._require_known_main()
+            raise Unavailable("main is being read: try again")
         if len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._mirror.inspect([each.request.commit for each in unanswered], main)

@@ -12,7 +12,7 @@ from tollgate.coordinator.landing.queue_pins import PACED_TURNS, QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Landing
+from tollgate.core.model import Landing, Pause
 from tollgate.git.mirror.inspection import Span
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, FenceLost, LandingStep, MainMoved, Origin, PushRefused
@@ -87,7 +87,7 @@ class Lander:
             except Fenced:
                 raise
             except Unavailable as error:
-                if str(error) != self._gate.pauses.origin_down:
+                if self._gate.pauses.find("origin") != Pause("origin", str(error)):
                     log.warning("trouble with the origin", error=str(error))
                 self._holds_branch &= not isinstance(error, FenceLost)
                 self._gate.origin_failed(str(error))

@@ -200,14 +200,15 @@ class Leader:
                 await asyncio.Event().wait()
 
     def is_cut_off(self) -> bool:
-        return bool(self.engine.gate.pauses.origin_down) or self._lander.is_stuck or not self.pool.connected
+        lacks_origin = self.engine.gate.pauses.find("origin", "main_unread")
+        return bool(lacks_origin) or self._lander.is_stuck or not self.pool.connected
 
     def readings(self) -> dict[str, float]:
         """For `metrics.GAUGES`."""
         engine, state = self.engine, self.engine.state
         return {
             "leader": 1,
-            "paused": bool(engine.trouble or engine.gate.pauses.reason),
+            "paused": bool(engine.trouble or engine.gate.pauses.current),
             "store_up": not engine.trouble,
             "main_red": state.health == "red",
             "queued": len(state.queue),

@@ -242,7 +242,7 @@ class GateService:
             leader=self._term.name,
             paused=self._takeover.refusal or pause_reason(self._config, self._gate),
             stalled=self._stall(),
-            paused_by=state.paused_by if state.paused is not None else "",
+            paused_by=pause.by if (pause := self._gate.pauses.find("deadly_builds", "admin")) else "",
             window=self._gate.policy.window,
             queued=len(state.queue),
             workers=Workers(live=self._pool.live, busy=self._pool.busy),

@@ -65,7 +65,7 @@ def _spans(gate: Gate, change: Change, ahead: int, now: float) -> Iterator[tuple
     elif current and not current.live:
         result = "order" if current.state == "passed" else _why_repeated(current)
         marks = [(current.ended_at, result), (current.started_at, "tests")]
-    if gate.pauses.reason and state.shown_pause and not (current and current.live):
+    if gate.pauses.current and state.announced_pause and not (current and current.live):
         # A build goes on during a pause, so only the time after it is the pause's.
         marks.insert(0, (max(state.paused_at, (current and current.ended_at) or 0), "paused"))
     earlier = [each for each in state.builds_of(change) if each.kind == "chain" and each is not current]

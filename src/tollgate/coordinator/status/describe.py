@@ -74,7 +74,7 @@ def _verdict(change: Change) -> str:
 
 def pause_reason(config: Config, gate: Gate) -> str | None:
     reason, failure = gate.pauses.reason, main_failure(config, gate.state)
-    awaits_admin = gate.state.paused is not None or gate.state.restore_pause
+    awaits_admin = bool(gate.state.pauses)
     return f"{reason}. {failure.summary}" if reason and failure and not awaits_admin else reason
 
 

@@ -64,7 +64,7 @@ class Forecast:
 
     def expect(self, ahead: int, build: Build | None, now: float) -> Range | None:
         """As times. There is none during a pause, or before any build has passed."""
-        if not (run := self._state.trend.run_seconds) or self._gate.pauses.reason:
+        if not (run := self._state.trend.run_seconds) or self._gate.pauses.current:
             return None
         kind, guess = self._guess(ahead, build, run, now)
         early, likely, late = self._ranges.get(kind) or _default(kind, guess, run)
@@ -77,7 +77,7 @@ class Forecast:
     def observe(self, now: float) -> None:
         """Call it after each step. It returns at once unless a sample is due."""
         state, run = self._state, self._state.trend.run_seconds
-        if self._gate.pauses.reason:
+        if self._gate.pauses.current:
             # A pause can't be foreseen, and says nothing about the waits that follow it.
             self._open.clear()
             self._paused_at, self._pace = now, None

@@ -15,6 +15,7 @@ from tollgate.base.config import Retention
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.storage.archive import Archive, build_rows, change_rows, require_format
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.coordinator.storage.upgrade import upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.records import Elected, record_decoder
 from tollgate.core.state import State
@@ -43,8 +44,9 @@ async def load_snapshot(store: Store) -> State:
     if not (snapshot := await store.load_snapshot()):
         return State()
     lines = io.BytesIO(await asyncio.to_thread(zlib.decompress, snapshot))
-    state = msgspec.json.decode(next(lines), type=State)
+    state = msgspec.json.decode(first_line := next(lines), type=State)
     require_format(state.format)
+    upgrade_snapshot(state, first_line)
     for line in lines:
         part = msgspec.json.decode(line, type=State)
         for table in TABLES:

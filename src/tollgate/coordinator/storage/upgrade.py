@@ -1,0 +1,40 @@
+"""Reads a snapshot of format 1 or 2. Their records and archive rows need no conversion."""
+
+import msgspec
+from msgspec import Struct
+
+from tollgate.core.model import Pause
+from tollgate.core.state import State
+
+
+class _OldPauses(Struct):
+    """The fields that `State.pauses` replaced in format 3."""
+
+    paused: str | None = None
+    paused_by: str = ""
+    # The change whose builds took machines down, if `paused` was for that.
+    paused_over: int | None = None
+    # The reason and the author of an admin's pause that held meanwhile.
+    paused_anyway: tuple[str, str] | None = None
+    restore_pause: str | None = None
+    paused_since_restore: bool = False
+
+    def oldest_first(self) -> list[Pause]:
+        pauses = []
+        if self.paused_anyway:
+            pauses.append(Pause("admin", self.paused_anyway[0], by=self.paused_anyway[1]))
+        if self.paused is not None and self.paused_over is None:
+            pauses.append(Pause("admin", self.paused, by=self.paused_by))
+        elif self.paused is not None:
+            pauses.append(Pause("deadly_builds", self.paused, change=self.paused_over))
+        if self.restore_pause:
+            place = 0 if self.paused_since_restore else len(pauses)
+            pauses.insert(place, Pause("restored", self.restore_pause))
+        return pauses
+
+
+def upgrade_snapshot(state: State, first_line: bytes) -> None:
+    """Fills in what `state`, decoded from that line, could not take from an older format."""
+    if state.format < 3:
+        old = msgspec.json.decode(first_line, type=_OldPauses)
+        state.pauses = {pause.kind: pause for pause in old.oldest_first()}

@@ -1,0 +1,21 @@
+"""What people are told about each kind of pause. Nothing is decided by these sentences."""
+
+from tollgate.core.model import Pause, PauseKind
+
+SENTENCES: dict[PauseKind, str] = {
+    "restored": "{detail}",
+    "deadly_builds": "{detail}",
+    "admin": "{detail}",
+    "origin": "{detail}",
+    "main_unread": "the origin has not been read yet",
+    "rereading_main": "main is being read from the origin",
+    "counting_workers": "the new leader is counting the workers",
+    "too_few_workers": "too few workers: {detail}",
+    "push_refused": "the origin refused to take change {change}: {detail}",
+    "red_main": "main itself fails its tests: promote a fix, or push one",
+    "dry_run": "dry run: changes are built, and none is landed or failed",
+}
+
+
+def pause_in_words(pause: Pause) -> str:
+    return SENTENCES[pause.kind].format(detail=pause.detail, change=pause.change)
