@@ -133,7 +133,7 @@ async def play(workload: Workload, speed: float, pushes_per_minute: float, folde
     github = GitHub(url=server.url, repo=model.REPO, app_id=model.APP_ID)
     config = Config(
         repo=Repo(url=server.git_url(), pushes_per_minute=pushes_per_minute * speed),
-        jobs=(fake_job(workload.header, str(script)),),
+        jobs=(fake_job(workload.header, str(script), speed),),
         github=replace(github, sync_seconds=github.sync_seconds / speed),
     )
     sizes = {"workers_per_machine": WORKERS_PER_MACHINE, "nodes_per_process": WORKERS_PER_MACHINE}

@@ -122,7 +122,7 @@ def main(
 
     async def play(folder: Path, watcher: Watcher) -> tuple[Result, dict[str, object]]:
         security = Security(isolate_jobs=not no_isolation)
-        local = LocalBench(workload, shape, queue, folder, watcher, job=job, security=security)
+        local = LocalBench(workload, 1, shape, queue, folder, watcher, job=job, security=security)
         tap = OriginTap(local.cluster)
         async with tap.open() if traffic else contextlib.nullcontext(), local:
 
@@ -132,7 +132,7 @@ def main(
                     await asyncio.sleep(0.02)
                 await local.cluster.kill([leader])
 
-            result = await local.play(1, kill_leader if scenario == "leader-kill" else None)
+            result = await local.play(kill_leader if scenario == "leader-kill" else None)
             return result, {
                 "packs": await pack_traffic(local.cluster),
                 "origin": tap.callers,

@@ -54,10 +54,10 @@ def main(name: str, seed: int, minutes: float, branches: int, speed: float, out:
     )
 
     async def play(folder: Path, watcher: Watcher) -> Result:
-        local = LocalBench(workload, shape, Queue(), folder, watcher)
+        local = LocalBench(workload, speed, shape, Queue(), folder, watcher)
         add_branches(Git(local.origin), branches)
         async with local:
-            return await local.play(speed)
+            return await local.play()
 
     with work_folder(out) as folder, watching() as watcher:
         result = run_to_end(play(folder, watcher))

@@ -34,19 +34,26 @@ def test_a_change_whose_lfs_content_was_never_pushed_fails_as_unbuildable(gate, 
     gate.check_promises()
 
 
-def test_a_hang_fails_by_a_learnt_limit_and_a_slow_job_that_prints_lands(gate, project):
+def test_a_hang_fails_and_a_slow_job_that_prints_lands(gate, project):
     gate.job = (
         "echo start; sleep 1.1; if [ -e hang ]; then sleep 3600; fi; "
         "if [ -e slow ] && ! git cat-file -e $TOLLGATE_BASE:slow; then "
-        "for i in $(seq 35); do echo $i; sleep 1; done; fi"
+        "for i in $(seq 12); do echo $i; sleep 1; done; fi"
     )
-    api = gate.up("--workers", 8)
+    api = gate.up("--workers", 8, settings="[[jobs]]\nhang_after_seconds = 8")
     slow, hang = (api.approve(project.branch(name)) for name in ("slow", "hang"))
 
     assert api.verdict(slow)["state"] == "merged"
     assert api.verdict(hang)["reason"] == "timeout"
     assert "stopped as hung" in gate.cli("logs", hang).stdout
     gate.check_promises()
+
+
+def test_a_quiet_rebuild_after_quick_passes_lands(gate, project):
+    gate.job = "sleep 1.1; if git diff --name-only origin/main...HEAD | grep -qx core; then sleep 35; fi"
+    api = gate.up("--workers", 4)
+    assert api.endings(api.approve(project.branch("docs"))) == ["merged"]
+    assert api.endings(api.approve(project.branch("core"))) == ["merged"]
 
 
 def test_a_stall_shows_in_status_in_the_metrics_and_to_an_author_who_waits(gate, project):

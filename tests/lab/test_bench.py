@@ -97,10 +97,11 @@ def test_a_fault_of_this_kind_on_every_target_breaks_no_promise(tmp_path, kind):
 def test_fake_jobs_keep_going_hang_and_suffer_on_a_sour_machine(tmp_path):
     two_tests = Defect(test="early", at=0.1), Defect(test="late", at=0.4)
     hang = (Defect(test="h", at=0.3, kind="hang"),)
-    approvals = [approval(n, at=n / 2, defects={2: two_tests, 7: hang}.get(n, ())) for n in range(8)]
+    approvals = [approval(n, at=300 * n, defects={2: two_tests, 7: hang}.get(n, ())) for n in range(8)]
     sour = Fault(at=0, kind="sour", target="machine")
-    workload = saved(tmp_path, sour, *approvals, keep_going=True, shards=1, run_minutes=2 / 60)
-    report = figures(workload, "--speed=1", "--out", tmp_path / "run")
+    workload = saved(tmp_path, sour, *approvals, keep_going=True, shards=1, run_minutes=20)
+    # A run then takes 2 s, and the hour after which a job can be hung takes 6 s.
+    report = figures(workload, "--speed=600", "--out", tmp_path / "run")
     assert (report["merged"], report["failed"], report["wrongly_failed"]) == (6, 2, 0)
     events = read_lines(tmp_path / "run" / "events.jsonl", Event)
     assert {event["symptom"]["test"] for event in events if "symptom" in event} == {"early", "late", None}
@@ -123,7 +124,7 @@ async def test_a_gate_that_is_already_running_can_be_played_on_and_audited(tmp_p
     workload = saved(tmp_path, approval(1, at=0), approval(2, at=1, defects=BROKEN))
     origin, script = tmp_path / "origin.git", f"{reserve_url()}/script"
     tollgate("bench", workload, "--prepare", origin)
-    config = Config(repo=Repo(url=str(origin)), jobs=(fake_job(HEADER, script),))
+    config = Config(repo=Repo(url=str(origin)), jobs=(fake_job(HEADER, script, 1),))
     async with LocalCluster.create(tmp_path / "gate", config, Shape(), origin) as cluster:
         gate = cluster.manifest
         monkeypatch.setenv("TOLLGATE_URL", gate.api[0])

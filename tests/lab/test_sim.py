@@ -41,14 +41,14 @@ def test_a_job_that_keeps_going_names_its_failed_test_long_before_it_ends():
     assert [(symptom.seconds, symptom.test) for symptom in build.symptoms] == [(RUN / 4, "t")]
 
 
-def test_a_hang_shows_as_a_silence_and_ends_at_the_learnt_limit():
+def test_a_hang_shows_as_a_silence_and_ends_after_an_hour():
     hang = Defect(test="t", at=0.5, kind="hang")
     play = Play(changes(2, 0.5, {2: hang}), Queue(policy="classic"))
     play.to_the_end()
     first = next(build for build in play.chain_builds() if build.change == 2)
     assert [symptom.test for symptom in first.symptoms] == [None]
     assert (play.failed, first.failure.outcome) == ([2], "timeout")
-    assert RUN < first.failure.seconds < 2 * RUN
+    assert first.failure.seconds == pytest.approx(3600)
 
 
 def test_a_sour_machine_is_taken_out_of_service_and_blames_nobody():

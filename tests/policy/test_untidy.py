@@ -72,10 +72,10 @@ def test_a_change_fails_if_the_one_that_it_needs_is_withdrawn():
     assert play.failed == [200]
 
 
-def test_a_hang_costs_those_behind_it_less_than_one_more_run():
+def test_a_hang_costs_those_behind_it_less_than_the_hour_that_one_of_its_builds_takes():
     hang = Defect(test="stuck", at=0.5, kind="hang")
     calm, play = (Play(changes(450, 150, BROKEN | extra), workers=2400) for extra in ({}, {300: hang}))
-    assert runs(play.to_the_end().wait_max - calm.to_the_end().wait_max) < 1
+    assert play.to_the_end().wait_max - calm.to_the_end().wait_max < 60
     assert play.failed == sorted([*BROKEN, 300])
 
 

@@ -282,7 +282,7 @@ class Simulation:
         limit, age = job.held.limit or UNLEARNT, self.world.time - job.began_at
         if age >= limit.silent_at(0) and all(symptom.test for symptom in job.held.symptoms):
             self._workers.show(job, (*job.held.symptoms, Symptom(job.shard, age, None)))
-        if age >= limit.hung_at(0, job.order.patience):
+        if age >= limit.hung_at(job.order.job, 0, job.order.patience):
             self.world.end(job, "timeout", silence=age)
         elif age >= FIXED_LIMIT_SECONDS:
             self.world.end(job, "timeout")

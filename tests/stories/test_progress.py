@@ -170,7 +170,7 @@ def test_the_limit_is_learnt_from_passes_and_outlives_the_leader_but_not_the_job
     taught(gate)
     gate.fail_over()
     limit = gate.world.gate.hang_limit(0)
-    assert 1000 < limit.length < 1500 and 50 < limit.silence < 250
+    assert limit.length == 3600 and 50 < limit.silence < 250
     gate.approve("B")
     assert {job.held.limit for job in gate.workers.jobs} == {limit}
     gate.fail_over(jobs=(type(gate.world.config.jobs[0])(command="slower", shards=2),))
@@ -184,9 +184,13 @@ def test_timeouts_blame_nobody_once_main_itself_turns_out_to_be_as_silent(gate):
     for _ in range(2):
         ends(gate, "AB", "timeout", 1200)
     assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == [""]
+    limit = gate.world.gate.hang_limit(0)
     ends(gate, "", "passed", 2000)
-    gate.passes("AB")
+    assert gate.world.gate.hang_limit(0) == limit
+    assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == ["AB"]
+    ends(gate, "AB", "passed", 2000)
     gate.expect(merged="AB")
+    assert gate.world.gate.hang_limit(0).silence > 2000
 
 
 def test_a_commit_that_timed_out_gets_longer_when_it_is_approved_again_and_so_do_those_on_top(gate):

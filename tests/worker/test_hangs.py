@@ -2,9 +2,12 @@
 
 import random
 
-from tollgate.core.hangs import SILENCE_SPAN_PASSES, Passes
+from tollgate.base.config import Job
+from tollgate.core.hangs import SILENCE_SPAN_PASSES, UNLEARNT, Passes, fixed_limit
 
 RUN = 2100
+JOB = Job(command="x")
+LEARNT_ONLY = Job(command="x", hang_after_seconds=1)
 
 
 def passes_of(count, stragglers=0.0, silent=False, seed=1):
@@ -20,14 +23,14 @@ def passes_of(count, stragglers=0.0, silent=False, seed=1):
 def test_stragglers_do_not_put_off_a_hang_and_are_not_taken_for_one():
     for seed in range(50):
         limit = passes_of(300, stragglers=0.03, seed=seed).limit
-        assert 1.1 * RUN < limit.hung_at(0.5 * RUN) < 1.4 * RUN
+        assert 1.1 * RUN < limit.hung_at(LEARNT_ONLY, 0.5 * RUN) < 1.4 * RUN
         assert 0.15 * RUN < limit.silent_at(0) < 0.2 * RUN
-        assert limit.hung_at(2.95 * RUN) > 3 * RUN
+        assert limit.hung_at(LEARNT_ONLY, 2.95 * RUN) > 3 * RUN
 
 
 def test_a_job_that_prints_nothing_is_hung_only_well_past_its_longest_pass():
     passes = passes_of(300, silent=True)
-    assert 1.5 * RUN < passes.limit.hung_at(0) < 1.8 * RUN
+    assert 1.5 * RUN < passes.limit.hung_at(LEARNT_ONLY, 0) < 1.8 * RUN
 
 
 def test_one_long_silence_is_remembered_for_long_but_not_for_ever():
@@ -39,7 +42,16 @@ def test_one_long_silence_is_remembered_for_long_but_not_for_ever():
         assert passes.longest_silence == expected
 
 
-def test_passes_that_had_nothing_to_do_leave_time_for_real_work():
+def test_quick_passes_make_a_quiet_job_a_suspect_but_it_is_hung_only_after_an_hour():
     passes = Passes()
-    passes.add(0.01, 0.01)
-    assert passes.limit.hung_at(0) >= 120
+    passes.add(1, 1)
+    assert passes.limit.silent_at(0) < 10
+    for limit in (passes.limit, UNLEARNT):
+        assert limit.hung_at(JOB, last_output=0) == 3600
+        assert limit.hung_at(JOB, last_output=3500) == 3500 + 600
+        assert limit.hung_at(JOB, last_output=0, timeout_factor=4) == 4 * 3600
+
+
+def test_the_fixed_limit_leaves_room_for_a_longer_hang_after_seconds():
+    assert fixed_limit(JOB) == fixed_limit(LEARNT_ONLY) == 7200
+    assert fixed_limit(Job(command="x", hang_after_seconds=10_000)) == 20_000

@@ -68,7 +68,7 @@ async def test_the_first_failed_tests_are_reported_while_the_job_runs(node):
 
 
 async def test_a_silent_job_shows_a_symptom_and_times_out_by_a_limit_that_came_while_it_ran(node):
-    node.obey(start(1))
+    node.obey(start(1, limit=HangLimit(length=99, silence=99), hang_after_seconds=0.1))
     await until(lambda: node.ran, 10)
     node.obey(Limit(build=1, limit=HangLimit(length=1, silence=0.1)))
     ending = await until(lambda: node.report().held.ending, 10)
@@ -77,17 +77,24 @@ async def test_a_silent_job_shows_a_symptom_and_times_out_by_a_limit_that_came_w
     assert ending.outcome == "timeout" and ending.silence >= 1 and "as hung" in ending.excerpt
 
 
+async def test_a_job_that_is_past_only_the_learnt_limit_shows_a_symptom_and_passes(node):
+    node.obey(start(1, limit=HangLimit(length=0.01, silence=0.01)))
+    await until(lambda: node.report().held.symptoms, 10)
+    node.may_end.set()
+    assert (await until(lambda: node.report().held.ending, 10)).outcome == "passed"
+
+
 async def test_a_slow_job_that_still_prints_passes(node):
     node.lines = 75
     node.may_end.set()
-    node.obey(start(1, limit=HangLimit(length=0.1, silence=0.7)))
+    node.obey(start(1, limit=HangLimit(length=0.1, silence=0.7), hang_after_seconds=0.1))
     ending = await until(lambda: node.report().held.ending, 10)
     assert ending.outcome == "passed" and ending.seconds > 1.4 and 0.01 < ending.silence < 0.7
     assert not node.report().held.symptoms
 
 
 async def test_a_configured_timeout_replaces_the_learnt_limit(node):
-    node.obey(start(1, limit=HangLimit(length=0.1, silence=0.1), timeout_seconds=1))
+    node.obey(start(1, limit=HangLimit(length=0.1, silence=0.1), timeout_seconds=1, hang_after_seconds=0.1))
     ending = await until(lambda: node.report().held.ending, 10)
     assert (ending.outcome, ending.silence) == ("timeout", None) and ending.seconds >= 0.99
     assert [symptom.test for symptom in node.report().held.symptoms] == [None]

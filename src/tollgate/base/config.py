@@ -29,6 +29,7 @@ Overrides = Mapping[str, Mapping[str, object]]
 CONFIG_FILE = "tollgate.toml"
 SQLITE_FILE = "store.sqlite"
 GITHUB_PUSHES_PER_MINUTE = 6.0
+HANG_AFTER_SECONDS = 3600.0
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -52,8 +53,10 @@ class Job(Section, frozen=True, kw_only=True):
     # A blank one would pass every change.
     command: Annotated[str, form(r"\S", "a shell command")]
     shards: Annotated[int, Meta(ge=1, le=256)] = 1
-    # Unset: a limit for hangs is learnt from recent passes, up to two hours.
+    # Unset: a shard is stopped once it seems hung, and after two hours in any case.
     timeout_seconds: Seconds | None = None
+    # The least time after which a silent shard can be stopped as hung.
+    hang_after_seconds: Seconds = HANG_AFTER_SECONDS
     # A log line that matches fails the shard at once. The group `test`, if any, names the test.
     failure_pattern: str | None = None
     # Whose output names each test as it fails, while the job goes on. Those reports are only hints.

@@ -14,7 +14,7 @@ import uvloop
 from msgspec.structs import replace
 from rich.console import Console
 
-from tollgate.base.config import Queue
+from tollgate.base.config import HANG_AFTER_SECONDS, Queue
 from tollgate.base.errors import TollgateError
 from tollgate.cli.audit import print_findings
 from tollgate.cli.connection import find_gate
@@ -137,6 +137,9 @@ def _prepare(workload: Workload, origin: Path) -> None:
     header = workload.header
     say(f'Start a gate on {origin} with {header.workers} workers, and a job with runner = "fake",')
     say(f"shards = {header.shards}, and as its command the file or URL that you will give to --script.")
+    say(
+        f"Set its hang_after_seconds to {HANG_AFTER_SECONDS:g} divided by the --speed at which you will play."
+    )
 
 
 def _on_new(
@@ -153,8 +156,8 @@ def _on_new(
         enter_private_network()
 
     async def play(folder: Path, watcher: Watcher) -> Result:
-        async with LocalBench(workload, shape, queue, folder, watcher, merge_method) as local:
-            return await local.play(speed)
+        async with LocalBench(workload, speed, shape, queue, folder, watcher, merge_method) as local:
+            return await local.play()
 
     with work_folder(out) as folder, watching() as watcher:
         return run_to_end(play(folder, watcher))

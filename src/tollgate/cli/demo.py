@@ -56,12 +56,12 @@ def demo(speed: float, stay: bool) -> None:
         with work_folder(None) as trial:
             await merge_one_change(trial)
         say("A real shell job ran, and its change merged. The workload's job is a fake one, to save time.")
-        async with LocalBench(demo_workload(), SHAPE, Queue(), folder, watcher) as local:
+        async with LocalBench(demo_workload(), speed, SHAPE, Queue(), folder, watcher) as local:
             gate, leader = local.cluster.manifest, await local.cluster.leader()
             # A standby's address, since the leader is about to be killed.
             url = next(url for url in gate.api if url != leader.url)
             say(f"Dashboard: {url}/#token={local.cluster.token('viewer')}")
-            result = await local.play(speed)
+            result = await local.play()
             print_result(result)
             if stay:
                 say("The dashboard is still up. Ctrl-C stops the cluster.")

@@ -327,7 +327,8 @@ def _count_attempt(state: State, build: Build) -> None:
 def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     build.results.append(result)
     if result.outcome == "passed":
-        if result.silence is not None:
+        # A job that tests only what changed has nothing to do on main.
+        if result.silence is not None and build.kind != "main":
             state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
         if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
             state.proven_at[machine] = max(state.proven_at[machine], build.started_index)

@@ -199,7 +199,9 @@ class Gate:
 
     def hang_limit(self, shard: int) -> HangLimit:
         passes = self.state.passes.get(shard)
-        return passes.limit if passes and self.state.job == self._job_digest else UNLEARNT
+        if not passes or self.state.job != self._job_digest:
+            return UNLEARNT
+        return passes.limit.at_least([job for job in self._config.jobs for _ in range(job.shards)][shard])
 
     def changes_in(self, build_id: int) -> set[int] | None:
         """Those of the build's changes that have not merged. None once it is archived."""

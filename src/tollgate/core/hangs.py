@@ -1,4 +1,7 @@
-"""Learns from recent passes when a shard is hung: it is well past their length, and well past their silence.
+"""Says when a silent shard is a suspect, and when it is hung.
+
+Nothing tells a hang from a quiet rebuild. So silence beyond that of recent passes is only a symptom, and a
+shard is stopped only once it is also past its job's `hang_after_seconds`.
 
 All times are seconds since the shard's job started. The gate learns the limit and the worker applies it.
 """
@@ -7,8 +10,12 @@ import math
 
 from msgspec import Struct, field
 
-# No job runs longer than this, unless it has a timeout of its own.
-FIXED_LIMIT_SECONDS = 7200.0
+from tollgate.base.config import HANG_AFTER_SECONDS, Job
+
+# No job runs longer than this, unless its own settings allow more.
+FIXED_LIMIT_SECONDS = 2 * HANG_AFTER_SECONDS
+# A hung shard has been silent for at least this share of `hang_after_seconds`.
+SILENT_SHARE = 1 / 6
 RECENT_PASSES = 100
 # The longest tenth of passes are left out as stragglers. They still print, so they need no allowance.
 LENGTH_QUANTILE = 0.9
@@ -20,10 +27,6 @@ SILENCE_MARGIN_SHARE = 0.1
 SILENCE_MARGIN_SECONDS = 5.0
 # A timeout is excused once a pass has been nearly as silent.
 EXCUSED_FACTOR = 1.2
-LEAST_LIMIT_SECONDS = 30.0
-# A job that passes this quickly had nothing to do, which says little of how long its work takes.
-IDLE_PASS_SECONDS = 1.0
-LEAST_IDLE_LIMIT_SECONDS = 120.0
 # A suite may really have grown slower. So each further try at main, or at an approved commit, gets longer.
 PATIENCE_FACTOR = 4
 MOST_PATIENCE = 1024
@@ -39,9 +42,18 @@ class HangLimit(Struct, frozen=True, gc=False):
         """When the silence becomes a symptom, if nothing more is printed."""
         return last_output + self.silence
 
-    def hung_at(self, last_output: float, patience: int = 1) -> float:
-        """When the shard times out, if nothing more is printed."""
-        return max(patience * self.length, last_output + patience * self.silence)
+    def hung_at(self, job: Job, last_output: float, timeout_factor: int = 1) -> float:
+        """When the shard is stopped as hung, if nothing more is printed."""
+        if job.timeout_seconds:
+            return math.inf
+        length, silence = job.hang_after_seconds, SILENT_SHARE * job.hang_after_seconds
+        if self != UNLEARNT:
+            length, silence = max(length, self.length), max(silence, self.silence)
+        return max(timeout_factor * length, last_output + timeout_factor * silence)
+
+    def at_least(self, job: Job) -> "HangLimit":
+        """During an upgrade, a worker may know only this limit, and not the job's `hang_after_seconds`."""
+        return HangLimit(max(self.length, job.hang_after_seconds), self.silence)
 
     def is_close(self, other: "HangLimit") -> bool:
         pairs = ((self.length, other.length), (self.silence, other.silence))
@@ -49,6 +61,16 @@ class HangLimit(Struct, frozen=True, gc=False):
 
 
 UNLEARNT = HangLimit()
+
+
+def fixed_limit(job: Job) -> float:
+    """When a shard is stopped even if it still prints."""
+    return job.timeout_seconds or max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
+
+
+def is_excused(silence: float, passed_silence: float) -> bool:
+    """Whether a shard stopped after `silence` might have passed, as one with `passed_silence` did."""
+    return silence <= EXCUSED_FACTOR * passed_silence
 
 
 class Passes(Struct, gc=False):
@@ -75,13 +97,8 @@ class Passes(Struct, gc=False):
     @property
     def limit(self) -> HangLimit:
         length = sorted(self.lengths)[round(LENGTH_QUANTILE * (len(self.lengths) - 1))]
-        least = LEAST_IDLE_LIMIT_SECONDS if length < IDLE_PASS_SECONDS else LEAST_LIMIT_SECONDS
         silence = max(
             SILENCE_FACTOR * self.longest_silence + SILENCE_MARGIN_SHARE * length,
             self.longest_silence + SILENCE_MARGIN_SECONDS,
         )
-        return HangLimit(max(LENGTH_FACTOR * length, least), silence)
-
-    def excuses(self, silence: float) -> bool:
-        """Whether a shard that was stopped after such a silence might have passed, by what is known now."""
-        return silence <= EXCUSED_FACTOR * self.longest_silence
+        return HangLimit(LENGTH_FACTOR * length, silence)

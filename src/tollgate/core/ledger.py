@@ -13,7 +13,7 @@ from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, Effect, Release
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
 from tollgate.core.model import Build, Reason
-from tollgate.core.rules import RuleViolation, hung_machine
+from tollgate.core.rules import RuleViolation, hung_machine, was_only_slow
 from tollgate.core.state import State
 
 # A build that is lost this often is retried ever more slowly.
@@ -115,9 +115,8 @@ class Ledger:
         )
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
-        patience, prefer = candidate.patience, tuple[str, ...]()
+        prefer = tuple[str, ...]()
         if build.kind == "main":
-            patience = min(PATIENCE_FACTOR ** (1 + self.state.main_failures), MOST_PATIENCE)
             prefer = tuple(
                 machine for machine in losses.machines_to_prove(self.state) if machine not in avoid
             )
@@ -130,11 +129,22 @@ class Ledger:
                 build.priority,
                 avoid,
                 build.only,
-                patience,
+                self._timeout_factor(build),
                 prefer,
                 is_hint=build.kind == "scout",
             )
         )
+
+    def _timeout_factor(self, build: Build) -> int:
+        """Main gets longer than a change, so that its pass can show that the suite has grown slower."""
+        state, candidate = self.state, self.state.candidates[build.candidate]
+        factor: int
+        if build.kind == "main":
+            factor = PATIENCE_FACTOR ** (1 + state.main_failures)
+        else:
+            excused = sum(was_only_slow(state, other) for other in state.builds_of(candidate))
+            factor = candidate.patience * PATIENCE_FACTOR**excused
+        return min(factor, MOST_PATIENCE)
 
 
 class _Writer(Protocol):

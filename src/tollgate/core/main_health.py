@@ -41,14 +41,9 @@ def _doubt(state: State, planner: Planner, pauses: Pauses) -> str | None:
         if not (rules.main_is_cleared(state, head, pauses.machines) or _answer_is_coming(state, failures[0])):
             return f"tells whether change {head.change} fails, or main does"
     # In a short pool the head's own build comes first: if it passes, main is settled too.
-    # But once that has hung, a pass of main teaches the limit that spares the repeat its full timeout.
-    elif not state.main_passed and (planner.capacity > 2 or (head and _has_hung(state, head))):
+    elif not state.main_passed and planner.capacity > 2:
         return "main has not been tested"
     return None
-
-
-def _has_hung(state: State, candidate: Candidate) -> bool:
-    return any(build.reason == "timeout" for build in state.chain_builds(candidate))
 
 
 def _answer_is_coming(state: State, failed: Build) -> bool:

@@ -6,6 +6,7 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 from collections.abc import Sequence
 
 from tollgate.core import lost_builds as losses
+from tollgate.core.hangs import is_excused
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
 from tollgate.core.state import State
 
@@ -88,7 +89,7 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         build
         for build in state.chain_builds(candidate)
         if build.state == "failed" and (candidate.broken or build.started_index >= state.blame_from)
-        if not _was_only_slow(state, build)
+        if not was_only_slow(state, build)
         if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
     hung_on = [machine for build in failed if (machine := hung_machine(build))]
@@ -97,12 +98,20 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
     return [build for build in failed if build.reason != "timeout"]
 
 
-def _was_only_slow(state: State, build: Build) -> bool:
-    """Whether it timed out by a learnt limit that later passes have shown to be too short."""
+def was_only_slow(state: State, build: Build) -> bool:
+    """Whether it was stopped as hung, though a pass of a change or of today's main has been as silent."""
     failure = build.failure
-    if failure is None or failure.silence is None or failure.shard not in state.passes:
+    if failure is None or failure.silence is None:
         return False
-    return state.passes[failure.shard].excuses(failure.silence)
+    silences = [
+        result.silence or 0.0
+        for main in state.builds_of(state.root)
+        for result in main.results
+        if result.shard == failure.shard and result.outcome == "passed"
+    ]
+    if passes := state.passes.get(failure.shard):
+        silences.append(passes.longest_silence)
+    return is_excused(failure.silence, max(silences, default=0.0))
 
 
 def hung_machine(build: Build) -> str | None:

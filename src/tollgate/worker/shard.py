@@ -29,9 +29,9 @@ from tollgate.worker.watchdog import Watchdog
 FETCH_RETRY_SECONDS = 0.3
 UPLOAD_SECONDS = 30.0
 HUNG = (
-    "as hung after {seconds:.0f} s, with no output for the last {silence:.0f} s. Both are well past recent "
-    "passes. If the job is only slow, have it print its progress, or approve the same commit again to give "
-    "it longer"
+    "as hung after {seconds:.0f} s, with no output for the last {silence:.0f} s. That is past both recent "
+    "passes and the job's hang_after_seconds. If the job is only slow, have it print its progress, or "
+    "approve the same commit again to give it longer"
 )
 
 

@@ -5,7 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable
 
-from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT, HangLimit
+from tollgate.core.hangs import UNLEARNT, HangLimit, fixed_limit
 from tollgate.protocol.messages import Start
 
 # After a stall of this process, output that is waiting gets this long to be read.
@@ -15,7 +15,7 @@ RECHECK_SECONDS = 0.1
 class Watchdog:
     def __init__(self, order: Start) -> None:
         self._limit = order.held.limit or UNLEARNT
-        self.fixed_limit = order.job.timeout_seconds or FIXED_LIMIT_SECONDS
+        self.fixed_limit = fixed_limit(order.job)
         self._order = order
         self._began = self._last_output = self._longest_silence = 0.0
         self._limit_changed = asyncio.Event()
@@ -44,11 +44,12 @@ class Watchdog:
 
     async def until_hung(self, on_silence: Callable[[], None]) -> None:
         """A job that has a timeout of its own is never hung, but its silence is a symptom all the same."""
-        await self._until(lambda: self._limit.silent_at(self._last_output))
+        await self._until(lambda: min(self._limit.silent_at(self._last_output), self._hung_at()))
         on_silence()
-        if self._order.job.timeout_seconds:
-            await asyncio.Event().wait()
-        await self._until(lambda: self._limit.hung_at(self._last_output, self._order.patience))
+        await self._until(self._hung_at)
+
+    def _hung_at(self) -> float:
+        return self._limit.hung_at(self._order.job, self._last_output, self._order.patience)
 
     async def _until(self, due: Callable[[], float]) -> None:
         while True:

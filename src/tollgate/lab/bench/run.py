@@ -15,7 +15,7 @@ from yarl import URL
 from tollgate.api.client import Client
 from tollgate.audit import evidence
 from tollgate.audit.evidence import Evidence, Ran
-from tollgate.base.config import Config, Job, Queue, Repo, Security
+from tollgate.base.config import HANG_AFTER_SECONDS, Config, Job, Queue, Repo, Security
 from tollgate.base.errors import TollgateError
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.driver import Driver
@@ -162,6 +162,7 @@ class LocalBench:
     def __init__(
         self,
         workload: Workload,
+        speed: float,
         shape: Shape,
         queue: Queue,
         folder: Path,
@@ -172,6 +173,7 @@ class LocalBench:
     ) -> None:
         plan = plan_faults(workload, shape)
         network = Network(names) if (names := cuttable(plan)) else None
+        self._speed = speed
         self._folder = folder
         self._watcher = watcher
         watcher.progress("building the repository")
@@ -179,7 +181,7 @@ class LocalBench:
         self.origin = folder / "origin.git"
         self._repository.make_origin(self.origin)
         self._script = str(folder / "script.json")
-        job = job or fake_job(workload.header, self._script)
+        job = job or fake_job(workload.header, self._script, speed)
         repo = Repo(url=str(self.origin), merge_method=merge_method)
         config = Config(repo=repo, jobs=(job,), queue=queue, security=security or Security())
         wiring = Wiring(hub=HUB, hosts=network.hosts, launchers=network.launchers) if network else Wiring()
@@ -201,22 +203,20 @@ class LocalBench:
     async def __aexit__(self, *_: object) -> None:
         await self.cluster.down()
 
-    async def play(
-        self, speed: float, meddle: Callable[[Driver], Coroutine[Any, Any, None]] | None = None
-    ) -> Result:
+    async def play(self, meddle: Callable[[Driver], Coroutine[Any, Any, None]] | None = None) -> Result:
         """`meddle` runs in place of the workload's faults, for those that must strike at an exact step."""
         gate = self.cluster.manifest
         target = Target(urls=gate.api, token=gate.token, tls_ca=None, origin=gate.origin, script=self._script)
         run, meter = Run(self._repository, target, self._folder, self._watcher), UsageMeter(self.cluster)
         async with _in_background(meter.watch()):
-            clock = Clock(speed)
+            clock = Clock(self._speed)
             await run.play(clock, meddle(run.driver) if meddle else self._faults.play(clock))
         usage = meter.totals()
         self._collect_logs(self.cluster.folder / "nodes")
         ran = list(dict.fromkeys(self._ran))
         (self._folder / evidence.WORKERS).mkdir()
         evidence.write_lines(self._folder / evidence.WORKERS / "ran.jsonl", ran)
-        result = run.judge(str(self.origin), speed, ran, self._faults.outages)
+        result = run.judge(str(self.origin), self._speed, ran, self._faults.outages)
         result.timings.roles, result.timings.start_seconds = usage, round(self.start_seconds, 1)
         return result
 
@@ -224,8 +224,14 @@ class LocalBench:
         self._ran += evidence.read_ran([folder])
 
 
-def fake_job(header: Header, script: str) -> Job:
-    return Job(runner="fake", command=script, shards=header.shards, timeout_seconds=header.timeout_seconds)
+def fake_job(header: Header, script: str, speed: float) -> Job:
+    return Job(
+        runner="fake",
+        command=script,
+        shards=header.shards,
+        timeout_seconds=header.timeout_seconds,
+        hang_after_seconds=HANG_AFTER_SECONDS / speed,
+    )
 
 
 @contextlib.asynccontextmanager

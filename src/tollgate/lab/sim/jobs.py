@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
+from tollgate.core.hangs import UNLEARNT, fixed_limit
 from tollgate.core.model import Outcome
 from tollgate.lab.sim.workers import Job, Node, Run
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
@@ -63,7 +63,7 @@ class WorkloadJobs:
             if fate.seconds == math.inf:
                 self._hung[job.node] = course
                 self._watch_for_hang(job)
-        limit = job.order.job.timeout_seconds or FIXED_LIMIT_SECONDS
+        limit = fixed_limit(job.order.job)
         if fate.seconds > limit:
             ending = partial(self._end, job, "timeout", limit)
         elif fate.passed:
@@ -78,14 +78,12 @@ class WorkloadJobs:
         if course is None or course.job is not job or not job.running:
             return
         limit, silent_from, now = job.held.limit or UNLEARNT, course.fate.silent_from, self._world.time
-        silent_at = course.began + limit.silent_at(silent_from)
-        hung_at = course.began + limit.hung_at(silent_from, job.order.patience)
+        hung_at = course.began + limit.hung_at(job.order.job, silent_from, job.order.patience)
+        silent_at = min(course.began + limit.silent_at(silent_from), hung_at)
         if now < silent_at:
             self._at(silent_at, partial(self._watch_for_hang, job))
             return
         self._show(course, None)
-        if job.order.job.timeout_seconds:
-            return
         if now < hung_at:
             self._at(hung_at, partial(self._watch_for_hang, job))
         else:
