@@ -30,12 +30,14 @@ CALM_ROUNDS, CALM_ROUND_SECONDS = 1000, 10
 # In the calm, something must happen within this much time.
 PATIENCE_SECONDS = 300
 LONGEST_SILENCE_SECONDS = 5
+# The calm is too short for several hangs of an hour each.
+HANG_AFTER_SECONDS = 30
 
 
 def draw_config(chance: random.Random, policy: str) -> Config:
     return Config(
         repo=Repo(url="origin", merge_method=chance.choice(("merge", "merge", "merge", "squash"))),
-        jobs=(JobConfig(command="test", shards=chance.randint(1, 3)),),
+        jobs=(JobConfig(command="test", shards=chance.randint(1, 3), hang_after_seconds=HANG_AFTER_SECONDS),),
         queue=Queue(
             policy=policy if policy in POLICIES else "classic",
             max_carry=chance.choice((1, 2, 16)),
@@ -189,7 +191,15 @@ class Simulation:
             config,
             **chance.choice(
                 (
-                    {"jobs": (JobConfig(command=chance.choice(("test", "more")), shards=drawn.shards),)},
+                    {
+                        "jobs": (
+                            JobConfig(
+                                command=chance.choice(("test", "more")),
+                                shards=drawn.shards,
+                                hang_after_seconds=HANG_AFTER_SECONDS,
+                            ),
+                        )
+                    },
                     {"repo": msgspec.structs.replace(drawn.repo, dry_run=chance.random() < 0.3)},
                     {"queue": msgspec.structs.replace(drawn.queue)},
                 )
