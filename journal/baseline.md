@@ -36,7 +36,7 @@ ended, with **0 violations and 0 leaked workers** in each run. The p50 waits wer
 | `wide` | 89, 81, 78 | 456, 593, 661 | 1,019, 1,194, 1,195 | 10.3, 11.9, 11.9 | 0-0.05% |
 | `scouted` | 291, 302, 287 (keeps up) | 57, 59, 61 | 76, 69, 88 | 2.02, 1.96, 2.10 | 0 |
 
-The brief's paper model gives `classic` 24-27 verdicts an hour (not my figure), and we get 34-40. Here the first
+An outside paper model gives `classic` 24-27 verdicts an hour (not my figure), and we get 34-40. Here the first
 failed shard cuts the chain at once, on average half a run before the build would end. The second row tests that: the
 same files from `tollgate workload`, with `flake_at` and each defect's `at` set to 1. Verdicts and waits then come close to the
 model's. Runs per change do not (its figure is 1.3-1.4), so this may not be the only difference.

@@ -58,7 +58,7 @@ The 11 are the stalls and exceptions above. The later runs use the same seeds, a
 
 ## Removing each safety check
 
-`python -m tests.simulation.teeth` removes one check at a time from a copy of the source, and names the first test that fails.
+With the list in `tests/mutations/core.py`, `python -m tests.mutations` removes one check at a time from a copy of the source, and names the first test that fails.
 Of the first 93 checks, 12 went unnoticed at first (†). Each got a test, and was then removed again with only the relevant tests run.
 None goes unnoticed now. The list is every `require` in `core/rules.py` plus checks picked by reading, so it is not exhaustive. The checks of the store,
 the pool and the worker are not in it.

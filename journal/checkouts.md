@@ -2,7 +2,7 @@
 
 ## Problem
 
-A first checkout of 500,000 files takes 13-19 s, so the files are reused. The design brief suggests `checkout -f` and `clean -ffdx`, at about 1 s (we measured 1.6 s,
+A first checkout of 500,000 files takes 13-19 s, so the files are reused. The first design used `checkout -f` and `clean -ffdx`, at about 1 s (we measured 1.6 s,
 with nothing to change). But the last job could write anything there, and a stale file means that a pass was for another tree.
 
 | a job, or a fault | what plain git does | here |

@@ -40,6 +40,6 @@ held 5% of verdicts without it, and from 43% to 75% with it, depending on when i
   verdicts that would reveal a spell arrive only at its end. The first change's wait shows it sooner than any verdict does.
 - A short memory did not help by adapting faster. It narrowed the range just before each spell, and widened it just after.
 - A first version, tuned on three seeds, held 86% and 87% on six new ones, and 67% on the worst. The figures in
-  [the manual](../docs/answers.md#the-expected-time) are from six more. After seeing them I made two changes, both of which narrow the range.
+  [the measurements of 0.2.0](measurements-0.2.0.md#the-expected-time) are from six more. After seeing them I made two changes, both of which narrow the range.
 
 The price is width: the range is wider than the median wait. The factors are not stored, so a new leader starts with the default ones.

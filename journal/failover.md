@@ -2,8 +2,8 @@
 
 ## Problem
 
-A new leader must serve within 5 s and adopt the running builds. The design brief has standbys follow the log, so that
-they can take over at once.
+A new leader must serve within 5 s and adopt the running builds. The first design had standbys follow the log, so that
+they could take over at once.
 
 ## Options
 

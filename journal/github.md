@@ -50,7 +50,7 @@ In the busiest hour, with 493 pull requests, 461 items were created within an ho
 - **A look at a neighbour.** Reading the pull request beneath a stack marked it as seen, so the sync would have skipped its approval if the
   webhook was lost. Such a reading no longer counts.
 - **A 403** about someone's rights was read as "no", which would have withdrawn their change. It is an error now.
-- **A test without teeth.** With the placing of pushes removed, no test failed: the story used a force push, which the timeline does
-  show. It now has a plain one too. The other ten checks in `tests/forge/teeth.py` were noticed at once.
+- **A test that could not fail.** With the placing of pushes removed, no test failed: the story used a force push, which the timeline does
+  show. It now has a plain one too. The other ten checks in `tests/mutations/forge.py` were noticed at once.
 - **The guide, at the real pace.** The stories run with the limit on pushes raised. Followed at 6 a minute, `check` failed with a 429,
   since `up`, the gate and `check` each pace only their own pushes. `check` now waits a minute and tries again. Together they can still ask for a seventh.

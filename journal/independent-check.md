@@ -4,7 +4,7 @@
 
 `tollgate audit` reads the gate's own record, and was written beside the gate. A misreading of a promise that both
 share would pass, and so would a record that is consistent but untrue. So [`verification/`](../verification/README.md)
-was written from the design brief and the manual alone, without reading the core, the coordinator, the policies or the
+was written from the requirements and the manual alone, without reading the core, the coordinator, the policies or the
 audit. It uses the API, git and the standard library. Its README lists the checks, and what it leaves out. There were 34 for 0.1.0, and
 [eight more](#the-second-round) for 0.2.0.
 

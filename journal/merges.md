@@ -15,7 +15,7 @@ everything. Sampling a real leader's children at minute 70 gave, in cores:
 By then the policy also asked for fewer merges. I expected merges to be nearly all of the leader's cost. They were half. Fetching and pinning approvals took the rest, and at
 minute 27 far more than merges did ([pins.md](pins.md)).
 
-The design brief found that a hand-written merge gained nothing and disagreed with git (its finding, not mine). That was a whole
+An outside study found that a hand-written merge gained nothing and disagreed with git (its finding, not mine). That was a whole
 merge. Here Python does only what needs no judgement, and gives up at the first doubt.
 
 ## Options

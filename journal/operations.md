@@ -27,7 +27,7 @@ Three launchers would mean that the tests start something other than what users 
 - **Which process is a node.** A pid is reused. The first version kept psutil's start time less its boot time, and
   needed 1.5 s of tolerance, since the boot time is known only to the second. It could not tell two boots apart either.
   Now it keeps the boot id and the start tick from `/proc`, which are exact. That ties `up` to Linux.
-- **Memory.** Workers are forked after the imports. An idle one has 9 MiB of its own, more than the 6 of the design brief
+- **Memory.** Workers are forked after the imports. An idle one has 9 MiB of its own, more than the 6 of an outside estimate
   (not our figure). Twelve that had run jobs over TLS, with their parent, had 178 and 195 MiB in two runs. At that rate
   3,000 processes would not fit a 24 GiB machine, so beyond 500 workers `up` puts a machine's 12 in one process. With
   three coordinators and etcd, 3,000 workers were then ready in 4.4 s (one run).

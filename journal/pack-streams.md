@@ -2,7 +2,7 @@
 
 ## Problem
 
-A storm rebuilds 300 trees, and 250 machines must have them within seconds, with no worker at the origin. The design brief measured 19 s
+A storm rebuilds 300 trees, and 250 machines must have them within seconds, with no worker at the origin. An outside study measured 19 s
 and a dozen failures for 300 fetches from `git daemon`, and 0.3 s of server CPU for one static pack (its figures, not ours). That
 leaves open what a pack holds, how a machine knows which it needs, and what happens at a failover.
 
@@ -42,5 +42,23 @@ The chain of 300 is merged and published in 1.3-1.6 s. With 250 caches in three 
 
 ## Counting the bytes
 
-[The counts](../docs/workers.md#traffic) bore the design out, but cover no failover. There, each shard with a dead leader's ticket downloaded its tree again,
+[The counts](measurements-0.2.0.md#traffic) bore the design out, but cover no failover. There, each shard with a dead leader's ticket downloaded its tree again,
 since the cache noted only streams. It now notes those trees too. The storm's 97 kB that no cache holds were not traced.
+
+## The design in 0.2.0
+
+The leader appends the new trees and blobs of each batch of merges to a *stream*, which starts from a tree of main. Cells copy the
+stream, and each machine fetches what it lacks in one request, for all its workers. Within a stream, an object crosses to a cell once and
+to a machine once. A new leader starts a new stream, and so does one that has passed 32 MiB. A machine then fetches what main gained
+during the old one, and not the repository.
+
+A tree that adds over 4 MiB or 2,000 files has them in a *parcel* instead, which only the builds that need it fetch and wait for.
+
+| where | kept |
+| --- | --- |
+| Coordinator's mirror | All that it has fetched. Speculative merges that are in use. Unused ones are deleted once they take 256 MiB and at least as much room as those in use. |
+| Leader and cell | The last 4 streams, and up to 256 other packs: 1 GiB, and 3 large ones. They go with the process. |
+| Machine | One tree of main, and what main has gained since. The last 16 streams, or fewer past 256 MiB, but at least 2. The parcels of the last 2. |
+
+A coordinator whose mirror is damaged, or makes a fetch fail three times, fetches the origin again, and repeats the live merges. On a full disk, the partial files are removed, and a
+build is lost or an approval gets 503. Any mirror, cache or checkout may be deleted while its process is stopped.

@@ -36,7 +36,7 @@ changes every later commit's id. That was not tried. The walk took 0.19 s with g
 ## Before and after
 
 `benchmarks/origin_load.py --seconds 25` (in commit 332c2bb), alternately, three times each, at a load of 12-34. Merging was made cheaper between the two as well.
-The pace was changed once more afterwards, and [docs/git.md](../docs/git.md) has the figures from then.
+The pace was changed once more afterwards, and [the measurements of 0.2.0](measurements-0.2.0.md#git) have the figures from then.
 
 | | before | after |
 | --- | --- | --- |
@@ -72,3 +72,13 @@ The aims were 0.3 core, and 1 s for the slowest of 297 passes. Such a pass waits
 With 10,000 branches on the origin it is still 0.7-0.8 core. In one run of 22 s, 48 pins cost 131 ms of CPU each, 26 landings 201 ms, and 48 looks
 at main 27 ms. A trace of a push shows no one step to remove: reading the list, matching it, `send-pack` and `pack-objects` each take 10-50 ms.
 What is left is to push less often, which slows acknowledgements, or to send the push without git's transport. Neither was done.
+
+## The design in 0.2.0
+
+A batch of up to 12 approvals gets a ref each, and a larger one gets groups. Refs with under 64 pins are gathered by a landing once there are over 12, or by a push of their own once there are over 48. So 10,000 queued changes
+take about 200 refs at most. Gathering and dropping are fenced, like a landing. Dropping a pin takes it off its tag's list, and the ref
+goes with its last pin. Until then, a group still keeps the commits of its ended changes.
+
+An approval that arrives alone is taken at once. While several are in hand, batches begin 0.45 s apart.
+With `repo.pushes_per_minute`, pins and landings take turns, and each push holds all that waited for it. A large commit is fetched
+and checked aside, so approvals that were sent later may be acknowledged first.

@@ -7,7 +7,7 @@ while messages are in flight. The leader's cost must follow builds, not workers.
 
 ## The leader places; a cell only relays
 
-The design brief has each cell place builds on its own workers. That version was not built. Three cases argued
+The first design had each cell place builds on its own workers. That version was not built. Three cases argued
 against it on paper: a small pool spread over two cells has no cell that can hold a build; a dead cell's workers
 scatter, so a running build has no single owner; and priority order would have to be kept across cells. Each needs
 a second, cross-cell placer beside the first.
@@ -61,3 +61,24 @@ run once, and none failed.
   some cell answers.
 - **Rotating shards on a retry** did not move a hung shard to another machine, because machines also take turns and
   the two rotations cancelled. Workers are sorted first.
+
+## The rules in 0.2.0
+
+- Builds are served by priority. A build gets all of its workers or none.
+- Its shards go to as few machines as possible, so losing a tenth of the machines loses about a tenth of the builds.
+- Machines take turns, which puts neighbours in the chain on different ones.
+- Copies of one tree go to different machines. A second copy waits for another machine, and lets later builds pass meanwhile.
+- A retry waits for a machine other than one where it hung or was lost, or whose last three builds went wrong.
+  If the other machines could never hold it, it runs anyway.
+
+| event | result |
+| --- | --- |
+| No leader, or no store quorum | Jobs run on. A worker keeps its result, and takes no other shard, until the result is stored. |
+| A cell dies | Its workers move to the other cells at once, with their jobs. Idle ones return within a minute of its restart. |
+| A cell freezes or is cut off | The same, after 4 to 5 s of silence. |
+| The leader reaches other cells but not this one | The cell sends its workers away. |
+| The leader reaches no cell | Merging pauses for lack of workers. Jobs run on, and are taken up again later. |
+| A worker reaches no cell for 10 s | It kills its job. Run two cells or more. |
+| A worker dies | The build is lost after 2.5 s. |
+| A worker freezes or is cut off | The build is lost after about 10 s. |
+| A worker does not accept its shard | The build goes to other workers, and is not lost. |

@@ -1,6 +1,6 @@
 # Would a test notice if a worker's safety check went?
 
-`python -m tests.pool.teeth` removes 84 checks of the pool, the cell, the worker and the cache, one at a time. Each must be noticed by
+With the list in `tests/mutations/pool.py`, `python -m tests.mutations` removes 84 checks of the pool, the cell, the worker and the cache, one at a time. Each must be noticed by
 the tests listed for its file. A cluster test might catch more, but only by luck of timing.
 
 The first run left 34 unnoticed. Among them were the comparison of the checkout's tree with the build's, a second Start to a busy worker,

@@ -101,7 +101,7 @@ pruning. So did the runs on 257 machines.
 ## The redesigned `scouted`
 
 The first policy had collapsed on its first real cluster, so the new one was played there before it was tuned any further. Seven independent gates
-ran at once, on 225 machines, and did so twice. [Performance](../docs/performance.md#on-separate-machines) has the layout and all of the second round.
+ran at once, on 225 machines, and did so twice. [Another entry](measurements-0.2.0.md#on-separate-machines) has the layout and all of the second round.
 A cut of 40 minutes of `field` went first, on 19 machines: p99 75.8 against the simulator's 77.4. Every run had 0 violations and failed no good change.
 
 | p99, minutes | floor | 686d849: real | simulated | 4664d06: real | simulated |

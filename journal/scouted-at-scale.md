@@ -32,7 +32,7 @@ promise says that main is read for the verdict, so it was not done.
 
 ## A new leader cut the chain
 
-It was reproduced on seed 1 of the brief's generator, with the leader killed at minute 120 and 5,000 queued. The new policy took about
+It was reproduced on seed 1 of an outside traffic generator that is not in this repository, with the leader killed at minute 120 and 5,000 queued. The new policy took about
 30 s of processor time to weigh the evidence, put a suspect back in the chain, and cancelled 7,000 chain builds in four minutes.
 
 | cause | the change |

@@ -2,14 +2,14 @@
 
 This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
 
-The question: which parts of `scouted` earn their cost, and do the design brief's untried ideas help? Each variant
+The question: which parts of `scouted` earn their cost, and do the first design's untried ideas help? Each variant
 patches the production policy, and stays runnable:
 
 ```sh
 python -m experiments.variants peak as-is wide-scouts --seeds 1-8
 ```
 
-The table is `peak` on seeds 1-8 of the brief's generator: the median, and in brackets the worst seed. Waits are in
+The table is `peak` on seeds 1-8 of an outside traffic generator that is not in this repository: the median, and in brackets the worst seed. Waits are in
 minutes. It was taken before the last step in [scouted.md](scouted.md), which brought `as-is` to 74. No variant
 failed a good change. A difference in p99 of less than about 5 is noise.
 
@@ -70,7 +70,7 @@ I expected a hidden pair in the scouts' base to cost more than the base catches.
 ## The test seeds were seen once
 
 Seeds 101-105 were first played before that last step. `peak-messy` came out at 108, which sent me to seeds 11-16
-for the cause. Nothing was tuned on 101-105, but that look chose what to work on. On the brief's generator, seeds
+for the cause. Nothing was tuned on 101-105, but that look chose what to work on. On the outside generator, seeds
 101-105 were played only at the end, and gave these medians (worst):
 
 | workload | p50 | p99 | runs per change |

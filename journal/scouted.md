@@ -2,9 +2,9 @@
 
 This is the policy of 693b42d, now in `experiments/released_scouted/`. [scouts-in-context.md](scouts-in-context.md) tells how it was replaced.
 
-The problem: at 350 approvals an hour with 35-minute runs, a plain chain settles about 36 an hour. The design brief
+The problem: at 350 approvals an hour with 35-minute runs, a plain chain settles about 36 an hour. The first design
 gave the outline: scouts, blame, a chain of the changes expected to land. This is how the details were chosen. All
-figures are from the simulator, as the median p99 wait in minutes over seeds 1-8 of the brief's generator, unless
+figures are from the simulator, as the median p99 wait in minutes over seeds 1-8 of an outside traffic generator that is not in this repository, unless
 said otherwise. Seeds differ by 30 minutes, so a step of less than 5 is noise.
 
 ## What bounds the wait
@@ -54,9 +54,9 @@ The first version collapsed on a real cluster although the simulator liked it.
 
 The simulator gained `Delays` so that these can be tested: `python -m benchmarks.policies table --rough`.
 
-## `classic` against the brief's model
+## `classic` against a paper model
 
-The brief's paper model gives `classic` 24-27 verdicts an hour on `peak` (not my figure). The simulator gives 36 on
+An outside paper model gives `classic` 24-27 verdicts an hour on `peak` (not my figure). The simulator gives 36 on
 seeds 1-4, and 23 on `peak-blind`, where failures show only at the end. Here the first failed shard cuts the chain at
 once, which on `peak` is half a run sooner on average. That accounts for a gap of this size, but the model's code was
 not at hand to confirm it. `wide` agrees with the model: 87 against 81-102.

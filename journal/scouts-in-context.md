@@ -79,9 +79,9 @@ A hard cap always costs waiting, because the chance that a prefix is right alrea
 
 ## The held-out seeds
 
-[docs/policies.md](../docs/policies.md#measured) has the table, measured at 1f57735. These missed what was asked:
+[The measurements of 0.2.0](measurements-0.2.0.md#the-default-policy-in-the-simulator) have the table, measured at 1f57735. These missed their targets:
 
-| workload | measured | asked | why |
+| workload | measured | target | why |
 | --- | --- | --- | --- |
 | `field-storm` | p99 1.73 (2.48) | 1.5 (2.0) | The outside push and the red main cost a run or two that the floor ignores, and pairs are frequent. |
 | `field-opaque` | p99 1.68 | 1.5 | Pairs are found only by the chain. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Raft assumes that a member remembers what it acknowledged. The design brief reported that plain etcd loses writes to an
+Raft assumes that a member remembers what it acknowledged. An outside study reported that plain etcd loses writes to an
 old or empty disk (224 of 564 in one round: its figure, not mine), and sketched a protocol. I reproduced the loss first.
 One member is paused, all three are killed, a second returns on a bad disk beside the one that is behind, and the third
 returns last. With 10 rounds of each:
@@ -26,11 +26,11 @@ and built only the last.
 | Client certificates on both ports | Leaves a cluster without TLS open, and needs a second kind of credential with its own rotation. |
 | etcd on Unix sockets, with the guard carrying everything | One port, and the token and TLS that every role has. It puts Python in Raft's path. |
 
-The cost is latency. The brief gives 2 ms for a fenced write on plain etcd. Through the guards I measured 3.8 ms on a
+The cost is latency. That study gives 2 ms for a fenced write on plain etcd. Through the guards I measured 3.8 ms on a
 quiet machine (the mean of 200), and medians of 5 to 11 ms on a loaded one. The target for an acknowledgement is 1 s.
 
 It paid for itself twice. Peers are known to etcd by name, so an address changes with no change of membership. And the
-guard can run etcd cut off from the others. The brief has each guard publish its log's last term and index, which meant
+guard can run etcd cut off from the others. Its protocol has each guard publish its log's last term and index, which meant
 a parser for etcd's WAL, with its checksums and its rules for torn writes. Instead etcd loads the disk itself, and the
 guard reads the position from Raft's start-up line. So what is compared is exactly what Raft will use after a power loss,
 and an unreadable disk is whatever etcd can't read. If a later etcd drops that line, the member stays `loading`: it
@@ -58,7 +58,7 @@ fails closed.
   with other fault tests. The rig did not keep its exit status, and now does. The same seed then passed, and so did
   200 more rounds.
 
-## Does the check have teeth?
+## Can the check fail?
 
 The random benchmark mixes kills, kill-alls, pauses, one-way cuts and one bad disk a round. With the rule changed to
 restart the two *worst* logs, it lost 327 of 12,430 writes in 15 rounds. Unchanged, it has lost none.
@@ -71,3 +71,15 @@ it answers, and a log that a power loss has shortened is only a milder case of a
 
 The guard was written against etcd 3.4, and ran on 3.5 unchanged. etcd's issue 13766 and pull request 14685 describe inconsistency after a crash in early 3.5
 releases, and the guard does defragment, so it refuses 3.5.0 to 3.5.5.
+
+## The protocol in 0.2.0
+
+The guard carries all of its etcd's traffic, and carries none after a start until one of these holds:
+
+| when | what happens |
+| --- | --- |
+| The other two have a quorum | They commit a barrier and swap their leader. Both then hold all that this member may have forgotten. |
+| There is no quorum, and all three guards answer | They compare their logs. The best two start, and the third joins as above. |
+
+A member has one port, on which everything but `GET /healthz` needs the `cluster` token. etcd listens only on Unix sockets in the member's
+private directory. One row, or one append, holds at most 4 MiB.

@@ -58,9 +58,9 @@ That fits the failover, which came at a load average near 90, but does not prove
 Still open: with data at 80% of the quota, the benchmark fills the rest during the first compaction, and the store stops
 for 15 to 16 s (two runs with the 15-minute wait, and one without). The manual says to stay under 60%.
 
-## Do the checks have teeth?
+## Would a test notice a missing check?
 
-`python -m tests.store.teeth` removes each of 91 checks in turn. I ran each removal against the test files of its module
+With the list in `tests/mutations/store.py`, `python -m tests.mutations` removes each of 91 checks in turn. I ran each removal against the test files of its module
 only. Five checks are new. Of the other 86, 27 could be removed with no test noticing. Among them were the barrier before
 a member rejoins, the serial that stops late archive writes, `synchronous = FULL`, and a restore's wait for the lease.
 The serial's test replayed all the writes in order, which ends in the right state without it. All 91 are now noticed.

@@ -168,9 +168,7 @@ def _target(running: Path | None, origin: str | None, script: str | None) -> Tar
     if running:
         config = LocalCluster.open(running).config
         if [job.runner for job in config.jobs] != ["fake"]:
-            raise TollgateError(
-                f'the gate in {running} needs one job, with runner = "fake": see docs/bench.md'
-            )
+            raise TollgateError(f'the gate in {running} needs one job, with runner = "fake": see docs/lab.md')
         origin, script = config.repo.url, config.jobs[0].command
     if not (origin and script):
         raise TollgateError("a gate that is running needs both --origin and --script, or --dir")

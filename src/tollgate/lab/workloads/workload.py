@@ -1,4 +1,4 @@
-"""A workload: one run of traffic, as a header and events in JSON Lines. See docs/workloads.md."""
+"""A workload: one run of traffic, as a header and events in JSON Lines. See docs/lab.md."""
 
 import gzip
 import zlib

@@ -1,0 +1,88 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried, their figures, and what went wrong.
+Entries describe the code as it was when they were written, so some paths and names have changed since. Release 0.1.0 is commit 693b42d,
+and 0.2.0 is 332c2bb. The [manual](../README.md#documentation) describes the present, and [experiments](../experiments/README.md) keeps the designs that lost.
+
+A "target" is a figure that the project set out to reach. Figures marked as from an outside study or review were not measured here.
+To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-in-context.md) and [fence](fence.md).
+
+## The core
+
+- [candidate-tree](candidate-tree.md): Why builds hang from a tree of candidates
+- [blaming-main](blaming-main.md): Why a verdict needs a passing build of main
+- [hangs](hangs.md): Learning when a job is hung
+- [unbuildable](unbuildable.md): When to stop retrying lost builds
+
+## The policy
+
+- [scouts-in-context](scouts-in-context.md): Why the policy of 0.1.0 was replaced, and by what
+- [weighing-failures](weighing-failures.md): Telling a break from a flake
+- [no-cliffs](no-cliffs.md): Bounding the harm of a wrong belief
+- [reruns](reruns.md): Whether to rerun named tests
+- [policy-baselines](policy-baselines.md): The older policies, measured for comparison
+- [scouted](scouted.md): The design of the policy in 0.1.0
+- [scouted-variants](scouted-variants.md): Which parts of that policy earned their cost
+- [scouted-at-scale](scouted-at-scale.md): That policy with thousands of changes queued
+
+## Coordinators and the store
+
+- [failover](failover.md): How a new leader gets its state
+- [store-design](store-design.md): One store over SQLite and etcd
+- [store-guard](store-guard.md): Keeping an old disk out of the quorum
+- [store-review](store-review.md): The store, checked against etcd's and SQLite's manuals
+- [history](history.md): Moving ended changes out of memory
+- [history-index](history-index.md): The index behind search, flakes and the report
+- [gate-identity](gate-identity.md): Telling one gate from another on one origin
+
+## Git
+
+- [fence](fence.md): Learning whether a push happened
+- [pins](pins.md): Keeping thousands of queued commits on the origin
+- [endings](endings.md): Keeping every verdict on the origin
+- [mirror](mirror.md): The coordinator's copy of the repository
+- [merges](merges.md): Merging in memory
+- [futures](futures.md): The cost of many speculative merges
+- [attributes](attributes.md): Merging by `.gitattributes`
+- [squash](squash.md): Writing squashed commits
+- [rivals-and-reverts](rivals-and-reverts.md): Naming the other side of a conflict, and undoing a change
+- [large-changes](large-changes.md): Keeping a large change from delaying others
+- [git-documents](git-documents.md): The code, checked against git's manuals
+
+## Workers
+
+- [placement](placement.md): Who places builds
+- [machine-health](machine-health.md): Telling a bad machine from a bad day
+- [pack-streams](pack-streams.md): Getting trees to hundreds of machines
+- [checkouts](checkouts.md): Reusing a checkout safely
+- [verified-checkouts](verified-checkouts.md): Verifying the files that git wrote
+- [lfs-and-submodules](lfs-and-submodules.md): Fetching LFS content and submodules
+- [isolation](isolation.md): Isolating jobs
+- [job-processes](job-processes.md): Killing a job whatever happens to its worker
+- [test-names](test-names.md): Reading failed tests from a job's output
+
+## Forges and users
+
+- [forge](forge.md): Keeping pull requests and the queue in agreement
+- [forge-rules](forge-rules.md): Applying the forge's rules for merging
+- [github](github.md): Supporting GitHub without access to it
+- [operations](operations.md): The command line and `up`
+- [dashboard](dashboard.md): The dashboard
+- [expected-time](expected-time.md): Predicting when a verdict comes
+
+## Testing
+
+- [checking-the-promises](checking-the-promises.md): Three kinds of test for the promises
+- [audit](audit.md): An audit that can disagree with the gate
+- [independent-check](independent-check.md): Checking the promises from outside
+- [one-simulator](one-simulator.md): One simulator for workloads and faults
+- [pool-teeth](pool-teeth.md): Whether tests notice a missing check in the pool
+- [real-suite](real-suite.md): What a real test suite showed
+
+## Measurements
+
+- [baseline](baseline.md): The plain queue, as the baseline
+- [loopback-cluster](loopback-cluster.md): What a real cluster showed that the simulator could not
+- [one-machine](one-machine.md): 0.2.0 against 0.1.0, on one machine
+- [real-machines](real-machines.md): Runs on separate machines
+- [measurements-0.2.0](measurements-0.2.0.md): Every benchmark figure of 0.2.0
