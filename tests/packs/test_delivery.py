@@ -10,8 +10,8 @@ from tests.packs.rig import files_of
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Main
 from tollgate.local.ports import reserve_ports
+from tollgate.packs.faults import FetchFailed, ServerFault
 from tollgate.packs.publish import packer, publisher
-from tollgate.packs.ticket import FetchFailed
 from tollgate.worker.cache import cache as cache_module
 from tollgate.worker.cache import folder, lock
 from tollgate.worker.cache import repository as shared
@@ -206,7 +206,7 @@ async def test_a_silent_cell_can_be_abandoned_for_another(network, host):
         stuck = asyncio.create_task(cache.ensure(f"http://127.0.0.1:{port}", ticket))
         writer = await accepted.get()
         cache.abandon(f"http://127.0.0.1:{port}")
-        with pytest.raises(FetchFailed, match="went silent"):
+        with pytest.raises(ServerFault, match="went silent"):
             await stuck
         writer.close()
     await cache.ensure(network.cell_url, ticket)

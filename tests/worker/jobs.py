@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from tollgate.base.config import Job
 from tollgate.packs.ticket import Supply, Ticket
+from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Assignment
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 from tollgate.worker.shell.runner import ShellRunner
@@ -21,7 +22,7 @@ def shell_runner(folder, command, isolation=ISOLATED, lease=60, **job):
         build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease
     )
     cache = SimpleNamespace(git_dir=worker / "cache")
-    return ShellRunner(assignment, cache, worker, Sandbox(isolation, worker, folder / "tokens"))
+    return ShellRunner(assignment, Workspace(cache, worker), Sandbox(isolation, worker, folder / "tokens"))
 
 
 def start(*arguments, **options):

@@ -8,24 +8,28 @@ import msgspec
 
 from tests.git.rig import run_git
 from tests.packs.rig import files_of
-from tollgate.worker.checkout.checkout import check_out
+from tollgate.worker.checkout.workspace import Workspace
 
 _WORKER = """
 import asyncio, msgspec, pathlib, sys
-from tollgate.packs.cache import ObjectCache
+from tollgate.worker.cache.cache import ObjectCache
 from tollgate.packs.ticket import Supply, Ticket
-from tollgate.worker.checkout import check_out
-cache, workdir = map(pathlib.Path, sys.argv[1:3])
+from tollgate.worker.checkout.workspace import Workspace
+cache, folder = map(pathlib.Path, sys.argv[1:3])
 supply = Supply(msgspec.json.decode(sys.argv[3], type=Ticket), None)
-asyncio.run(check_out(ObjectCache(cache, None, None), workdir, supply))
+asyncio.run(Workspace(ObjectCache(cache, None, None), folder).check_out(supply))
 """
 
 
 class Machine:
-    def __init__(self, network, folder):
+    def __init__(self, network, folder, node="node"):
         self.network, self.host = network, network.host
         self.cache = network.machine(str(folder / "cache"))
-        self.workdir = folder / "node" / "checkout"
+        self.workspace = Workspace(self.cache, folder / node)
+        self.workdir = self.workspace.checkout
+
+    def restart(self):
+        self.workspace = Workspace(self.cache, self.workspace.folder)
 
     async def build(self, *commits, user=None):
         return await self.check_out(await self.supply(*commits), user)
@@ -34,13 +38,13 @@ class Machine:
         return await self.network.supply(self.cache, *commits)
 
     async def check_out(self, supply, user=None):
-        assert await check_out(self.cache, self.workdir, supply, user) == supply.ticket.tree
+        assert await self.workspace.check_out(supply, user) == supply.ticket.tree
         return supply.ticket.tree
 
     async def command(self, *commits):
         """That of a new worker process which checks them out."""
         ticket = msgspec.json.encode((await self.supply(*commits)).ticket)
-        return [sys.executable, "-c", _WORKER, self.cache.git_dir, self.workdir, ticket]
+        return [sys.executable, "-c", _WORKER, self.cache.git_dir, self.workspace.folder, ticket]
 
     def git(self, *arguments):
         return run_git(self.workdir, *arguments)

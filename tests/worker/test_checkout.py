@@ -12,8 +12,8 @@ import pytest
 
 from tests.git.rig import full_disk
 from tests.worker.machine import Machine, next_second
-from tollgate.packs.ticket import FetchFailed, Unbuildable
-from tollgate.worker.checkout import checkout, worktree
+from tollgate.packs.faults import MachineFault, Unbuildable
+from tollgate.worker.checkout import worktree
 
 
 @pytest.mark.parametrize("large_index_bytes", [0, worktree.LARGE_INDEX_BYTES])
@@ -131,7 +131,7 @@ async def test_a_new_worker_process_trusts_no_file(machine):
     """A power loss can leave a file with its size and times, and without its content."""
     commit = machine.host.change("a")
     await machine.build(commit)
-    checkout._kept.clear()
+    machine.restart()
     with (machine.workdir / "README").open() as old:
         machine.require_exactly(await machine.build(commit))
         assert os.fstat(old.fileno()).st_nlink == 0
@@ -172,7 +172,7 @@ async def test_the_git_of_a_killed_worker_ends_before_the_next_checkout_starts(m
 async def test_a_full_disk_fails_the_checkout_and_spares_the_cache(machine):
     supply = await machine.supply(machine.host.commit(machine.host.first, {"big": "x" * 2**20}))
     machine.network.to_machines.clear()
-    with full_disk(), pytest.raises(FetchFailed):
+    with full_disk(), pytest.raises(MachineFault):
         await machine.check_out(supply)
     assert not machine.workdir.exists()
     machine.require_exactly(await machine.check_out(supply))

@@ -7,9 +7,7 @@ import subprocess
 import pytest
 
 from tests.worker.machine import Machine
-from tollgate.base.errors import TollgateError
-from tollgate.packs.ticket import DiskFull, FetchFailed
-from tollgate.worker.checkout.checkout import after_job
+from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.
@@ -84,13 +82,12 @@ async def test_a_job_that_fills_the_disk_gives_it_back(machine, tmp_path, fill):
         small = Machine(machine.network, disk)
         await small.build(machine.host.change("a"))
         shell(f"! ({fill}) 2>/dev/null", small.workdir)
-        await after_job(small.cache.git_dir, small.workdir, failed=False)
+        await small.workspace.after_job(failed=False)
         small.require_exactly(await small.build(machine.host.change("b")))
 
         shell(f"! ({fill}) 2>/dev/null", small.workdir)
-        with pytest.raises(TollgateError, match="disk full") as raised:
-            await after_job(small.cache.git_dir, small.workdir, failed=True)
-        assert not isinstance(raised.value, DiskFull)
+        with pytest.raises(TreeFault, match="disk full"):
+            await small.workspace.after_job(failed=True)
 
 
 @needs_root
@@ -100,7 +97,7 @@ async def test_a_failure_on_a_disk_that_another_has_filled_blames_nobody(machine
         await small.build(machine.host.change("a"))
         shell("! head -c 16M /dev/zero > big 2>/dev/null", disk)
         with pytest.raises(DiskFull):
-            await after_job(small.cache.git_dir, small.workdir, failed=True)
+            await small.workspace.after_job(failed=True)
         with pytest.raises(DiskFull):
             await small.build(machine.host.commit(machine.host.first, {"new": os.urandom(2**19).hex()}))
 
@@ -109,6 +106,6 @@ async def test_a_failure_on_a_disk_that_another_has_filled_blames_nobody(machine
 async def test_a_tree_that_does_not_fit_on_the_disk_blames_nobody(machine, tmp_path):
     with small_disk(tmp_path / "disk") as disk:
         small = Machine(machine.network, disk)
-        with pytest.raises(FetchFailed):
+        with pytest.raises(MachineFault):
             await small.build(machine.host.commit(machine.host.first, {"large": "x" * 2**24}))
         small.require_exactly(await small.build(machine.host.change("a")))

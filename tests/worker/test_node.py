@@ -31,7 +31,7 @@ async def node(tmp_path, monkeypatch):
             return Verdict(True)
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Waiting)
-    monkeypatch.setattr(shard.Shard, "_fetch", lambda self: asyncio.sleep(0))
+    monkeypatch.setattr(shard.Workspace, "fetch", lambda *_: asyncio.sleep(0))
     node = Node("w", shard.Host("m", tmp_path, None, None, None, None), ["no cell"])
     node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
     return node

@@ -41,7 +41,7 @@ PYTEST = f"{sys.executable} -m pytest -p no:cacheprovider -p no:asyncio"
 
 def run_pytest(folder, command, suite=SUITE, test_output="pytest"):
     runner = shell_runner(folder, command, test_output=test_output, junit="report.xml")
-    checkout, reported, output = runner.dir / "checkout", [], bytearray()
+    checkout, reported, output = runner.workspace.folder / "checkout", [], bytearray()
     (checkout / "tests").mkdir(exist_ok=True)
     (checkout / "pytest.ini").touch()
     (checkout / "tests/test_a.py").write_text(suite)

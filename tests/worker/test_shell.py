@@ -15,10 +15,10 @@ from tests.pool.pids import NAME_SELF, pids_in
 from tests.pool.rig import alive, until
 from tests.worker.jobs import shell_runner, start
 from tollgate.base.errors import TollgateError
+from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 from tollgate.worker.shell import reaper
-from tollgate.worker.shell import runner as shell
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
 BROOD = f"""
@@ -126,7 +126,7 @@ async def test_a_dead_workers_job_is_gone_before_the_next_checkout(
         worker.kill()
     if reaper_too and not isolation.enabled:
         assert survivors(tmp_path)
-        monkeypatch.setattr(shell, "check_out", lambda *_: asyncio.sleep(0))
+        monkeypatch.setattr(Workspace, "check_out", lambda *_: asyncio.sleep(0))
         await shell_runner(tmp_path, "true", isolation).prepare()
     await until(lambda: not survivors(tmp_path), 10)
 

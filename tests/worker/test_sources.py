@@ -13,8 +13,8 @@ from tests.git.rig import Host, damage, run_git
 from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
 from tests.worker.machine import Machine, next_second
 from tollgate.base.config import Checkout
+from tollgate.packs.faults import ServerFault, Unbuildable
 from tollgate.packs.publish import supplier
-from tollgate.packs.ticket import FetchFailed, Unbuildable
 from tollgate.runtime.private_paths import declare_private
 from tollgate.worker.cache import repository as shared
 from tollgate.worker.checkout import lfs_files
@@ -77,8 +77,7 @@ async def test_lfs_files_are_filled_and_look_unchanged(machine, server, monkeypa
 async def test_lfs_content_crosses_once_and_is_written_only_when_it_differs(machine, server, tmp_path):
     host, network = machine.host, machine.network
     host.set_main(base := with_lfs(host, {"model.bin": server.upload("origin.git", MODEL)}))
-    neighbour, far = Machine(network, tmp_path), Machine(network, tmp_path / "far")
-    neighbour.workdir = tmp_path / "neighbour/checkout"
+    neighbour, far = Machine(network, tmp_path, "neighbour"), Machine(network, tmp_path / "far")
     for each in (machine, neighbour, far):
         await each.build()
     assert len(server.downloads) == 1
@@ -150,7 +149,7 @@ async def test_a_server_that_fails_is_nobodys_fault(machine, server, tmp_path, k
         commit = with_submodule(machine.host, "../lib.git", Host(tmp_path / "lib.git").first)
     server.failing = status
     supply = await offline_supply(machine, server, commit)
-    with pytest.raises(FetchFailed, match=server.url) as raised:
+    with pytest.raises(ServerFault, match=server.url) as raised:
         await machine.check_out(supply)
     assert "push" not in str(raised.value)
     server.failing = None
@@ -166,12 +165,12 @@ async def test_a_server_that_is_gone_or_sends_other_content_is_nobodys_fault(mac
         with_lfs(machine.host, {"a.bin": pointer(MODEL), ".lfsconfig": f"[lfs]\nurl = {gone.url}\n"}),
         with_lfs(machine.host, {"a.bin": pointer(MODEL)}),
     ):
-        with pytest.raises(FetchFailed):
+        with pytest.raises(ServerFault):
             await machine.build(commit)
 
 
 @pytest.mark.parametrize(
-    ("answer", "verdict"), [(socket.EAI_NONAME, Unbuildable), (socket.EAI_AGAIN, FetchFailed)]
+    ("answer", "verdict"), [(socket.EAI_NONAME, Unbuildable), (socket.EAI_AGAIN, ServerFault)]
 )
 async def test_a_host_that_does_not_exist_is_the_trees_fault(machine, tmp_path, monkeypatch, answer, verdict):
     async def look_up(*_):

@@ -9,12 +9,11 @@ import pytest
 
 from tests.git.rig import damage
 from tests.worker.machine import next_second
+from tollgate.packs.faults import MachineFault, ServerFault, Unbuildable
 from tollgate.packs.format import object_ids
 from tollgate.packs.publish import publisher
-from tollgate.packs.ticket import FetchFailed, Unbuildable
 from tollgate.worker.cache import cache as cache_module
-from tollgate.worker.checkout import checkout, verify
-from tollgate.worker.checkout.checkout import after_job
+from tollgate.worker.checkout import verify
 
 
 def redirect(objects_dir, oid, other):
@@ -133,7 +132,7 @@ async def test_wrong_content_from_the_leaders_mirror_makes_the_leader_mend_it(ma
         subprocess.run(["git", "-C", fetched, "unpack-objects"], input=content, check=True)  # noqa: ASYNC221
     forge_loose(fetched, blob)
     monkeypatch.setattr("tollgate.worker.cache.repository.RETRY_SECONDS", 0)
-    with pytest.raises(FetchFailed):
+    with pytest.raises(ServerFault):
         await machine.build(commit)
     await machine.build(commit)
     assert (machine.workdir / "value").read_text() == "good"
@@ -151,10 +150,10 @@ async def test_a_damaged_base_can_not_hide_a_change_from_git_diff(machine):
 async def test_a_failure_counts_only_if_the_borrowed_objects_are_sound(machine):
     commit = machine.host.change("a")
     await machine.build(commit)
-    await after_job(machine.cache.git_dir, machine.workdir, failed=True)
+    await machine.workspace.after_job(failed=True)
     damage(next(machine.cache.git_dir.glob("objects/pack/roots.*.pack")))
-    with pytest.raises(FetchFailed, match="damaged"):
-        await after_job(machine.cache.git_dir, machine.workdir, failed=True)
+    with pytest.raises(MachineFault, match="damaged"):
+        await machine.workspace.after_job(failed=True)
     await machine.build(commit)
     machine.git("fsck")
 
@@ -256,7 +255,7 @@ async def test_an_odd_main_is_checked_out_as_a_clone_has_it(machine, tmp_path, n
     try:
         for restarted in (False, False, True):
             if restarted:
-                checkout._kept.clear()
+                machine.restart()
             await machine.build()
             assert files_in(machine.workdir) == files_in(tmp_path / "clone")
         host.set_main(host.first)

@@ -6,7 +6,6 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from tollgate.base.config import Checkout
-from tollgate.base.errors import TollgateError, Unavailable
 
 # Takes a cell's URL.
 Fetch = Callable[[str], Awaitable[None]]
@@ -26,6 +25,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     checkout: Checkout = Checkout()
     # These are needed too. Each holds large files that the stream leaves out.
     parcels: tuple[str, ...] = ()
+    # The build's, which its job is told.
+    kind: str = "chain"
 
 
 class Supply(NamedTuple):
@@ -34,17 +35,3 @@ class Supply(NamedTuple):
     ticket: Ticket
     # Calls a fetch with the worker's cell, and again if the worker moves to another.
     through_cell: Callable[[Fetch], Awaitable[None]]
-
-
-class FetchFailed(Unavailable):
-    """A tree could not be brought to this machine. That is nobody's fault but the gate's."""
-
-
-class DiskFull(FetchFailed):
-    """The machine has no room for what it fetches."""
-
-
-class Unbuildable(TollgateError):
-    """The tree is at fault: no machine could check it out, or it names content that does not exist."""
-
-    status = 422

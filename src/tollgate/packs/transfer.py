@@ -16,7 +16,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from tollgate.base.errors import NotFound, Unavailable
-from tollgate.packs.ticket import Unbuildable
+from tollgate.packs.faults import FetchFailed, ServerFault, Unbuildable
 
 CHUNK_BYTES = 2**17
 # The pack of a whole tree is made at its first request, in silence.
@@ -84,7 +84,7 @@ def wants_fresh(request: web.Request) -> bool:
 async def download(
     session: aiohttp.ClientSession, url: str, headers: Mapping[str, str], fresh: bool = False
 ) -> AsyncIterator[tuple[aiohttp.StreamReader, int]]:
-    """Yields the body and its size. Raises NotFound, Unbuildable or Unavailable."""
+    """Yields the body and its size. Raises NotFound, Unbuildable, ServerFault or FetchFailed."""
     silence = STREAM_SILENCE_SECONDS if "/streams/" in url else TREE_SILENCE_SECONDS
     timeout = aiohttp.ClientTimeout(sock_connect=5, sock_read=silence)
     if fresh:
@@ -95,7 +95,7 @@ async def download(
                 raise await _complaint(response)
             yield response.content, response.content_length
     except (aiohttp.ClientError, asyncio.IncompleteReadError) as error:
-        raise Unavailable(f"a download broke off: {error}") from None
+        raise FetchFailed(f"a download broke off: {error}") from None
 
 
 async def _complaint(response: aiohttp.ClientResponse) -> Exception:
@@ -104,8 +104,8 @@ async def _complaint(response: aiohttp.ClientResponse) -> Exception:
     try:
         text = msgspec.json.decode(body, type=dict[str, str])["error"]
     except (msgspec.DecodeError, KeyError):
-        return Unavailable(f"{response.url.origin()} answered {response.status}: {body[:500]!r}")
-    return {each.status: each for each in (NotFound, Unbuildable)}.get(response.status, Unavailable)(text)
+        return ServerFault(f"{response.url.origin()} answered {response.status}: {body[:500]!r}")
+    return {each.status: each for each in (NotFound, Unbuildable)}.get(response.status, ServerFault)(text)
 
 
 async def chunks_of(path: Path) -> AsyncIterator[bytes]:

@@ -7,6 +7,8 @@ closer to what it wants. So a message may be lost or repeated: the next report p
     worker <──Order── cell <──Forward── leader
 """
 
+from typing import Literal
+
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
@@ -55,8 +57,15 @@ class Held(Message, frozen=True, kw_only=True):
     ending: Ending | None = None
     # Why the worker could not run it.
     error: str | None = None
-    # The tree or its job may be the cause of `error`. If not, a server was out of reach.
+    # The tree or its job may be the cause of `error`.
     aborted: bool = False
+    # The cell, the leader or a server behind them is the cause of `error`.
+    server_at_fault: bool = False
+
+    @property
+    def fault(self) -> Literal["tree", "machine", "server"]:
+        """Whose fault `error` is."""
+        return "tree" if self.aborted else "server" if self.server_at_fault else "machine"
 
 
 class Report(Message, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.checkout import CHECKOUT, make_room
+from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.node import Node
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 from tollgate.worker.shard import Host
@@ -35,15 +35,16 @@ async def run_workers(
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if isolation.user:
         _check_job_user(isolation.user, Path(tokens_dir) / "worker", dir)
-    for name in names:
-        # A job may have filled the disk, and this process has files to write before it takes a shard.
-        await make_room(dir / CACHE, dir / name / CHECKOUT)
-    sandbox = Sandbox(isolation, dir, Path(tokens_dir))
-    sandbox.check()
-    sandbox.declare()
     tokens = Tokens(tokens_dir)
     async with client_session(tls_ca) as session:
-        host = Host(machine, dir, ObjectCache(dir / CACHE, session, tokens), session, tokens, sandbox)
+        cache = ObjectCache(dir / CACHE, session, tokens)
+        for name in names:
+            # A job may have filled the disk, and this process has files to write before it takes a shard.
+            await Workspace(cache, dir / name).make_room()
+        sandbox = Sandbox(isolation, dir, Path(tokens_dir))
+        sandbox.check()
+        sandbox.declare()
+        host = Host(machine, dir, cache, session, tokens, sandbox)
         preference = ranked(cells, machine)
         drain = drain or asyncio.Event()
         try:

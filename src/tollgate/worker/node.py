@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
+import functools
 import secrets
 from collections.abc import Sequence
 
 import structlog
 from msgspec.structs import replace
 
-from tollgate.base.errors import Unavailable
 from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Symptom
+from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Held, Limit, Order, Report, Start
 from tollgate.runtime.tasks import race
+from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.shard import Host, Shard
 from tollgate.worker.uplink import Uplink
@@ -46,6 +48,10 @@ class Node:
         self._released = asyncio.Event()
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
+
+    @functools.cached_property
+    def workspace(self) -> Workspace:
+        return Workspace(self._host.cache, self._host.dir / self._name)
 
     async def run(self, drain: asyncio.Event) -> None:
         """Once `drain` is set, it takes no new shard, and returns when it is done with the one it holds."""
@@ -83,7 +89,9 @@ class Node:
         if isinstance(order, Start):
             if self._held is None and not self._draining:
                 self._held, self._stopped = order.held, False
-                self._shard = Shard(order, self._host, self._name, self._uplink, self._report_symptoms)
+                self._shard = Shard(
+                    order, self._host, self.workspace, self._name, self._uplink, self._report_symptoms
+                )
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
                 self._work.add_done_callback(self._work_ended)
             self._uplink.send(self.report())
@@ -140,14 +148,24 @@ class Node:
             self._amend(ending=await shard.run())
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
+        except (TreeFault, MachineFault, ServerFault) as fault:
+            log.warning("can't run a shard", worker=self._name, build=build, error=describe(fault))
+            await self._give_up(fault)
         except Exception as error:
-            log.warning("can't run a shard", worker=self._name, build=build, error=describe(error))
-            if not self._stopped:
-                await asyncio.sleep(self._rest_seconds)
-            self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
-            self._amend(error=describe(error)[:ERROR_CHARACTERS], aborted=not isinstance(error, Unavailable))
+            log.exception("an unexpected error ended a shard", worker=self._name, build=build)
+            await self._give_up(MachineFault(f"unexpected {type(error).__name__}: {error}"))
         finally:
             shard.log.close()
             if not shipment.done():
                 limit = asyncio.get_running_loop().call_later(LOG_LINGER_SECONDS, shipment.cancel)
                 shipment.add_done_callback(lambda _: limit.cancel())
+
+    async def _give_up(self, fault: TreeFault | MachineFault | ServerFault) -> None:
+        if not self._stopped:
+            await asyncio.sleep(self._rest_seconds)
+        self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
+        self._amend(
+            error=describe(fault)[:ERROR_CHARACTERS],
+            aborted=isinstance(fault, TreeFault),
+            server_at_fault=isinstance(fault, ServerFault),
+        )

@@ -1,21 +1,21 @@
 """The one interface behind which every kind of job runs.
 
 A worker fetches the build's objects, calls `prepare`, then calls `run` under the job's timeout. It
-stops either by cancelling the task. Any exception makes the build lost, and blames nobody.
+stops either by cancelling the task. Any exception makes the build lost. It blames nobody, unless it is a
+`TreeFault` that repeats on several machines.
 """
 
 import functools
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from importlib.metadata import entry_points
-from pathlib import Path
 
 from msgspec import Struct
 
 from tollgate.base.config import Job
-from tollgate.base.errors import TollgateError
+from tollgate.packs.faults import MachineFault
 from tollgate.packs.ticket import Supply
-from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.sandbox.sandbox import Sandbox
 
 LogSink = Callable[[bytes], None]
@@ -42,12 +42,11 @@ class Verdict(Struct, frozen=True):
 
 
 class Runner(ABC):
-    """Made anew for each shard. `dir` is its worker's own, and is kept from one shard to the next."""
+    """Made anew for each shard. `workspace` is its worker's own, and is kept from one shard to the next."""
 
-    def __init__(self, assignment: Assignment, cache: ObjectCache, dir: Path, sandbox: Sandbox) -> None:
+    def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         self.assignment = assignment
-        self.cache = cache
-        self.dir = dir
+        self.workspace = workspace
         self.sandbox = sandbox
         # Call it during `run` with the name of each test as it fails. It is cheap, and only a hint.
         self.report_failure: Callable[[str], None] = lambda test: None
@@ -66,4 +65,4 @@ def runner_named(name: str) -> type[Runner]:
     for entry in entry_points(group="tollgate.runners", name=name):
         runner: type[Runner] = entry.load()
         return runner
-    raise TollgateError(f"no runner named {name!r} is installed on this worker")
+    raise MachineFault(f"no runner named {name!r} is installed on this worker")

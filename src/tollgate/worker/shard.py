@@ -9,15 +9,15 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from tollgate.base.errors import TollgateError
 from tollgate.core.model import Outcome, Symptom
-from tollgate.packs.ticket import DiskFull, Fetch, FetchFailed, Supply
+from tollgate.packs.faults import FetchFailed, MachineFault, ServerFault
+from tollgate.packs.ticket import Fetch, Supply
 from tollgate.protocol.connection import jittered
 from tollgate.protocol.messages import LOG_PATH, Ending, Start
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.checkout import CHECKOUT, make_room
+from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.job_log import JobLog
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.runner import Assignment, Runner, runner_named
@@ -52,6 +52,7 @@ class Shard:
         self,
         order: Start,
         host: Host,
+        workspace: Workspace,
         worker: str,
         uplink: Uplink,
         report: Callable[[tuple[Symptom, ...]], None],
@@ -60,6 +61,7 @@ class Shard:
         self.watchdog = Watchdog(order)
         self._order = order
         self._host = host
+        self._workspace = workspace
         self._worker = worker
         self._uplink = uplink
         self._report = report
@@ -68,7 +70,7 @@ class Shard:
         self._history = RunLog(host.dir / worker, worker)
 
     async def run(self) -> Ending:
-        """Any exception means that the worker could not run it, and says nothing about the change."""
+        """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         runner = await self._prepare()
         held = self._order.held
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
@@ -138,28 +140,18 @@ class Shard:
             lease_seconds=self._uplink.lease_seconds,
             machine=host.machine,
         )
-        runner = runner_named(order.job.runner)(assignment, host.cache, host.dir / self._worker, host.sandbox)
+        runner = runner_named(order.job.runner)(assignment, self._workspace, host.sandbox)
         try:
             async with asyncio.timeout(order.prepare_seconds) as deadline:
-                await self._fetch()
+                await self._workspace.fetch(assignment.supply)
                 tree = await runner.prepare()
         except TimeoutError:
             if not deadline.expired():
                 raise
             raise FetchFailed(f"no checkout after {order.prepare_seconds:g} s") from None
         if tree != assignment.tree:
-            raise TollgateError(f"the checkout holds tree {tree}, not {assignment.tree}")
+            raise MachineFault(f"the checkout holds tree {tree}, not {assignment.tree}")
         return runner
-
-    async def _fetch(self) -> None:
-        cache, checkout = self._host.cache, self._host.dir / self._worker / CHECKOUT
-        await make_room(cache.git_dir, checkout)
-        try:
-            await self._through_cell(lambda cell: cache.ensure(cell, self._order.ticket))
-        except DiskFull:
-            # What the last job left may be all that stands in the way.
-            await make_room(cache.git_dir, checkout, anyway=True)
-            await self._through_cell(lambda cell: cache.ensure(cell, self._order.ticket))
 
     async def _through_cell(self, fetch: Fetch) -> None:
         async def fetch_from(cell: str) -> bool:
@@ -172,10 +164,10 @@ class Shard:
             try:
                 if await race(fetch_from(cell), link.ended()):
                     return
-            except FetchFailed as error:
+            except (FetchFailed, ServerFault):
                 # The cache has retried already, but perhaps with a cell that is about to be given up.
                 give_up_at = give_up_at or time.monotonic() + self._uplink.lease_seconds
-                if time.monotonic() >= give_up_at or isinstance(error, DiskFull):
+                if time.monotonic() >= give_up_at:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 

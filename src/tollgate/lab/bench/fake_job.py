@@ -136,11 +136,12 @@ class FakeRunner(Runner):
         try:
             return self._read_tree()
         except (KeyError, OSError, pygit2.GitError):
-            await self.cache.discard()
+            await self.workspace.cache.discard()
             raise
 
     def _read_tree(self) -> str:
-        tree = pygit2.Repository(str(self.cache.git_dir), RepositoryOpenFlag.NO_SEARCH)[self.assignment.tree]
+        cache = pygit2.Repository(str(self.workspace.cache.git_dir), RepositoryOpenFlag.NO_SEARCH)
+        tree = cache[self.assignment.tree]
         self._changes = self._oracle.markers.changes_in(tree)
         return str(tree.id)
 

@@ -18,8 +18,8 @@ from yarl import URL
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import environment, redact
+from tollgate.packs.faults import Unbuildable
 from tollgate.packs.requests import Via
-from tollgate.packs.ticket import Unbuildable
 from tollgate.runtime.git_auth import sign_in
 from tollgate.runtime.private_paths import private_paths
 from tollgate.runtime.tokens import Tokens

@@ -10,9 +10,9 @@ from pathlib import Path
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import GitFailed, git, init_bare, is_local_fault, lock_files
+from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import CREDENTIALS_FILE, REMOTE, Address
 from tollgate.packs.publish.packer import Packer
-from tollgate.packs.ticket import Unbuildable
 
 _TAGS = "+refs/tags/*:refs/tags/*"
 # The server answered, and said that there is no such thing.

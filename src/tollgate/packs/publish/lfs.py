@@ -18,11 +18,11 @@ from yarl import URL
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import GitFailed, git, redact
 from tollgate.packs.disk import LfsStore, WrongSize
+from tollgate.packs.faults import Unbuildable
 from tollgate.packs.format import Damaged
 from tollgate.packs.publish.addresses import Address, Addresses, site_of
 from tollgate.packs.publish.clone import denied
 from tollgate.packs.requests import Pointer
-from tollgate.packs.ticket import Unbuildable
 from tollgate.packs.transfer import CHUNK_BYTES, chunks_of
 from tollgate.runtime.net import client_session
 

@@ -27,13 +27,13 @@ class ObjectCache(SharedRepository):
         self._incoming = SharedRepository(self.git_dir / "incoming", self.downloads)
 
     async def ensure(self, cell_url: str, ticket: Ticket) -> None:
-        """Returns once the ticket's tree and base are complete in `git_dir`. Raises FetchFailed."""
+        """Returns once the ticket's tree and base are complete in `git_dir`."""
         what = f"tree {ticket.tree}"
         while not _covers(holdings := self._read(), ticket):
             if _has_stream(holdings, ticket):
-                await self._incoming._fill(cell_url, what, partial(self._fetch_parcels, ticket))
+                await self._incoming.fill(cell_url, what, partial(self._fetch_parcels, ticket))
             else:
-                await self._fill(cell_url, what, partial(self._fetch, ticket))
+                await self.fill(cell_url, what, partial(self._fetch, ticket))
 
     async def _fetch(self, ticket: Ticket, url: str, holdings: CacheManifest, fresh: bool) -> None:
         if ticket.root not in holdings.roots:
@@ -47,7 +47,7 @@ class ObjectCache(SharedRepository):
             if holdings.doubt_leader:
                 raise Damaged
             address = f"{url}/streams/{ticket.stream}?start={start}&need={ticket.length}"
-            holdings.streams[ticket.stream] += await self._receive(address, ticket.stream)
+            holdings.streams[ticket.stream] += await self.receive(address, ticket.stream)
         except (NotFound, Damaged):
             await self._fetch_alone(ticket, url, holdings, fresh)
         if not start:
@@ -57,7 +57,7 @@ class ObjectCache(SharedRepository):
         """The stream went with its leader, or is damaged. Any leader can serve the tree by itself."""
         for oid in (ticket.base, ticket.tree):
             if holdings.singles.get(oid) != ticket.stream:
-                await self._receive(f"{url}/trees/{oid}?have={ticket.root}", ticket.stream, fresh)
+                await self.receive(f"{url}/trees/{oid}?have={ticket.root}", ticket.stream, fresh)
                 holdings.singles[oid] = ticket.stream
 
     async def _fetch_parcels(self, ticket: Ticket, url: str, _: CacheManifest, fresh: bool) -> None:
@@ -65,7 +65,7 @@ class ObjectCache(SharedRepository):
             arrived = gone = False
             if name not in self._read().parcels and not _covers(self._read(), ticket):
                 try:
-                    arrived = await self._incoming._receive(f"{url}/trees/{name}", name, fresh) > 0
+                    arrived = await self._incoming.receive(f"{url}/trees/{name}", name, fresh) > 0
                 except NotFound:
                     gone = True
             async with self._exclusive():
@@ -80,7 +80,7 @@ class ObjectCache(SharedRepository):
 
     async def _fetch_root(self, url: str, root: str, holdings: CacheManifest, fresh: bool) -> None:
         # The leader lacks the old root if main was rewritten. It then sends the whole tree.
-        await self._receive(f"{url}/{TreeRequest(root, holdings.last_root).path}", ROOTS, fresh)
+        await self.receive(f"{url}/{TreeRequest(root, holdings.last_root).path}", ROOTS, fresh)
         holdings.roots = [*holdings.roots[-KEPT_STREAMS:], root]
         self._write(holdings)
 

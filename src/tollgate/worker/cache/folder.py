@@ -9,8 +9,8 @@ from pathlib import Path
 
 from aiohttp import StreamReader
 
+from tollgate.packs.faults import FetchFailed
 from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join, object_ids
-from tollgate.packs.ticket import FetchFailed
 
 # A pack below this size is held in memory, and joined with others.
 SMALL_BYTES = 2**20

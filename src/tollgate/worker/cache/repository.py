@@ -16,10 +16,10 @@ import aiohttp
 import msgspec
 from msgspec import Struct, field
 
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import NotFound, TollgateError
 from tollgate.git.command import init_bare
+from tollgate.packs.faults import DiskFull, FetchFailed, ServerFault, Unbuildable
 from tollgate.packs.format import Damaged
-from tollgate.packs.ticket import DiskFull, FetchFailed, Unbuildable
 from tollgate.packs.transfer import download
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.folder import FolderDamaged, PackFolder
@@ -80,7 +80,7 @@ class Downloads:
         fetch.add_done_callback(self._forget)
         await asyncio.wait([fetch])
         if fetch.cancelled():
-            raise FetchFailed(f"can't fetch: {cell_url} went silent")
+            raise ServerFault(f"can't fetch: {cell_url} went silent")
         fetch.result()
 
     def abandon(self, cell_url: str) -> None:
@@ -114,7 +114,7 @@ class SharedRepository:
                 self._empty()
                 self._write(CacheManifest(doubt_leader=doubt_leader))
 
-    async def _fill(self, cell_url: str, what: str, fetch: Filler) -> None:
+    async def fill(self, cell_url: str, what: str, fetch: Filler) -> None:
         """Calls `fetch` alone on the machine, and then writes the holdings as it left them."""
         await self.downloads.run(cell_url, self._fill_with_retries(cell_url, what, fetch))
 
@@ -137,7 +137,8 @@ class SharedRepository:
                 raise
             except (Damaged, TollgateError) as error:
                 if time.monotonic() > give_up_at or self.downloads.session.closed:
-                    raise FetchFailed(f"can't fetch {what}: {error}") from None
+                    fault = ServerFault if isinstance(error, ServerFault | NotFound) else FetchFailed
+                    raise fault(f"can't fetch {what}: {error}") from None
                 fresh = isinstance(error, Damaged)
             except OSError as error:
                 kind = DiskFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else FetchFailed
@@ -151,7 +152,7 @@ class SharedRepository:
             async with machine_lock(self.git_dir / "fetching"):
                 yield
 
-    async def _receive(self, url: str, group: str, fresh: bool = False) -> int:
+    async def receive(self, url: str, group: str, fresh: bool = False) -> int:
         async with self.downloads.get(url, fresh) as (frames, size):
             await self.packs.receive(group, frames, size)
         return size

@@ -34,11 +34,11 @@ class Source(SharedRepository):
         async def fetch(url: str, holdings: CacheManifest, fresh: bool) -> None:
             if commit not in holdings.roots:
                 question = Snapshot(via=self._via, commit=commit, have=holdings.last_root)
-                await self._receive(_address(url, question), ROOTS, fresh)
+                await self.receive(_address(url, question), ROOTS, fresh)
                 holdings.roots = [*holdings.roots[-KEPT_COMMITS:], commit]
 
         if commit not in self._read().roots:
-            await self._fill(cell_url, f"commit {commit}", fetch)
+            await self.fill(cell_url, f"commit {commit}", fetch)
 
     async def ensure_history(self, commit: str, tags_at: float, cell_url: str) -> None:
         def held(holdings: CacheManifest) -> bool:
@@ -56,7 +56,7 @@ class Source(SharedRepository):
             if name != had or commit not in holdings.roots:
                 question = History(via=self._via, commit=commit, tags=name, have=holdings.last_root, had=had)
                 try:
-                    await self._receive(_address(url, question), ROOTS, fresh)
+                    await self.receive(_address(url, question), ROOTS, fresh)
                 except NotFound as error:
                     # The cell kept a list that the present leader has not seen.
                     raise Damaged(str(error)) from None
@@ -65,7 +65,7 @@ class Source(SharedRepository):
             holdings.tags_at = max(holdings.tags_at, tags_at)
 
         if not held(self._read()):
-            await self._fill(cell_url, f"the history of {commit}", fetch)
+            await self.fill(cell_url, f"the history of {commit}", fetch)
 
     async def ensure_lfs(self, lfs_url: str | None, pointers: Iterable[Pointer], cell_url: str) -> None:
         async def fetch(batch: list[Pointer], url: str, _: CacheManifest, fresh: bool) -> None:
@@ -78,7 +78,7 @@ class Source(SharedRepository):
         wanted = sorted(pointer for pointer in set(pointers) if not self.lfs.has(pointer))
         for first in range(0, len(wanted), POINTERS_AT_ONCE):
             batch = wanted[first : first + POINTERS_AT_ONCE]
-            await self._fill(cell_url, "LFS content", functools.partial(fetch, batch))
+            await self.fill(cell_url, "LFS content", functools.partial(fetch, batch))
 
 
 async def source_in(cache: ObjectCache, via: Via, *kind: object) -> Source:

@@ -9,18 +9,16 @@ directory is listed only if its ctime or its tree differs from the last checkout
 
 import os
 import stat
-import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from tollgate.worker.checkout.leftovers import remove
+from tollgate.worker.checkout.recursion import Recursive, run_recursive
 from tollgate.worker.checkout.trees import SUBMODULE, Trees
 
 _SECOND = 10**9
 # Files that decide what git writes for the others.
 _RULES = (".gitattributes", ".lfsconfig")
-# A path has at most 2,048 parts, and each costs these walks a frame.
-sys.setrecursionlimit(max(sys.getrecursionlimit(), 3000))
 
 
 @dataclass(slots=True)
@@ -40,7 +38,7 @@ class Folder:
     # Which entries its files were last verified to be. See `verify.py`.
     verified: bytes = b""
 
-    def settle(self, root: int, path: str, handed_over_ns: int) -> None:
+    def settle(self, root: int, path: str, handed_over_ns: int) -> Recursive[None]:
         """Stamps what git has just filled. Git counts in whole seconds, so the last stays in doubt."""
         if self.stamp is None:
             found = os.lstat(path[:-1] or ".", dir_fd=root)
@@ -48,7 +46,7 @@ class Folder:
                 self.stamp = found.st_ino, found.st_ctime_ns
         for name, folder in self.folders.items():
             if folder.folders or folder.stamp is None:
-                folder.settle(root, f"{path}{name}/", handed_over_ns)
+                yield folder.settle(root, f"{path}{name}/", handed_over_ns)
 
 
 class Sweep:
@@ -62,6 +60,9 @@ class Sweep:
         self._mode = mode
 
     def plan(self, last: Folder | None, tree: bytes) -> Folder:
+        return run_recursive(self._plan(last, tree))
+
+    def _plan(self, last: Folder | None, tree: bytes) -> Recursive[Folder]:
         if last and last.id == tree:
             return last
         folder, before = Folder(tree, verified=last.verified if last else b""), last.folders if last else {}
@@ -69,7 +70,7 @@ class Sweep:
         self._trees.read_ahead({id for kind, id in entries.values() if kind == stat.S_IFDIR} - known)
         for name, (kind, id) in entries.items():
             if kind == stat.S_IFDIR:
-                if (below := self.plan(before.get(name), id)).empty:
+                if (below := (yield self._plan(before.get(name), id))).empty:
                     continue
                 folder.folders[name] = below
                 folder.submodules |= {f"{name}/{path}": commit for path, commit in below.submodules.items()}
@@ -84,9 +85,9 @@ class Sweep:
 
     def run(self, workdir: Path, root: Folder) -> None:
         remove(workdir / ".git")
-        self._sweep(str(workdir), None, root)
+        run_recursive(self._sweep(str(workdir), None, root))
 
-    def _sweep(self, name: str, parent: int | None, folder: Folder) -> None:
+    def _sweep(self, name: str, parent: int | None, folder: Folder) -> Recursive[None]:
         found = os.lstat(name, dir_fd=parent)
         if folder.stamp != (found.st_ino, found.st_ctime_ns):
             folder.stamp = None
@@ -98,7 +99,7 @@ class Sweep:
             if found.st_mode != self._mode:
                 os.fchmod(descriptor, stat.S_IMODE(self._mode))
             for below in folder.folders if folder.stamp else self._clear(descriptor, folder):
-                self._sweep(below, descriptor, folder.folders[below])
+                yield self._sweep(below, descriptor, folder.folders[below])
         finally:
             os.close(descriptor)
 

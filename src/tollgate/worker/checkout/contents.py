@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 from tollgate.git.command import GitFailed
 from tollgate.packs.disk import folder_for
+from tollgate.packs.faults import Unbuildable
 from tollgate.packs.requests import Via
-from tollgate.packs.ticket import Supply, Unbuildable
+from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.repository import SharedRepository
@@ -41,7 +42,7 @@ class Places(NamedTuple):
 
 
 class Contents:
-    """For one try at one checkout."""
+    """Writes one checkout, once. A retry makes a new one."""
 
     def __init__(self, cache: ObjectCache, supply: Supply, places: Places) -> None:
         # One for each repository so far.

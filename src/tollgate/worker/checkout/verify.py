@@ -15,6 +15,7 @@ from collections.abc import Iterator
 
 from tollgate.git.command import Run
 from tollgate.worker.checkout.clean import Folder
+from tollgate.worker.checkout.recursion import Recursive
 from tollgate.worker.checkout.trees import EXECUTABLE, Entry, Trees, WrongContent, object_id
 
 READ_BYTES = 2**20
@@ -44,8 +45,8 @@ class Verification:
         # Files that differ from their blobs, as attributes may have asked.
         self._differing: dict[str, Entry] = {}
 
-    def walk(self, folder: Folder, path: str = "") -> None:
-        """Call it in a thread, and then `check_conversions`. Both raise WrongContent."""
+    def walk(self, folder: Folder, path: str = "") -> Recursive[None]:
+        """Run it in a thread, and then `check_conversions`. Both raise WrongContent."""
         found = os.lstat(path[:-1] or ".", dir_fd=self._root)
         if not stat.S_ISDIR(found.st_mode):
             raise WrongContent(f"{path!r} is not a directory")
@@ -54,7 +55,7 @@ class Verification:
             with opened(path[:-1] or ".", self._root) as descriptor:
                 self._check_folder(folder, path, descriptor)
         for name, below in folder.folders.items():
-            self.walk(below, f"{path}{name}/")
+            yield self.walk(below, f"{path}{name}/")
 
     async def check_conversions(self, git: Run) -> None:
         """Line endings, `ident` and encodings."""

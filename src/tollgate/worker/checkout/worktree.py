@@ -16,6 +16,7 @@ from tollgate.git.command import GitFailed, environment, git
 from tollgate.worker.checkout.clean import Folder, Sweep
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
+from tollgate.worker.checkout.recursion import run_recursive
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.trees import Trees
 from tollgate.worker.checkout.verify import Verification, opened
@@ -32,7 +33,7 @@ _SETTINGS = {
 
 @dataclass(slots=True)
 class Memory:
-    """Of a work tree. It ends with this process, as it must: after a power loss, any file may be hollow."""
+    """What is known of a work tree. It is never stored, since after a power loss any file may be empty."""
 
     root: Folder | None = None
     # The index as git left it, and the last tree that it held.
@@ -79,7 +80,7 @@ class WorkTree:
         # Unlike `read-tree`, this looks at the files in parallel.
         await self.git("checkout", "--force", "--quiet")
         verification = Verification(trees, root, since_ns)
-        await to_the_end(partial(verification.walk, folder))
+        await to_the_end(partial(run_recursive, verification.walk(folder)))
         await verification.check_conversions(self.git)
         self.memory.tree = tree
         return folder, verification.pointers
@@ -108,7 +109,7 @@ class WorkTree:
             time.sleep(0.001)
         self.memory.handed_over_ns = now
         if self.memory.root:
-            self.memory.root.settle(root, "", now)
+            run_recursive(self.memory.root.settle(root, "", now))
 
     def _sweep(self, trees: Trees, tree: bytes) -> tuple[Folder, bool]:
         memory = self.memory

@@ -8,11 +8,10 @@ from pathlib import Path
 
 import psutil
 
-from tollgate.base.errors import TollgateError
+from tollgate.packs.faults import MachineFault, TreeFault
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
-from tollgate.worker.checkout.checkout import CHECKOUT, after_job, check_out
 from tollgate.worker.runner import LogSink, Runner, Verdict
 from tollgate.worker.shell import reaper
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
@@ -24,26 +23,27 @@ DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_CHECKOUT"
+# A job can freeze its worker or kill its reaper, but it has no say in its own start.
 CUT_SHORT = {
-    reaper.NOT_STARTED: "the job could not be started: its log says why",
-    reaper.INTERRUPTED: "the job was cut short: its worker froze",
-    None: "the job was cut short: the process that watches over it died",
+    reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
+    reaper.INTERRUPTED: (TreeFault, "the job was cut short: its worker froze"),
+    None: (TreeFault, "the job was cut short: the process that watches over it died"),
 }
 
 
 class ShellRunner(Runner):
     @property
     def _checkout(self) -> Path:
-        return self.dir / CHECKOUT
+        return self.workspace.checkout
 
     @property
     def _running_flag(self) -> Path:
-        return self.dir / "job-running"
+        return self.workspace.folder / "job-running"
 
     async def prepare(self) -> str:
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self._checkout)
-        return await check_out(self.cache, self._checkout, self.assignment.supply, self.sandbox.user)
+        return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
 
     async def run(self, log: LogSink) -> Verdict:
         failed = False
@@ -52,7 +52,7 @@ class ShellRunner(Runner):
             failed = not verdict.passed
             return verdict
         finally:
-            await after_job(self.cache.git_dir, self._checkout, failed=failed)
+            await self.workspace.after_job(failed=failed)
 
     async def _run_to_verdict(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
@@ -86,7 +86,7 @@ class ShellRunner(Runner):
                 )
                 pipe.callback(transport.close)
                 job = JobProcess(
-                    self.sandbox.launcher(self._checkout, shared=[self.cache.git_dir]),
+                    self.sandbox.launcher(self._checkout, shared=[self.workspace.cache.git_dir]),
                     given.job.command,
                     self._checkout,
                     watch.preset.adapt(environment) if watch.preset else environment,
@@ -106,7 +106,8 @@ class ShellRunner(Runner):
                 reading.result()
         if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
             return ending == reaper.PASSED and not watch.failed
-        raise TollgateError(CUT_SHORT[ending])
+        fault, why = CUT_SHORT[ending]
+        raise fault(why)
 
     async def _read(
         self, output: asyncio.StreamReader, log: LogSink, watch: FailureWatch, stop: asyncio.Event
@@ -128,6 +129,7 @@ class ShellRunner(Runner):
             "TOLLGATE_BUILD": str(given.build),
             "TOLLGATE_TREE": given.tree,
             "TOLLGATE_BASE": given.supply.ticket.base,
+            "TOLLGATE_KIND": given.supply.ticket.kind,
             "TOLLGATE_JOB": given.job.name,
             "TOLLGATE_SHARD": str(given.shard),
             "TOLLGATE_SHARDS": str(given.job.shards),
@@ -140,7 +142,7 @@ def kill_strays(checkout: Path) -> None:
     deadline = time.monotonic() + KILL_SECONDS
     while strays := [process for process in psutil.process_iter() if _marked(process, checkout)]:
         if time.monotonic() > deadline:
-            raise TollgateError(f"process {strays[0].pid} of an earlier job outlived SIGKILL")
+            raise MachineFault(f"process {strays[0].pid} of an earlier job outlived SIGKILL")
         for process in strays:
             with contextlib.suppress(psutil.Error):
                 process.kill()

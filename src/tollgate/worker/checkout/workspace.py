@@ -1,0 +1,162 @@
+"""Gives a job a clean, verified checkout of its tree, and mends whatever keeps it from that.
+
+Beside `checkout` are `checkout.lock` and `checkout.state`. The packs that it borrows are in the cache.
+"""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import os
+import pwd
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import structlog
+
+from tollgate.base.config import Checkout
+from tollgate.git.command import GitFailed
+from tollgate.packs.disk import folder_for
+from tollgate.packs.faults import DiskFull, MachineFault, TreeFault, Unbuildable
+from tollgate.packs.ticket import Supply
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.cache.loan import Loan
+from tollgate.worker.checkout.contents import Contents, Places
+from tollgate.worker.checkout.leftovers import clear, holds_mount, is_full, remove
+from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.checkout.trees import WrongContent
+from tollgate.worker.checkout.worktree import Memory
+
+log = structlog.get_logger()
+
+TRIES = 3
+# How git names errors that say nothing about a tree.
+_MACHINE_FAULTS = (
+    *map(os.strerror, (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS, errno.EACCES)),
+    *map(os.strerror, (errno.EPERM, errno.ENOMEM, errno.EMFILE, errno.ENFILE, errno.EAGAIN, errno.ESTALE)),
+    *("Out of memory", "unable to write", "failed to write", "died of signal", "external filter"),
+)
+_BAD_PATHS = (os.strerror(errno.ENAMETOOLONG), "error: invalid path")
+
+
+class Workspace:
+    """One node's checkout in `folder`, and what is known of it. Its shards use it one after another."""
+
+    def __init__(self, cache: ObjectCache, folder: Path) -> None:
+        self.cache = cache
+        self.folder = folder.absolute()
+        self.checkout = self.folder / "checkout"
+        self._state = self.folder / "checkout.state"
+        self._memory = Memory()
+        # Of the last checkout.
+        self._settings: Checkout | None = None
+        self._loans: list[Loan] = []
+
+    @property
+    def _loans_folder(self) -> Path:
+        """Hard links must be on the cache's own file system, and a job may read there but not write."""
+        return folder_for(self.cache.git_dir / "loans", str(self.checkout))
+
+    async def fetch(self, supply: Supply) -> None:
+        """Brings the ticket's tree and base into the machine's cache."""
+        await self.make_room()
+        try:
+            await self._fetch(supply)
+        except DiskFull:
+            # What the last job left may be all that stands in the way.
+            await self.make_room(anyway=True)
+            await self._fetch(supply)
+
+    async def check_out(self, supply: Supply, user: str | None = None) -> str:
+        """Returns the hash of the tree now in `checkout`. With `user`, git runs as that account."""
+        account = pwd.getpwnam(user) if user else None
+        try:
+            async with self._locked() as lock:
+                places = Places(self.checkout, self._state, self._loans_folder, account, lock)
+                for tries_left in reversed(range(TRIES)):
+                    if await self._try(places, supply, last=not tries_left):
+                        break
+        except (GitFailed, OSError) as error:
+            raise MachineFault(f"can't check out tree {supply.ticket.tree}: {error}") from None
+        return supply.ticket.tree
+
+    async def after_job(self, *, failed: bool) -> None:
+        """Call it however the job ended. Raises if the machine may be why it `failed`."""
+        if failed and any([await loan.heal() for loan in self._loans]):
+            raise MachineFault("the job failed, but the git objects that it was given were damaged")
+        if await self.make_room() and failed:
+            # If there is room now, this job may be what took it. That shows if it repeats on other machines.
+            raise (DiskFull if is_full(self.folder) else TreeFault)("the job failed, with its disk full")
+
+    async def make_room(self, *, anyway: bool = False) -> bool:
+        """Deletes an idle checkout if the disk is full. Returns whether it was."""
+        if not self.folder.exists() or not (anyway or is_full(self.folder)):
+            return False
+        log.warning("the disk is full: deleting a checkout", checkout=str(self.checkout))
+        await to_the_end(self._erase)
+        return True
+
+    async def _fetch(self, supply: Supply) -> None:
+        await supply.through_cell(lambda cell: self.cache.ensure(cell, supply.ticket))
+
+    async def _try(self, places: Places, supply: Supply, *, last: bool) -> bool:
+        """Returns False once it has mended something, so that another try may succeed."""
+        settings = supply.ticket.checkout
+        reused = bool(self._memory.root) and self._settings == settings and not holds_mount(self.checkout)
+        if not reused:
+            await to_the_end(self._erase)
+        contents = Contents(self.cache, supply, places)
+        self._settings, self._loans = settings, contents.loans
+        try:
+            await contents.write(self._memory)
+        except (GitFailed, OSError, DiskFull) as error:
+            await self._mend(error, reused=reused, last=last)
+            await self._fetch(supply)
+            return False
+        return True
+
+    async def _mend(self, error: Exception, *, reused: bool, last: bool) -> None:
+        """Clears what may have caused `error`. Raises if another try is of no use."""
+        # Sound packs are doubted only if nothing that a job left can explain it.
+        wrong_content = isinstance(error, WrongContent) and not reused
+        damaged = any(
+            [await loan.heal(wrong_content=wrong_content and not last) for loan in self._loans[-1:]]
+        )
+        # By the last try, the leader has checked the packs too.
+        tree_at_fault = not damaged and ((wrong_content and last) or _blames_tree(error, reused))
+        if not (tree_at_fault and reused):
+            # Half a checkout is of no use, and the disk may be full.
+            await to_the_end(self._erase)
+        if tree_at_fault:
+            raise Unbuildable(f"git can't check the tree out: {error}") from None
+        if last:
+            raise error
+        log.warning("starting a checkout again", error=str(error)[:300], cache_was_damaged=damaged)
+
+    def _erase(self) -> None:
+        self._memory, self._loans = Memory(), []
+        clear(self.folder, [self.checkout, self._state])
+        remove(self._loans_folder)
+
+    @contextlib.asynccontextmanager
+    async def _locked(self) -> AsyncIterator[int]:
+        """Git inherits the lock, so the git of a killed worker can't write into the next checkout."""
+        self.folder.mkdir(parents=True, exist_ok=True)
+        with (self.folder / "checkout.lock").open("a") as lock:
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                await asyncio.sleep(0.1)
+            yield lock.fileno()
+
+
+def _blames_tree(error: Exception, reused: bool) -> bool:
+    """Whether git itself gave up, for a reason that any machine would have."""
+    if isinstance(error, OSError):
+        return error.errno == errno.ENAMETOOLONG
+    if not isinstance(error, GitFailed) or (error.exit_status or 0) <= 0:
+        return False
+    if any(fault in str(error) for fault in _MACHINE_FAULTS):
+        return False
+    return not reused or any(fault in str(error) for fault in _BAD_PATHS)
