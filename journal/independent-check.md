@@ -150,7 +150,7 @@ machines. The two commits differ only in when a coordinator collects garbage. Ru
 ## The second round
 
 0.1.0 passed all of the above, and then lost approvals, landed untested content and stopped for good in ways that no run had tried. No run
-had a second gate, a restore, a lost reply or a damaged cache, and no check bounded a time. The additions were written from the design and the
+had a second gate, a restore, a lost reply or a damaged cache, and no check bounded a time. The additions were written from the requirements and the
 manual, by a model that wrote none of the gate. It read the API's field names, and other source only to explain what a run had shown.
 
 | question | choice | why not the alternative |

@@ -103,10 +103,10 @@ To measure it, run `python -m benchmarks.policies table peak --policy classic --
 
 ## Real processes
 
-These are figures of real processes, with fake jobs unless a section says otherwise. The simulator's are in policies.md, and each figure's meaning is in
-bench.md. A cell lists every run. No run that finished broke a promise. All are of commits before the policy's last tuning, in 1f57735.
+These are figures of real processes, with fake jobs unless a section says otherwise. The simulator's are above, and each figure's meaning is in
+[the manual](../docs/lab.md#the-figures). A cell lists every run. No run that finished broke a promise. All are of commits before the policy's last tuning, in 1f57735.
 
-The origin was `tollgate git`. A host that lists 10,000 branches on each push, or runs hooks for each ref, is slower: see git.md.
+The origin was `tollgate git`. A host that lists 10,000 branches on each push, or runs hooks for each ref, is slower: see [Git](#git).
 
 ### On separate machines
 
@@ -295,7 +295,7 @@ at a gap of 2 s. Each row is the worst of three runs of a minute, unless it says
 ### A large archive
 
 `python -m benchmarks.store_scale archive --store KIND`: a million rows. An ended change is three rows, here 800 bytes in
-all. Ranges are over three runs. For a million ended changes, see answers.md.
+all. Ranges are over three runs. For a million ended changes, see [the history index](#the-history-index).
 
 | | SQLite | etcd |
 | --- | --- | --- |
