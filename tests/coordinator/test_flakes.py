@@ -43,6 +43,7 @@ async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_
         unlucky,
         0,
     )
+    assert not flake.proven
     assert (flake.wasted_runs, flake.worker_seconds) == (3, 3 * 2 * 100)
     assert flake.wait_seconds == pytest.approx(began - flake.first_at + 100 + 2 * 100)
 
@@ -64,12 +65,27 @@ async def test_broken_changes_pairs_and_a_red_main_are_not_flakes(history, polic
     assert (await history(gate).flakes(10)).flakes == []
 
 
+@pytest.mark.parametrize("policy", ["wide", "scouted"])
+async def test_a_pair_is_no_flake_though_one_is_undone_and_the_other_then_merges(history, policy):
+    gate = Story(policy)
+    gate.pushes_to_main("L", effect="breaks", only_with="R")
+    gate.approve("R")
+    gate.play()
+    gate.expect(failed="R")
+    gate.pushes_to_main("U", repairs="L")
+    gate.approve("R")
+    gate.play()
+    gate.expect(merged="R")
+    assert (await history(gate).flakes(10)).flakes == []
+
+
 async def test_a_test_that_failed_and_passed_within_one_build_is_a_flake_that_cost_no_run(history):
     gate = Story()
     gate.approve("A")
     gate.world.gate.symptom_seen(gate.world.now, gate.run("A").build, Symptom(0, 5, "test_retried"))
     gate.play()
     (flake,) = (await history(gate).flakes(10)).flakes
+    assert flake.proven
     assert (flake.test, flake.same_tree_passed, flake.wasted_runs, flake.wait_seconds) == (
         "test_retried",
         1,

@@ -156,6 +156,8 @@ class Retried(Struct, kw_only=True):
 
 class Flake(Struct, kw_only=True):
     test: str
+    # Whether it has both failed and passed on the same code. If not, it is only a guess.
+    proven: bool
     # It failed so often on good code, in the `runs` builds that ended since its first flake.
     failures: int
     runs: int
@@ -174,7 +176,7 @@ class Flake(Struct, kw_only=True):
 
 
 class Flakes(Struct, kw_only=True):
-    # Worst first.
+    # The proven ones first, and then the worst first.
     flakes: list[Flake]
     unindexed: int
 

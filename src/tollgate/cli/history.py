@@ -1,5 +1,6 @@
 """Asking about the past: search, flaky tests and the report."""
 
+import itertools
 import math
 import time
 from collections.abc import Mapping
@@ -11,7 +12,17 @@ from tollgate.cli.connection import Gate, gate_command
 from tollgate.cli.output import duration, print_json, print_table, progress, say
 from tollgate.cli.queries import ended_row
 
-USES = ("useful", "scouts", "discarded", "hung", "main")
+USES = {
+    "useful": "builds that merged or failed a change",
+    "scouts": "side builds that find out which changes fail, and why",
+    "discarded": "builds that were cancelled, lost, repeated or not needed",
+    "hung": "builds that ran out of time, or were stopped after they went silent",
+    "main": "builds without any change, which tell whether main itself fails",
+}
+FLAKE_HEADINGS = {
+    True: "These have both failed and passed on exactly the same code:",
+    False: "These are not proven flaky. The changes merged unchanged, but no repeat of the build has passed:",
+}
 
 
 @click.command()
@@ -48,16 +59,21 @@ async def search(gate: Gate, words: tuple[str, ...], author: str | None, page: i
 @click.option("--limit", default=100, type=click.IntRange(1, 10_000), help="How many tests to list.")
 @gate_command
 async def flakes(gate: Gate, limit: int) -> None:
-    """List the tests that failed on good code, worst first: how often, since which change, at what cost.
+    """List the flaky tests, worst first: how often they fail, since which change, and at what cost.
 
-    Code is good if the same tree also passed, or if every change in the build went on to merge as it was.
+    A test is proven flaky if it both failed and passed on the same code. One that failed a build whose
+    changes then merged unchanged is only a guess, and is listed apart. With --json, see `proven`.
     """
     found = (await _get_whole(gate, "/v1/flakes", limit=limit))["flakes"]
     if gate.as_json:
         print_json(found)
     elif found:
-        heads = ["test", "flaked", "since", "last", "runs lost", "worker time", "waiting"]
-        print_table(heads, map(_flake_row, found))
+        heads = ["test", "failed", "first", "last", "builds lost", "worker time", "delay"]
+        for proven, group in itertools.groupby(found, key=lambda flake: flake["proven"]):
+            say(FLAKE_HEADINGS[proven])
+            print_table(heads, map(_flake_row, group))
+            click.echo()
+        say("Worker time and delay are added up over the builds that a test failed or got cancelled.")
     else:
         say("No test has flaked in the builds on record.")
 
@@ -67,10 +83,7 @@ async def flakes(gate: Gate, limit: int) -> None:
 @click.option("--limit", default=20, type=click.IntRange(1, 10_000), help="How many projects to list.")
 @gate_command
 async def report(gate: Gate, days: int, limit: int) -> None:
-    """Show why the queue is slow now, and waits and worker time by day and by project.
-
-    Only a build that decided a change, and did not hang, counts as useful.
-    """
+    """Show why the queue is slow now, and waits and worker time by day and by project."""
     found = await _get_whole(gate, "/v1/report", days=days, limit=limit)
     if gate.as_json:
         print_json(found)
@@ -78,7 +91,7 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     if found["slow_now"]:
         say("Where the time of the queued changes has gone, worst first:")
         rows = [
-            (f"{each['share']:.0%}", duration(each["wait_seconds"]), f"{each['changes']:,}", each["summary"])
+            (_share(each["share"], 1), duration(each["wait_seconds"]), f"{each['changes']:,}", each["summary"])
             for each in found["slow_now"]
         ]
         print_table(["share", "waiting", "changes", "cause"], rows)
@@ -88,12 +101,16 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     if not found["days"]:
         say(f"Nothing has ended since {_date(found['since'])}.")
         return
-    heads = ["merged", "failed", "wait p50", "p99", "worker time", *USES]
-    print_table(["day (UTC)", *heads], map(_usage_row, [*found["days"], found["total"]]))
+    uses = [use for use in USES if found["total"]["worker_seconds"][use]]
+    heads = ["merged", "failed", "median wait", "slowest 1%", "worker time", *uses]
+    print_table(["day (UTC)", *heads], [_usage_row(day, uses) for day in (*found["days"], found["total"])])
     click.echo()
-    print_table(["project", *heads], map(_usage_row, found["projects"]))
+    print_table(["project", *heads], [_usage_row(project, uses) for project in found["projects"]])
     if more := found["more_projects"]:
         say(f"... and {more:,} more: see --limit.")
+    click.echo()
+    say("A wait runs from approval to verdict. Worker time is added up over all workers, and went to:")
+    print_table([], [(use, USES[use]) for use in uses])
 
 
 async def _get_whole(gate: Gate, path: str, **query: Any) -> Any:
@@ -116,7 +133,7 @@ def _flake_row(flake: Mapping[str, Any]) -> list[object]:
     since = f"change {flake['since_change']}" if flake["since_change"] else f"build {flake['first_build']}"
     return [
         flake["test"],
-        f"{flake['failures']:,} of {flake['runs']:,} runs",
+        f"{flake['failures']:,} of {flake['runs']:,} builds",
         f"{since}, {_date(flake['first_at'])}",
         f"build {flake['last_build']}",
         f"{flake['wasted_runs']:,}",
@@ -125,9 +142,15 @@ def _flake_row(flake: Mapping[str, Any]) -> list[object]:
     ]
 
 
-def _usage_row(usage: Mapping[str, Any]) -> list[object]:
+def _share(part: float, whole: float) -> str | None:
+    if not part:
+        return None
+    return f"{part / whole:.0%}" if part >= whole / 100 else "<1%"
+
+
+def _usage_row(usage: Mapping[str, Any], uses: list[str]) -> list[object]:
     work = usage["worker_seconds"]
-    shares = [f"{work[use] / work['total']:.0%}" if work["total"] else None for use in USES]
+    shares = [_share(work[use], work["total"]) for use in uses]
     waits = [duration(usage["wait_p50_seconds"]), duration(usage["wait_p99_seconds"])]
     return [
         usage["name"],

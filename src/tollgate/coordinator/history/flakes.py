@@ -1,10 +1,13 @@
 """Which tests are flaky, and what they have cost.
 
-A failure is a flake if the code that it ran on proved good: the same tree passed in some build, or every
-change in the build went on to merge as it was. No policy's opinion is asked.
+A flake is proven if the same tree also passed on the same base. With another base, a job that selects by diff
+may have skipped the test. It is only a guess if every change in the build went on to merge as it was, since
+what landed in between may have repaired it. A failure that repeats for one change supports no guess.
 """
 
 import sqlite3
+
+import msgspec
 
 from tollgate.api.schemas import Flake
 from tollgate.core.state import RED_AFTER_FAILURES
@@ -19,7 +22,9 @@ WITH red AS (
 ), judged AS (
     SELECT f.test, f.ahead_runs, b.*,
         b.state = 'passed'
-            OR EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree) AS same_tree,
+            OR EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree AND base = b.base)
+            AS same_tree,
+        count(*) OVER (PARTITION BY f.test, b.change) > 1 AS repeated,
         CASE WHEN own.state = 'merged' THEN own.id WHEN NOT own.blames_others THEN (
             SELECT min(again.id) FROM commits JOIN endings AS again ON again.id = commits.change
             WHERE digits = own.tip AND again.tip = own.tip AND again.state = 'merged' AND again.id > own.id
@@ -28,7 +33,7 @@ WITH red AS (
     WHERE b.base NOT IN red
 ), flaked AS (
     SELECT *, state = 'failed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
-    WHERE same_tree OR merged AND NOT EXISTS (
+    WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
         SELECT 1 FROM json_each(ahead_runs) AS run CROSS JOIN endings AS ahead INDEXED BY endings_unmerged
         WHERE ahead.state != 'merged'
             AND ahead.id BETWEEN json_extract(run.value, '$[0]') AND json_extract(run.value, '$[1]')
@@ -51,16 +56,17 @@ WITH red AS (
         first_value(f.change) OVER (PARTITION BY f.test ORDER BY f.change IS NULL, f.id) AS since_change
     FROM flaked AS f LEFT JOIN fallout AS o USING (id, test)
 )
-SELECT test, count(*) AS failures, sum(same_tree) AS same_tree_passed, since_change,
+SELECT test, max(same_tree) AS proven, count(*) AS failures, sum(same_tree) AS same_tree_passed, since_change,
     min(id) AS first_build, max(id) AS last_build, min(ended_at) AS first_at, max(ended_at) AS last_at,
     sum(runs) AS wasted_runs, sum(work) AS worker_seconds, sum(wait) AS wait_seconds
-FROM costed GROUP BY test ORDER BY wasted_runs DESC, failures DESC, wait_seconds DESC, test LIMIT :limit
+FROM costed GROUP BY test
+ORDER BY proven DESC, wasted_runs DESC, failures DESC, wait_seconds DESC, test LIMIT :limit
 """
 RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state IN ('passed', 'failed')"
 
 
 def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
-    """Worst first."""
+    """The proven ones first, and then the worst first."""
     db.row_factory = sqlite3.Row
     rows = db.execute(
         FLAKES, {"red": RED_AFTER_FAILURES, "fallout": FALLOUT_SECONDS, "limit": limit}
@@ -70,4 +76,5 @@ def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
     for first in sorted({row["first_build"] for row in rows}, reverse=True):
         runs_since[first] = runs = runs + db.execute(RUNS_BETWEEN, [first, below]).fetchone()[0]
         below = first
-    return [Flake(**row, runs=max(row["failures"], runs_since[row["first_build"]])) for row in rows]
+    found = [{**row, "runs": max(row["failures"], runs_since[row["first_build"]])} for row in rows]
+    return msgspec.convert(found, list[Flake], strict=False)

@@ -15,7 +15,7 @@ from tollgate.api.schemas import Status, Workers
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
 from tollgate.coordinator.http.openapi import openapi
-from tollgate.coordinator.http.routes import ROUTES, Created, Route, get_status
+from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route, get_status
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, reaches_everything
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
@@ -55,12 +55,14 @@ class Api:
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         caller = self._context.tokens.identify(request.headers.get("Authorization"), *route.rights)
         try:
+            msgspec.convert(request.match_info.get("id", 0), Index, strict=False)
+        except msgspec.ValidationError:
+            raise NotFound("there is nothing with that id: an id is a whole number") from None
+        try:
             parameters = msgspec.convert(
                 {**request.query, **request.match_info}, route.parameters, strict=False
             )
         except msgspec.ValidationError as error:
-            if "$.id" in str(error):
-                raise NotFound("there is nothing with that id: an id is a whole number") from None
             raise TollgateError(f"bad parameter: {explain(error)}") from None
         try:
             body = route.body and msgspec.json.decode(await request.read() or b"{}", type=route.body)

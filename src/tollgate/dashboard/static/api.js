@@ -3,7 +3,7 @@
 const TOKEN_KEY = "tollgate.token";
 const TIMEOUT_MS = 15_000;
 // When a coordinator has been silent this long, the others are asked too.
-const PATIENCE_MS = 2000;
+const SILENCE_MS = 2000;
 // The Date header has whole seconds, so a smaller difference between the clocks can't be told.
 const LEAST_SKEW_SECONDS = 3;
 
@@ -13,6 +13,7 @@ let offered = null;
 // An empty address is wherever this page came from, which may be a load balancer.
 const HOME = { name: null, url: "" };
 let [source, coordinators] = [HOME, []];
+let [askingHome, homeIsBack] = [false, false];
 
 // Kept across tabs, since each link from a pull request opens a new one.
 export const token = {
@@ -56,11 +57,21 @@ export const standIn = () => (source === HOME ? null : source);
 
 export const get = (path, parameters = {}) => request(source, path, parameters);
 
+// Nothing waits for this, since a frozen coordinator would hold up every refresh.
+async function askHome() {
+  askingHome = true;
+  const status = await request(HOME, "status", {}).catch(() => null);
+  [askingHome, homeIsBack] = [false, Boolean(status?.leader)];
+}
+
 // Moves to another coordinator if the present one is gone, is silent, or is cut off from the leader.
+// It returns to the page's own once that answers again.
 export async function getStatus() {
+  if (homeIsBack) [source, homeIsBack] = [HOME, false];
+  else if (standIn() && !askingHome) askHome();
   const ask = async (from) => ({ from, answer: await request(from, "status", {}) });
   const first = ask(source);
-  let found = await Promise.race([first.catch((error) => error), new Promise((done) => setTimeout(done, PATIENCE_MS))]);
+  let found = await Promise.race([first.catch((error) => error), new Promise((done) => setTimeout(done, SILENCE_MS))]);
   if (found?.lasting) throw found;
   if (!found?.answer?.leader) {
     const all = [first, ...[HOME, ...coordinators].filter(({ url }) => url !== source.url).map(ask)];

@@ -29,7 +29,7 @@ let page, pagePath, timer, typing;
 // Whether the token in the link that led here was refused.
 let outdatedLink = false;
 // Only the latest refresh may draw.
-let turn = 0;
+let latest = 0;
 
 // #/PATH?PARAMETERS, or #PARAMETERS for the front page.
 function address() {
@@ -67,7 +67,7 @@ function navigate() {
 
 async function refresh() {
   clearTimeout(timer);
-  const [mine, began] = [++turn, performance.now()];
+  const [mine, began] = [++latest, performance.now()];
   signIn.hidden = Boolean(token.get());
   filter.hidden = links.hidden = signOut.hidden = root.hidden = gate.hidden = !token.get();
   if (!token.get()) return;
@@ -78,7 +78,7 @@ async function refresh() {
   } catch (error) {
     trouble = understood(error);
   }
-  if (mine !== turn) return;
+  if (mine !== latest) return;
   if (trouble?.status === 401 || trouble?.status === 403) {
     outdatedLink = token.forget();
     return outdatedLink ? refresh() : showSignIn("The gate does not take that token.");
@@ -126,7 +126,7 @@ function describeConnection() {
   const other = standIn();
   return [
     outdatedLink && banner("blue", "The token in that link is out of date.", "You are still signed in with the one you had."),
-    other && banner("blue", `This page now reads from ${other.name},`, "since its own coordinator stopped answering. ", h("a", { href: other.url + location.hash }, "Open it there.")),
+    other && banner("blue", `This page now reads from ${other.name},`, "since its own coordinator stopped answering. ", h("a.elsewhere", { href: other.url + location.hash }, "Open it there.")),
   ];
 }
 
@@ -145,6 +145,14 @@ function describeWarnings(status) {
   ];
 }
 
+// The other coordinator is another origin, which lacks the token. A link that is only copied must not hold it.
+function signInElsewhere({ target }) {
+  if (!target.matches(".elsewhere")) return;
+  const { path, parameters } = address();
+  target.hash = path + query({ ...Object.fromEntries(parameters), token: token.get() });
+}
+
+for (const kind of ["click", "auxclick"]) banners.addEventListener(kind, (event) => event.button < 2 && signInElsewhere(event));
 signIn.addEventListener("submit", (event) => {
   event.preventDefault();
   token.set(signIn.elements.token.value);

@@ -7,6 +7,8 @@ const NUMBERS = new Intl.NumberFormat("en");
 export const count = (number) => NUMBERS.format(Math.round(number));
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const percent = (part, whole) => `${whole ? Math.round((100 * part) / whole) : 0}%`;
+// The same to be read, where 0% would hide that there was any.
+export const share = (part, whole) => (part > 0 ? percent(part, whole).replace(/^0%/, "<1%") : "–");
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 

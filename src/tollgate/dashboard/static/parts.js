@@ -70,6 +70,11 @@ export function several(items, most, show) {
   return items.length > 0 && [items.slice(0, most).map((item, index) => [index > 0 && ", ", show(item)]), more];
 }
 
+// Explains the words of a table, each with its colour if it has one.
+export function glossary(entries) {
+  return h("dl.glossary", {}, entries.map(([word, meaning, colour]) => h("div", {}, h("dt", {}, colour && h(`i.${colour}`), word), h("dd", {}, meaning))));
+}
+
 export function legend(entries) {
   return h("ul.legend", {}, entries.map(([colour, ...label]) => h("li", {}, h(`i.${colour}`), label)));
 }

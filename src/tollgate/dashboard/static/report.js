@@ -2,11 +2,22 @@
 
 import { get } from "./api.js";
 import { h, patch } from "./dom.js";
-import { count, duration, percent, plural, workTime } from "./format.js";
-import { card, empty, indexing, legend, linked, row, table } from "./parts.js";
+import { count, duration, percent, plural, share, workTime } from "./format.js";
+import { card, empty, glossary, indexing, linked, row, table } from "./parts.js";
 
 const SPANS = [1, 7, 30];
-const USES = { useful: "blue", scouts: "violet", discarded: "amber", hung: "red", main: "grey" };
+const USES = {
+  useful: ["Useful", "Builds that merged or failed a change.", "blue"],
+  scouts: ["Scouts", "Side builds that find out which changes fail, and why. They never merge or fail one.", "violet"],
+  discarded: ["Discarded", "Builds that were cancelled, lost, repeated or not needed in the end.", "amber"],
+  hung: ["Hung", "Builds that ran out of time, or were stopped after they went silent.", "red"],
+  main: ["Main alone", "Builds without any change, which tell whether main itself fails.", "grey"],
+};
+const COLUMNS = [
+  ["Wait", "The time from a change's approval to its verdict. The slowest 1% waited at least the time shown."],
+  ["Worker time", "How long workers were busy, added up over all of them. The bar shows what it went to."],
+  ["Project", "The directory in which a change touched the most files."],
+];
 
 export function reportPage() {
   const element = h("div.stack");
@@ -16,14 +27,15 @@ export function reportPage() {
     const report = await get("report", { days });
     const spans = SPANS.map((span) => h("a.button", { href: `#/report?days=${span}`, "aria-current": span === days && "true" }, span > 1 ? `${span} days` : "Today"));
     const more = report.more_projects > 0 && `and ${count(report.more_projects)} more`;
-    const about = "Only a build that decided a change, and did not hang, is useful. Days are in UTC.";
+    const uses = Object.keys(USES).filter((use) => report.total.worker_seconds[use] > 0);
     return () => {
       document.title = "Report · Tollgate";
       patch(
         element,
         causes(report.slow_now),
-        card("usage.days", "By day", spans, h("p.dim.about", {}, about), indexing(report.unindexed), usage("Day", report.days.length > 1 ? [...report.days, report.total] : report.days)),
+        card("usage.days", "By day, in UTC", spans, indexing(report.unindexed), usage("Day", report.days.length > 1 ? [...report.days, report.total] : report.days)),
         card("usage.projects", "By project", more, usage("Project", report.projects)),
+        report.days.length > 0 && card("words", "What the words mean", null, glossary([...COLUMNS, ...uses.map((use) => USES[use])])),
       );
     };
   }
@@ -36,19 +48,20 @@ function causes(delays) {
     h(
       "li",
       {},
-      h("b", {}, percent(delay.share, 1)),
-      h("div", {}, h("p", {}, linked(delay.summary), ". ", h("span.dim", {}, `${plural(delay.changes, "change")}, ${workTime(delay.wait_seconds)} in all`)), h("div.meter", {}, h("div", { style: `width: ${percent(delay.share, 1)}` }))),
+      h("b", {}, share(delay.share, 1)),
+      h("div", {}, h("p", {}, linked(delay.summary), ". ", h("span.dim", {}, `It has held up ${plural(delay.changes, "change")}, for ${workTime(delay.wait_seconds)} in all.`)), h("div.meter", {}, h("div", { style: `width: ${percent(delay.share, 1)}` }))),
     ),
   );
-  return card("causes", "Why the queue is slow now", items.length > 0 && "share of the queued changes' waiting", items.length ? h("ol", {}, items) : empty("Nothing is waiting now."));
+  return card("causes", "Why the queue is slow now", items.length > 0 && "as shares of the time that the queued changes have waited so far", items.length ? h("ol", {}, items) : empty("Nothing is waiting now."));
 }
 
 function usage(kind, entries) {
   if (!entries.length) return empty("Nothing has ended in this time.");
   const wait = (seconds) => (seconds === null ? "–" : duration(seconds));
   const rows = entries.map(({ name, worker_seconds: work, ...entry }) => {
-    const shares = Object.keys(USES).map((use) => `${use}: ${percent(work[use], work.total)}`).join("\n");
-    const parts = Object.entries(USES).map(([use, colour]) => work[use] > 0 && h(`i.${colour}`, { style: `flex: ${work[use] / work.total}` }));
+    const uses = Object.entries(USES).filter(([use]) => work[use] > 0);
+    const shares = uses.map(([use, [word]]) => `${word}: ${share(work[use], work.total)}`).join("\n");
+    const parts = uses.map(([use, [, , colour]]) => h(`i.${colour}`, { style: `flex: ${work[use] / work.total}` }));
     return row([
       h("span.name", {}, name === "all" && kind === "Day" ? "In all" : name),
       count(entry.merged),
@@ -56,10 +69,9 @@ function usage(kind, entries) {
       wait(entry.wait_p50_seconds),
       wait(entry.wait_p99_seconds),
       workTime(work.total),
-      work.total ? percent(work.useful, work.total) : "–",
+      share(work.useful, work.total),
       h("div.shares", { title: shares, role: "img", "aria-label": shares }, parts),
     ]);
   });
-  const key = legend(Object.entries(USES).map(([use, colour]) => [colour, use === "main" ? "main alone" : use]));
-  return [table([kind, "Merged", "Failed", "Median wait", "Slowest 1%", "Worker time", "Useful", ""], rows), h("div.aside.below", {}, key)];
+  return table([kind, "Merged", "Failed", "Median wait", "Slowest 1%", "Worker time", "Useful", ""], rows);
 }
