@@ -115,8 +115,9 @@ def test_it_follows_changes_to_their_verdicts_and_keeps_their_text_as_text(gate,
 
     page.get_by_role("link", name="Tollgate").click()
     expect(page.locator(".endings .pill")).to_have_text(["failed", "merged"])
-    expect(page.locator(".throughput .figure")).to_have_text("1 merged and 1 failed in all")
-    expect(page.locator(".plots svg")).to_have_count(3)
+    rates = re.compile(r"^([\d.]+) verdicts and \1 approvals on average$")
+    expect(page.locator(".throughput .figure")).to_have_text(rates)
+    expect(page.locator(".plots svg")).to_have_count(4)
 
 
 def test_four_hundred_changes_fit_the_first_screen_and_can_be_filtered(gate, page):
@@ -136,6 +137,11 @@ def test_four_hundred_changes_fit_the_first_screen_and_can_be_filtered(gate, pag
     assert page.locator(".cell").last.bounding_box()["width"] >= 20
     window = api.status()["window"]
     expect(page.locator(".edge + .cell")).to_have_attribute("title", re.compile(rf"^{window + 1}\. "))
+
+    expect(page.locator(".length .figure")).to_contain_text("400 now")
+    expect(page.locator(".length g").last).to_contain_text("queued: 400")
+    expect(page.locator(".outlook")).to_contain_text(re.compile(r"\d+ approved and 0 ended in the last"))
+    assert "0 ended in the last" in gate.cli("status").stdout
 
     page.get_by_role("link", name="Next").click()
     expect(page.locator(".queue .aside")).to_contain_text(re.compile("21.40 of 400"))
@@ -203,7 +209,7 @@ def test_history_comes_in_pages_and_a_flake_is_shown_but_not_held_against_its_ch
     expect(page.locator(".ended .aside")).to_have_text("1 change")
 
     page.get_by_role("link", name="Flakes").click()
-    expect(page.locator(".flakes .name")).to_have_text("<b>test_clock")
+    expect(page.locator(".proven .name")).to_have_text("<b>test_clock")
     page.get_by_role("link", name=f"change {unlucky}").click()
     expect(page.locator(".builds")).to_contain_text("Not held against this change: <b>test_clock")
     expect(page.locator("main .red")).to_have_count(0)
@@ -271,6 +277,23 @@ def test_it_moves_to_another_coordinator_when_its_own_is_lost(gate, page, blow):
         expect(page.locator("#page:not(.stale) .endings")).to_contain_text("Add later")
     finally:
         gate.cluster.send([own], signal.SIGKILL)
+
+
+def test_the_link_to_a_stand_in_needs_no_sign_in_and_the_banner_goes_with_the_cause(gate, page):
+    api = gate.up("--workers", 1, "--coordinators", 2)
+    visit(page, gate)
+    expect(page.locator(".chain")).to_be_visible()
+    own, _ = gate.cluster.nodes("coordinator")
+    gate.kill(own.name)
+    link = page.get_by_role("link", name="Open it there")
+    assert viewer_token(gate) not in link.get_attribute("href")
+    gate.cli("up")
+    expect(page.get_by_role("status")).not_to_contain_text("now reads from")
+
+    gate.kill(own.name)
+    link.click()
+    expect(page).to_have_url(f"{api.urls[1]}/#/")
+    expect(page.locator(".chain")).to_be_visible()
 
 
 def test_it_says_why_nothing_merges_and_when_it_has_lost_the_gate(gate, page):

@@ -15,6 +15,15 @@ def test_a_stack_names_the_change_at_which_it_broke_and_the_nearest_parent(begin
     assert a.evidence[0].startswith(f"Build {a.build} failed A in shard 0")
 
 
+def test_a_failure_that_many_builds_showed_is_told_once(begin, policy):
+    gate = begin(policy)
+    gate.approve(*"AB")
+    gate.approve("C", effect="breaks")
+    gate.approve(*"DEF")
+    gate.play()
+    assert "".join(gate.change("C").evidence).count("failed C") == 1
+
+
 def test_a_failed_parent_is_not_archived_before_its_children_have_ended(gate):
     gate.approve("A", effect="breaks")
     gate.approve("B", after="A")

@@ -13,6 +13,7 @@ Text = Annotated[str, Meta(max_length=1000)]
 Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
 # Only a suspect is ever `failing`.
 Phase = Literal["waiting", "scouting", "building", "passed", "failing", "landing"]
+Direction = Literal["growing", "steady", "shrinking"]
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -243,6 +244,20 @@ class MainFailure(Struct, kw_only=True):
     summary: str
 
 
+class Backlog(Struct, kw_only=True):
+    """Where the queue is heading, by the last two run times."""
+
+    direction: Direction
+    approved_per_hour: float
+    # Verdicts and withdrawals.
+    ended_per_hour: float
+    # When what is queued should have ended, or else when a backlog should be gone although approvals go on.
+    # Null if they come too fast for that, and during a pause.
+    clears_at: float | None
+    # The same in sentences.
+    summary: str
+
+
 class Status(Struct, kw_only=True):
     """Without a leader, `paused` says why, and the figures are zero."""
 
@@ -254,6 +269,8 @@ class Status(Struct, kw_only=True):
     stalled: str | None = None
     window: int = 0
     queued: int = 0
+    # Null while nothing is queued.
+    backlog: Backlog | None = None
     workers: Workers
     epoch: int = 0
     policy: str

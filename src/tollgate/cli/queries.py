@@ -87,6 +87,7 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
                 "queue",
                 f"{summary['queued']:,} queued, window {summary['window']}, policy {summary['policy']}",
             ),
+            *_backlog_rows(summary.get("backlog")),
             ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
@@ -95,6 +96,10 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
     if fix := summary["likely_fix"]:
         rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}"))
     print_table([], rows + [("notice", notice) for notice in summary["notices"]])
+
+
+def _backlog_rows(backlog: Mapping[str, Any] | None) -> list[tuple[str, str]]:
+    return [("backlog", f"{backlog['direction']}: {backlog['summary']}")] if backlog else []
 
 
 def _queued_row(change: Mapping[str, Any]) -> list[object]:

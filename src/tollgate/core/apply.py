@@ -126,6 +126,7 @@ def _approve(state: State, record: r.Approved) -> None:
     if not state.queue:
         state.progress_at = record.at
     state.queue.insert(state.position(change), change.id)
+    state.trend.add_approval(record.at, len(state.queue))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
@@ -190,8 +191,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     _uncover(state, change)
     if ending != "failed":
         change.because_of, change.evidence = (), ()
-    if ending != "withdrawn":
-        state.trend.add_verdict(change, at)
+    state.trend.add_ending(change, at, len(state.queue))
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)

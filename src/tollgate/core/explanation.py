@@ -38,10 +38,10 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
         else:
             # A partner that never landed was not in the deciding build, so the policy's guess was wrong.
             if any(id in state.changes and state.changes[id].state != "merged" for id in because_of):
-                because_of, said = (), ()
-            tries = [each for each in state.chain_builds(candidate) if each.failure and each is not build]
-            facts = [f"{_failure(build)}, on exactly what had landed ahead of it."]
-            facts += [f"{_failure(each)}, on the same tree." for each in tries[:2]]
+                because_of = ()
+            # What made it a suspect only repeats the verdict, unless it is about a partner.
+            said = said if because_of else ()
+            facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
     others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
     sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))
     return others[:MOST_CAUSES], sentences[:MOST_SENTENCES]
@@ -74,6 +74,12 @@ def _fate(state: State, id: int) -> str:
     else:
         fate = f"failed in build {parent.build}"
     return f"It depends on change {id}, which {fate}."
+
+
+def _repeats(state: State, build: Build) -> str:
+    tries = state.chain_builds(state.candidates[build.candidate])
+    others = [f"build {each.id}" for each in tries if each.failure and each is not build]
+    return f" The same tree also failed in {listed(others)}." if others else ""
 
 
 def _failure(build: Build) -> str:

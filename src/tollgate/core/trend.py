@@ -1,4 +1,4 @@
-"""The last day's verdicts and worker time, in a few hundred periods. A young gate has shorter ones."""
+"""The last day's queue, verdicts and worker time, in a few hundred periods. A young gate has shorter ones."""
 
 from msgspec import Struct, field
 
@@ -20,6 +20,22 @@ class Period(Struct, gc=False):
     # The part that went to cancelled, lost and hung builds, and the part that other scouts took.
     wasted_seconds: float = 0.0
     scout_seconds: float = 0.0
+    approved: int = 0
+    withdrawn: int = 0
+    # The queue's length at the end. None if it did not change, or if an older release kept the period.
+    queued: int | None = None
+
+    def add(self, later: "Period") -> None:
+        self.approved += later.approved
+        self.merged += later.merged
+        self.failed += later.failed
+        self.withdrawn += later.withdrawn
+        self.queued = self.queued if later.queued is None else later.queued
+        self.wait_seconds_sum += later.wait_seconds_sum
+        self.wait_seconds_max = max(self.wait_seconds_max, later.wait_seconds_max)
+        self.worker_seconds += later.worker_seconds
+        self.wasted_seconds += later.wasted_seconds
+        self.scout_seconds += later.scout_seconds
 
 
 def worker_seconds(build: Build) -> float:
@@ -39,9 +55,23 @@ class Trend(Struct):
     periods: list[Period] = field(default_factory=list)
     run_seconds: float | None = None
 
-    def add_verdict(self, change: Change, at: float) -> None:
+    def since(self, at: float) -> Period:
+        """The sum of the period that holds `at`, and all later ones."""
+        total = Period(int(at // self.period_seconds) * self.period_seconds)
+        for period in self.periods:
+            if period.start >= total.start:
+                total.add(period)
+        return total
+
+    def add_approval(self, at: float, queued: int) -> None:
+        self._add(Period(int(at), approved=1, queued=queued))
+
+    def add_ending(self, change: Change, at: float, queued: int) -> None:
+        if change.state == "withdrawn":
+            self._add(Period(int(at), withdrawn=1, queued=queued))
+            return
         wait, merged = max(0.0, at - change.approved_at), change.state == "merged"
-        self._add(Period(int(at), int(merged), int(not merged), wait, wait))
+        self._add(Period(int(at), int(merged), int(not merged), wait, wait, queued=queued))
 
     def add_build(self, build: Build, at: float) -> None:
         if build.started_at is None:
@@ -68,11 +98,4 @@ class Trend(Struct):
         start = part.start - part.start % self.period_seconds
         if not self.periods or self.periods[-1].start != start:
             self.periods.append(Period(start))
-        last = self.periods[-1]
-        last.merged += part.merged
-        last.failed += part.failed
-        last.wait_seconds_sum += part.wait_seconds_sum
-        last.wait_seconds_max = max(last.wait_seconds_max, part.wait_seconds_max)
-        last.worker_seconds += part.worker_seconds
-        last.wasted_seconds += part.wasted_seconds
-        last.scout_seconds += part.scout_seconds
+        self.periods[-1].add(part)

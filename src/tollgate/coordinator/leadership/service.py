@@ -30,6 +30,7 @@ from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import describe_build, describe_change, main_failure, pause_reason
 from tollgate.coordinator.status.forecast import Forecast
@@ -245,6 +246,7 @@ class GateService:
             paused_by=pause.by if (pause := self._gate.pauses.find("deadly_builds", "admin")) else "",
             window=self._gate.policy.window,
             queued=len(state.queue),
+            backlog=backlog(self._gate, self.forecast, self._engine.now()),
             workers=Workers(live=self._pool.live, busy=self._pool.busy),
             epoch=self._term.epoch,
             policy=self._config.queue.policy,

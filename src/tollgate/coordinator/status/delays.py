@@ -11,6 +11,8 @@ from tollgate.core.trend import has_hung
 
 # Of a longer queue, an even sample is looked at.
 MOST_CHANGES = 2000
+# A cause with a smaller share of the waiting explains nothing.
+LEAST_SHARE = 0.01
 
 CAUSES = {
     "paused": "Merging is paused: {paused}",
@@ -53,6 +55,7 @@ def slow_now(gate: Gate, paused: str | None, now: float) -> list[Delay]:
             share=seconds[cause] / total,
         )
         for cause in sorted(changes, key=lambda cause: (cause != "paused", -seconds[cause]))
+        if cause == "paused" or seconds[cause] >= LEAST_SHARE * total
     ]
 
 

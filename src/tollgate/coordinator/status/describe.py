@@ -68,8 +68,8 @@ def _verdict(change: Change) -> str:
     if change.reason:
         cause = note or failure_cause(change.reason, because_of(change))
         return f"{name} failed in build {change.build}: {cause}"
-    ending = f"{name} was {note}" if note.startswith("withdrawn") else f"{name} was withdrawn: {note}"
-    return ending + (f", by {change.withdrawn_by}" if change.withdrawn_by else "")
+    # A person gives no reason. The gate and the forge give one, and have no name.
+    return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
 
 
 def pause_reason(config: Config, gate: Gate) -> str | None:

@@ -5,6 +5,7 @@ import { now } from "./api.js";
 const NUMBERS = new Intl.NumberFormat("en");
 
 export const count = (number) => NUMBERS.format(Math.round(number));
+export const rate = (number) => (number < 10 ? `${+number.toFixed(1)}` : count(number));
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const percent = (part, whole) => `${whole ? Math.round((100 * part) / whole) : 0}%`;
 // The same to be read, where 0% would hide that there was any.

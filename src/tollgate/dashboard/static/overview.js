@@ -12,6 +12,7 @@ import { pool } from "./pool.js";
 // The chain shows the front of the queue. The table pages through all of it.
 const CHAIN_LENGTH = 600;
 const LIST_ROWS = 6;
+const DIRECTIONS = { growing: ["amber", "↗"], steady: ["grey", "→"], shrinking: ["green", "↘"] };
 
 export function overviewPage() {
   const element = h("div.overview");
@@ -39,7 +40,7 @@ async function everything(status, parameters) {
     get("trends"),
   ]);
   const side = h("div.side", {}, suspects(front.changes), endings(ended), pool(machines));
-  return [tiles(status, front), chain(status, front, () => true), plots(trends), queue, side];
+  return [tiles(status, front), outlook(status), chain(status, front, () => true), plots(status, trends), queue, side];
 }
 
 // What matches comes first, so that a phone shows it without scrolling.
@@ -75,6 +76,11 @@ function tiles(status, { changes, total }) {
     tile("Workers busy", [count(busy), h("small", {}, ` of ${count(present)}`)], null, meter),
     tile("Build time", status.run_seconds === null ? "–" : duration(status.run_seconds), "of recent passes"),
   );
+}
+
+function outlook({ backlog }) {
+  const [colour, arrow] = DIRECTIONS[backlog?.direction] ?? [];
+  return h("p.card.outlook", { hidden: !backlog && "" }, backlog && [h(`span.pill.${colour}`, {}, `${arrow} Queue ${backlog.direction}`), " ", backlog.summary]);
 }
 
 function suspects(changes) {

@@ -1,22 +1,25 @@
-// Wait, throughput and worker time over the last day, or since the gate began.
+// The queue's length, approvals and verdicts, waits and worker time over the last day, or since the gate began.
 
 import { now } from "./api.js";
 import { h, svg } from "./dom.js";
-import { clock, count, duration, percent, sum } from "./format.js";
+import { clock, count, duration, percent, rate, sum } from "./format.js";
 import { card, empty, legend } from "./parts.js";
 
-const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [440, 132, 46, 8, 20];
-const MOST_BARS = 28;
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [340, 124, 46, 8, 20];
+const MOST_BARS = 24;
 const LEAST_BARS = 12;
 const DAY_SECONDS = 86_400;
-const SUMMED = ["merged", "failed", "wait_seconds_sum", "worker_seconds", "wasted_seconds", "scout_seconds"];
+const SUMMED = ["approved", "merged", "failed", "wait_seconds_sum", "worker_seconds", "wasted_seconds", "scout_seconds"];
 
-export function plots({ periods, period_seconds: periodSeconds }) {
+export function plots(status, { periods, period_seconds: periodSeconds }) {
   const recent = periods.filter((period) => period.start > now() - DAY_SECONDS);
   const { bars, seconds } = gather(recent, periodSeconds);
+  for (const bar of bars) bar.queued = lengthBefore(periods, bar.start + seconds);
   const whole = combine(recent);
-  return h("div.plots", {}, [waits, throughput, workerTime].map((plot) => plot(bars, seconds, whole)));
+  return h("div.plots", {}, queueLength(bars, seconds, status), [throughput, waits, workerTime].map((plot) => plot(bars, seconds, whole)));
 }
+
+const lengthBefore = (periods, at) => periods.findLast((period) => period.start < at && period.queued !== null)?.queued ?? 0;
 
 function combine(periods) {
   const total = Object.fromEntries(SUMMED.map((name) => [name, sum(periods, (period) => period[name])]));
@@ -39,6 +42,12 @@ function gather(periods, periodSeconds) {
   return { bars, seconds };
 }
 
+function queueLength(bars, seconds, { queued, backlog }) {
+  const series = [{ colour: "teal", name: "queued", height: (bar) => bar.queued }];
+  const headline = (queued || bars.some((bar) => bar.approved)) && [count(queued), backlog ? ` now, and ${backlog.direction}` : " now"];
+  return plot("length", "Queue length", headline, { bars, seconds, series, unit: 1, show: count });
+}
+
 function waits(bars, seconds, whole) {
   const series = [
     { colour: "blue.pale", name: "longest", height: (bar) => bar.longest },
@@ -52,11 +61,14 @@ function waits(bars, seconds, whole) {
 function throughput(bars, seconds, whole) {
   const [per, name] = seconds < 60 ? [60, "a minute"] : [3600, "an hour"];
   const series = [
-    { colour: "red", name: "failed", height: (bar) => (bar.verdicts * per) / seconds, own: (bar) => (bar.failed * per) / seconds },
-    { colour: "green", name: "merged", height: (bar) => (bar.merged * per) / seconds },
+    { colour: "red", name: "failed", side: 1, height: (bar) => (bar.verdicts * per) / seconds, own: (bar) => (bar.failed * per) / seconds },
+    { colour: "green", name: "merged", side: 1, height: (bar) => (bar.merged * per) / seconds },
+    { colour: "grey", name: "approved", side: 0, height: (bar) => (bar.approved * per) / seconds },
   ];
-  const headline = whole.verdicts && [count(whole.merged), ` merged and ${count(whole.failed)} failed in all`];
-  return plot("throughput", `Verdicts ${name}`, headline, { bars, seconds, series, unit: 1, show: count });
+  const begun = bars.find((bar) => bar.approved || bar.verdicts);
+  const mean = (number) => rate((number * per) / Math.max(seconds, now() - begun.start));
+  const headline = begun && [mean(whole.verdicts), ` verdicts and ${mean(whole.approved)} approvals on average`];
+  return plot("throughput", `Changes ${name}`, headline, { bars, seconds, series, unit: 1, show: rate });
 }
 
 function workerTime(bars, seconds, whole) {
@@ -71,15 +83,16 @@ function workerTime(bars, seconds, whole) {
 }
 
 // Each of `series` is taller than the next, and is drawn behind it. `own` is its part above that.
+// One with a `side` takes only that half of the bar.
 function plot(name, title, headline, chart) {
   if (!headline) return card(name, title, null, empty("Nothing to plot yet."));
-  const key = legend(chart.series.toReversed().map((each) => [each.colour, each.name]));
+  const key = chart.series.length > 1 && legend(chart.series.toReversed().map((each) => [each.colour, each.name]));
   const figure = h("p.figure", {}, headline[0], h("small", {}, headline[1]));
   return card(name, title, key, figure, draw(`${title}: ${headline.join("")}`, chart));
 }
 
 function draw(label, { bars, seconds, series, unit, show }) {
-  const top = 2 * unit * roundUp(Math.max(...bars.map(series[0].height)) / unit / 2);
+  const top = 2 * unit * roundUp(Math.max(...series.flatMap(({ height }) => bars.map(height))) / unit / 2);
   const [floor, width] = [HEIGHT - BOTTOM, (WIDTH - LEFT) / bars.length];
   const y = (value) => floor - ((floor - TOP) * value) / top;
   const time = (at) => clock(at, seconds < 60);
@@ -88,10 +101,10 @@ function draw(label, { bars, seconds, series, unit, show }) {
     svg("text", { x: LEFT - 7, y: y(value) + 4, "text-anchor": "end" }, value ? show(value) : "0"),
   ]);
   const columns = bars.map((bar, index) => {
-    const place = { x: LEFT + width * (index + 0.12), width: width * 0.76, rx: 1.5 };
+    const place = (side) => ({ x: LEFT + width * (index + (side ? 0.5 : 0.12)), width: width * (side === undefined ? 0.76 : 0.38), rx: 1.5 });
     const values = series.map((each) => `${each.name}: ${show((each.own ?? each.height)(bar))}`);
-    const rectangles = series.map(({ colour, height }) =>
-      svg("rect", { ...place, class: colour.replace(".", " "), y: y(height(bar)), height: Math.max(0, floor - y(height(bar))) }),
+    const rectangles = series.map(({ colour, height, side }) =>
+      svg("rect", { ...place(side), class: colour.replace(".", " "), y: y(height(bar)), height: Math.max(0, floor - y(height(bar))) }),
     );
     return svg("g", {}, svg("title", {}, [time(bar.start), ...values].join("\n")), rectangles);
   });
