@@ -115,7 +115,7 @@ def test_it_follows_changes_to_their_verdicts_and_keeps_their_text_as_text(gate,
 
     page.get_by_role("link", name="Tollgate").click()
     expect(page.locator(".endings .pill")).to_have_text(["failed", "merged"])
-    rates = re.compile(r"^([\d.]+) verdicts and \1 approvals on average$")
+    rates = re.compile(r"^([\d.]+) verdicts and \1 approvals$")
     expect(page.locator(".throughput .figure")).to_have_text(rates)
     expect(page.locator(".plots svg")).to_have_count(4)
 
@@ -284,13 +284,13 @@ def test_the_link_to_a_stand_in_needs_no_sign_in_and_the_banner_goes_with_the_ca
     visit(page, gate)
     expect(page.locator(".chain")).to_be_visible()
     own, _ = gate.cluster.nodes("coordinator")
-    gate.kill(own.name)
+    gate.cluster.send([own], signal.SIGKILL)
     link = page.get_by_role("link", name="Open it there")
     assert viewer_token(gate) not in link.get_attribute("href")
     gate.cli("up")
     expect(page.get_by_role("status")).not_to_contain_text("now reads from")
 
-    gate.kill(own.name)
+    gate.cluster.send(gate.cluster.nodes("coordinator")[:1], signal.SIGKILL)
     link.click()
     expect(page).to_have_url(f"{api.urls[1]}/#/")
     expect(page.locator(".chain")).to_be_visible()

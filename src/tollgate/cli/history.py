@@ -91,7 +91,12 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     if found["slow_now"]:
         say("Where the time of the queued changes has gone, worst first:")
         rows = [
-            (_share(each["share"], 1), duration(each["wait_seconds"]), f"{each['changes']:,}", each["summary"])
+            (
+                _share(each["share"], 1),
+                duration(each["wait_seconds"]),
+                f"{each['changes']:,}",
+                each["summary"],
+            )
             for each in found["slow_now"]
         ]
         print_table(["share", "waiting", "changes", "cause"], rows)

@@ -48,7 +48,10 @@ def _outlook(gate: Gate, forecast: Forecast, arrivals: float, now: float) -> tup
     state, queued = gate.state, len(gate.state.queue)
     last = forecast.expect(queued - 1, current_build(gate, state.changes[state.queue[-1]], queued - 1), now)
     if not (last and (run := state.trend.run_seconds)):
-        return None, f"There is no estimate until {'the pause ends' if gate.pauses.current else 'a build passes'}."
+        return (
+            None,
+            f"There is no estimate until {'the pause ends' if gate.pauses.current else 'a build passes'}.",
+        )
     wait = max(last.likely - now, 1)
     if wait > BEHIND_RUNS * run:
         if (gain := queued / wait - arrivals) <= 0:

@@ -67,7 +67,7 @@ function throughput(bars, seconds, whole) {
   ];
   const begun = bars.find((bar) => bar.approved || bar.verdicts);
   const mean = (number) => rate((number * per) / Math.max(seconds, now() - begun.start));
-  const headline = begun && [mean(whole.verdicts), ` verdicts and ${mean(whole.approved)} approvals on average`];
+  const headline = begun && [mean(whole.verdicts), ` verdicts and ${mean(whole.approved)} approvals`];
   return plot("throughput", `Changes ${name}`, headline, { bars, seconds, series, unit: 1, show: rate });
 }
 
@@ -78,7 +78,7 @@ function workerTime(bars, seconds, whole) {
     { colour: "blue", name: "useful", height: (bar) => bar.worker_seconds - bar.wasted_seconds - bar.scout_seconds },
   ];
   const unit = [3600, 60].find((size) => bars.some((bar) => bar.worker_seconds > 2 * size)) ?? 1;
-  const headline = whole.worker_seconds && [percent(whole.wasted_seconds, whole.worker_seconds), " wasted on cancelled, lost or hung builds"];
+  const headline = whole.worker_seconds && [percent(whole.wasted_seconds, whole.worker_seconds), " on cancelled, lost or hung builds"];
   return plot("waste", "Worker time", headline, { bars, seconds, series, unit, show: duration });
 }
 
@@ -86,9 +86,9 @@ function workerTime(bars, seconds, whole) {
 // One with a `side` takes only that half of the bar.
 function plot(name, title, headline, chart) {
   if (!headline) return card(name, title, null, empty("Nothing to plot yet."));
-  const key = chart.series.length > 1 && legend(chart.series.toReversed().map((each) => [each.colour, each.name]));
+  const key = legend(chart.series.toReversed().map((each) => [each.colour, each.name]));
   const figure = h("p.figure", {}, headline[0], h("small", {}, headline[1]));
-  return card(name, title, key, figure, draw(`${title}: ${headline.join("")}`, chart));
+  return card(name, title, null, figure, draw(`${title}: ${headline.join("")}`, chart), key);
 }
 
 function draw(label, { bars, seconds, series, unit, show }) {
