@@ -57,7 +57,10 @@ def test_a_sour_machine_is_taken_out_of_service_and_blames_nobody():
     )
     (spell,) = play.sim.jobs.spells
     quarantined = set()
-    play.sim.on_record = lambda _: quarantined.update(play.sim.world.leader.scheduler.roster.quarantined)
+    roster = play.sim.world.leader.scheduler.roster
+    play.sim.on_record = lambda _: quarantined.update(
+        each.name for each, _ in roster.sick() if each.out_of_service
+    )
     assert play.to_the_end().failed == 0
     assert quarantined == spell.machines
 

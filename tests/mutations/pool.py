@@ -3,13 +3,46 @@
 from tests.mutations.mutation import Mutation
 
 SCHEDULER = "tests/pool/test_scheduler.py"
+RECONCILER = "tests/pool/test_reconciler.py"
+HANDOVER = "tests/pool/test_handover.py"
+HEALTH = "tests/pool/test_health.py"
+DIAGNOSIS = "tests/pool/test_diagnosis.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
     "pool/scheduler.py": (
         SCHEDULER,
-        ("a placed build is not queued again", "if dispatch.build not in self._placements:", "if True:"),
+        (
+            "a placed build is not queued again",
+            "if dispatch.build not in self.reconciler.placements.by_build:",
+            "if True:",
+        ),
         ("a released build leaves the queue", "        self._queued.pop(build, None)\n", ""),
+    ),
+    "pool/choice.py": (
+        f"tests/pool/test_choice.py {SCHEDULER} {HEALTH}",
+        ("a retry avoids its machines", "{*dispatch.avoid, *doubtful,", "{*doubtful,"),
+        ("copies run on different machines", "(sick | used, sick)", "(sick,)"),
+        ("a second copy waits for another machine", "return free < count <= live and", "return False and"),
+        ("a machine that can't be tried holds no other back", " and machine.counted_free][:1]", "][:1]"),
+    ),
+    "pool/placement.py": (
+        RECONCILER,
+        ("a shard ends once", "shard not in self.ended and ", ""),
+        ("a lost build has no result", " and self.stage is not Stage.LOST", ""),
+        (
+            "a late acknowledgement frees no later build",
+            "self.by_worker.get(name) == (placement, shard)",
+            "name in self.by_worker",
+        ),
+    ),
+    "pool/handover.py": (
+        HANDOVER,
+        ("an unclaimed offer is stopped", "while self.inherited and now >= self._lease:", "while False:"),
+        ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
+    ),
+    "pool/reconciler.py": (
+        f"{RECONCILER} {HANDOVER}",
         (
             "a result is for the wanted build",
             "(held.build, held.shard) == (wanted[0].build, wanted[1])",
@@ -20,72 +53,51 @@ LISTED = {
             "(held.build, held.shard) == (wanted[0].build, wanted[1])",
             "held.build == wanted[0].build",
         ),
-        (
-            "a shard ends once",
-            "ended or placement.lost:\n            return\n        seat",
-            "ended and False or placement.lost:\n            return\n        seat",
-        ),
-        (
-            "a lost build has no result",
-            "ended or placement.lost:\n            return\n        seat",
-            "ended:\n            return\n        seat",
-        ),
-        (
-            "a stored result is not awaited",
-            "placement.ended = {result.shard for result in build.results}",
-            "pass",
-        ),
+        ("a stored result is not awaited", ", ended=ended)", ")"),
         (
             "a result waits for the store",
-            "self.unacknowledged.append((placement, shard))",
-            "self._vacate(placement, shard)",
+            "self._results.append((placement, shard))",
+            "self._to_compare += self.placements.vacate([(placement, shard)])",
         ),
-        (
-            "a late acknowledgement frees no later build",
-            "self._wanted.get(name) == (placement, shard)",
-            "name in self._wanted",
-        ),
-        ("a result names the worker's tree", "tree=ending.tree", "tree=held.tree"),
+        ("a result names the worker's tree", "tree=ending.tree", "tree=placement.tree"),
         ("an error loses the build", "if held.error is not None:", "if False:"),
-        ("a start needs every shard", "elif not placement.unseen:", "else:"),
-        ("a refused placement is stopped", "self.release(placement.build)", "pass"),
         (
-            "an unwanted shard is stopped",
-            "self._send(worker.cell, worker.name, Stop(build=held.build))",
-            "pass",
+            "a start needs every shard",
+            "if not placement.unseen:\n                self._start(",
+            "if True:\n                self._start(",
         ),
         (
-            "an inherited offer has this tree and job",
-            " and _fresh(held) == self._held(request, held.shard, held.epoch)",
-            "",
+            "a refused placement is stopped",
+            "seats.values())):\n            self._unseat(placement)\n",
+            "seats.values())):\n",
         ),
-        ("an inherited offer is whole", "if sorted(holders) == list(request.shards):", "if holders:"),
-        ("an unclaimed offer is stopped", "while self._inherited and now >= self._lease:", "while False:"),
-        ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
+        ("an unwanted shard is stopped", "self._send(cell, name, Stop(build=held.build))", "pass"),
+        ("an inherited offer has this tree and job", "self._orders.would_start(request, held)", "True"),
+        ("an inherited offer is whole", "sorted(holders) == list(request.shards):", "bool(holders):"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen:", "if False:"),
-        ("a holder is busy", "worker.report.held is not None or ", ""),
-        ("a worker with a Start on its way is busy", "busy = worker.awaited or ", "busy = "),
-        ("a wanted worker is busy", " or worker.name in self._wanted\n", "\n"),
+        ("a holder is busy", "held is not None or wanted", "wanted"),
+        ("a worker with a Start on its way is busy", "busy=worker.awaited or ", "busy="),
+        ("a wanted worker is busy", " or wanted is not None)", ")"),
         ("only its own cell detaches a worker", "if worker.cell != cell:", "if False:"),
         (
-            "an ended shard can't be lost",
-            "if placement is None or shard in placement.ended:",
+            "an ended shard can't be lost, and a build is lost once",
+            "if placement is None or not placement.awaits(shard):",
             "if placement is None:",
         ),
-        ("a build is lost once", "elif not placement.lost:", "else:"),
-        ("a blind leader loses no unseen build", "if blind and placement.started:", "if False:"),
+        ("a missing shard loses its build once", "if wanted and wanted[0].awaits(wanted[1]):", "if wanted:"),
+        (
+            "a blind leader loses no unseen build",
+            "  if blind and placement.stage is Stage.STARTED:",
+            "  if False:",
+        ),
         (
             "a blind leader loses no absent worker's build",
-            "elif blind and placement.started and not placement.lost:",
+            "elif blind and placement.stage is Stage.STARTED:",
             "elif False:",
         ),
-        ("a retry avoids its machines", "{*dispatch.avoid, *doubtful,", "{*doubtful,"),
-        ("copies run on different machines", "(sick | used, sick)", "(sick,)"),
-        ("a second copy waits for another machine", "return free < count <= live and", "return False and"),
-        ("a build blames once", "if placement.spoiled:", "if False:"),
     ),
     "pool/roster.py": (
-        SCHEDULER,
+        f"{RECONCILER} tests/pool/test_choice.py {HEALTH}",
         (
             "an old report is ignored",
             "report.serial < worker.report.serial if same_boot",
@@ -95,15 +107,29 @@ LISTED = {
         ("a detached worker is not free", "if busy or worker.cell is None:", "if busy:"),
         ("a drained machine gets nothing", "machine.name not in self._drained and ", ""),
         ("three quarters stay in service", "return room and ", "return "),
-        ("enough workers stay in service", " and self.live - own >= least_workers", ""),
+        ("enough workers stay in service", " and self.live - machine.counted_live >= least_workers", ""),
+        (
+            "a machine that is gone is not sick",
+            "self._sick.items() if machine.workers]",
+            "self._sick.items()]",
+        ),
     ),
     "pool/machine_health.py": (
-        "tests/pool/test_health.py",
+        f"{HEALTH} {DIAGNOSIS}",
+        ("a build blames once", "        self.ended(build)\n", ""),
+        ("only a proven machine is taken out", "sickness.proven and not", "not"),
+    ),
+    "pool/diagnosis.py": (
+        f"{HEALTH} {DIAGNOSIS}",
         (
-            "one change can't explain a sour machine",
+            "builds that share an untried change count once",
             "counted.isdisjoint(untried := changes - cleared or changes)",
             "(untried := changes)",
         ),
+        ("an outage is ruled out", "if _outage_explains(streak, elsewhere, reading):", "if False:"),
+        ("one change is ruled out", "if self._one_change_explains(streak, bad, good):", "if False:"),
+        ("only passes prove a machine bad", " and not self._one_change_explains(streak, bad, passed)", ""),
+        ("a server's outage takes no machine out", 'last.failure != "server" and ', ""),
     ),
     "pool/pool.py": (
         "tests/pool",

@@ -34,8 +34,9 @@ class Chaos:
         self.epoch += 1
         self.wires.clear()
         self.scheduler = Scheduler(CONFIG, self.epoch, self.heard, self.send)
+        self.reconciler = self.scheduler.reconciler
         self.live -= self.heard.lost.keys()
-        self.scheduler.adopt(map(self.heard.record, self.live))
+        self.reconciler.adopt(map(self.heard.record, self.live))
         for build in self.live - self.heard.started.keys():
             self.scheduler.dispatch(Dispatch(build, "tree", 2, 1, build), None)
 
@@ -75,16 +76,16 @@ class Chaos:
 
     def cut(self):
         if self.wires.pop(cell := self.chance.choice(CELLS), None):
-            self.scheduler.cut(cell)
+            self.reconciler.cut(cell)
 
     def deliver(self):
         cell = self.chance.choice(CELLS)
         up, down = self.wires.get(cell, ((), ()))
         if up and self.chance.random() < 0.5:
             if isinstance(news := up.popleft(), Report):
-                self.scheduler.heard(cell, news)
+                self.reconciler.heard(cell, news)
             else:
-                self.scheduler.gone(cell, news, silent=self.chance.random() < 0.5)
+                self.reconciler.gone(cell, news, silent=self.chance.random() < 0.5)
         elif down:
             name, order = down.popleft()
             held = self.workers[name].held
@@ -115,15 +116,14 @@ class Chaos:
             self.scheduler.release(build)
 
     def store(self):
-        results, self.scheduler.unacknowledged = self.scheduler.unacknowledged, []
-        self.scheduler.acknowledge(results)
+        self.reconciler.acknowledge(self.reconciler.take_results())
         for build in sorted(self.live):
             if build in self.heard.lost or len(self.heard.results[build]) == 2:
                 self.live.remove(build)
                 self.scheduler.release(build)
 
     def tick(self):
-        self.scheduler.tick(self.chance.choice([0.1, 0.1, 3]), blind=not self.wires)
+        self.reconciler.tick(self.chance.choice([0.1, 0.1, 3]), blind=not self.wires)
 
     def storm(self):
         odds = {self.deliver: 300, self.end: 20, self.store: 20, self.attach: 30, self.connect: 10}
@@ -143,7 +143,7 @@ class Chaos:
             while any(up or down for up, down in self.wires.values()):
                 self.deliver()
             self.store()
-            self.scheduler.tick(5)
+            self.reconciler.tick(5)
 
 
 @pytest.mark.parametrize("first", range(0, 200, 50))

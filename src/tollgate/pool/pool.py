@@ -23,7 +23,7 @@ from tollgate.runtime.tokens import Tokens
 TICK_SECONDS = 0.1
 # How long a new leader waits to hear from every cell before it goes on with those that answered.
 ROLL_CALL_SECONDS = 2.0
-NEWS_PER_TURN = 1000
+NEWS_PER_BATCH = 1000
 MOST_NAMED = 3
 
 
@@ -48,7 +48,7 @@ class Pool:
         self._listener = listener
         self._cells = Cells(config.cluster, tokens, session, epoch, url)
         self._scheduler = Scheduler(config, epoch, listener, self._cells.send)
-        self._roster = self._scheduler.roster
+        self._reconciler, self._roster = self._scheduler.reconciler, self._scheduler.roster
         self._cell_names = tuple(config.cluster.cells)
         self._unheard_cells = set(self._cell_names)
         self._announced: tuple[int, int] | None = None
@@ -72,16 +72,16 @@ class Pool:
     @property
     def notices(self) -> list[str]:
         """What an operator should know about cells and machines."""
-        roster = self._roster
         down = (
             [] if self._unheard_cells else [cell for cell in self._cell_names if not self._cells.is_up(cell)]
         )
         notices = [f"cell {cell} is down, or out of the leader's reach" for cell in down]
-        for machines, what in ((roster.quarantined, "out of service"), (roster.slow, "slow, and is avoided")):
-            present = [name for name in machines if roster.has(name)]
-            notices += [f"machine {name} is {what}: {machines[name]}" for name in present[:MOST_NAMED]]
-            if present[MOST_NAMED:]:
-                notices.append(f"so are {len(present) - MOST_NAMED} more: see `tollgate machines`")
+        sick = self._roster.sick()
+        for is_out, what in ((True, "out of service"), (False, "avoided")):
+            found = [(machine.name, each.why) for machine, each in sick if each.out_of_service == is_out]
+            notices += [f"machine {name} is {what}: {why}" for name, why in found[:MOST_NAMED]]
+            if found[MOST_NAMED:]:
+                notices.append(f"so are {len(found) - MOST_NAMED} more: see `tollgate machines`")
         return notices
 
     def summary(self) -> list[MachineSummary]:
@@ -89,7 +89,7 @@ class Pool:
 
     def adopt(self, builds: Iterable[Build]) -> None:
         """Call before `run`, with every waiting and running build. Whatever else workers hold is stopped."""
-        self._scheduler.adopt(builds)
+        self._reconciler.adopt(builds)
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         """May be repeated, which gives a build that is still queued its new priority."""
@@ -106,7 +106,7 @@ class Pool:
         self._woken.set()
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
-        running = self._scheduler.running_on(build, shard, worker)
+        running = self._reconciler.running_on(build, shard, worker)
         holder = self._roster.workers.get(worker) if running else None
         data = await self._cells.read_log(build, shard, worker, offset, holder.cell if holder else None)
         done = not running and len(data) < LOG_CHUNK_BYTES
@@ -128,13 +128,13 @@ class Pool:
 
     def _take_in(self, cell: str, news: News) -> None:
         if isinstance(news, Report):
-            self._scheduler.heard(cell, news)
+            self._reconciler.heard(cell, news)
         elif isinstance(news, Gone):
-            self._scheduler.gone(cell, news.worker, silent=news.silent)
+            self._reconciler.gone(cell, news.worker, silent=news.silent)
         elif isinstance(news, Synced):
             self._unheard_cells.discard(cell)
         else:
-            self._scheduler.cut(cell)
+            self._reconciler.cut(cell)
 
     async def _keep_time(self) -> None:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""
@@ -144,7 +144,7 @@ class Pool:
             elapsed += TICK_SECONDS
             if elapsed >= ROLL_CALL_SECONDS and not self._inbox:
                 self._unheard_cells.clear()
-            self._scheduler.tick(TICK_SECONDS, blind=not self._cells.connected)
+            self._reconciler.tick(TICK_SECONDS, blind=not self._cells.connected)
             self._announce()
             self._woken.set()
 
@@ -155,16 +155,16 @@ class Pool:
             self._listener.pool_changed(*counts)
 
     async def _work(self) -> None:
-        """Works in short turns, since the leader's lease and its API share this event loop."""
+        """Works in short batches, since the leader's lease and its API share this event loop."""
         while True:
             await self._woken.wait()
             self._woken.clear()
-            for _ in range(min(len(self._inbox), NEWS_PER_TURN)):
+            for _ in range(min(len(self._inbox), NEWS_PER_BATCH)):
                 self._take_in(*self._inbox.popleft())
             if self._announced is None:
                 self._announce()
             more_to_place = self._announced is not None and self._scheduler.place()
-            if self._scheduler.unacknowledged:
+            if self._reconciler.has_results:
                 self._results_due.set()
             if more_to_place or self._inbox:
                 self._woken.set()
@@ -174,6 +174,6 @@ class Pool:
         while True:
             await self._results_due.wait()
             self._results_due.clear()
-            results, self._scheduler.unacknowledged = self._scheduler.unacknowledged, []
+            results = self._reconciler.take_results()
             await self._listener.stored()
-            self._scheduler.acknowledge(results)
+            self._reconciler.acknowledge(results)

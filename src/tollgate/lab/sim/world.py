@@ -44,7 +44,7 @@ class Leader:
         self._workers, self._clock = workers, clock
         self._orders: list[tuple[str, Order]] = []
         self.scheduler = Scheduler(config, self.epoch, self, lambda _, *order: self._orders.append(order))
-        self.scheduler.adopt(gate.state.live())
+        self.scheduler.reconciler.adopt(gate.state.live())
         # The builds that the scheduler was given and not yet told to release.
         self.unreleased = {build.id for build in gate.state.live() if build.attempt}
 
@@ -67,9 +67,9 @@ class Leader:
         for node in nodes:
             del self._workers.unheard[node.seat.worker]
             if node.attached:
-                self.scheduler.heard(CELL, node.report())
+                self.scheduler.reconciler.heard(CELL, node.report())
             else:
-                self.scheduler.gone(CELL, node.seat.worker, silent=node.silent)
+                self.scheduler.reconciler.gone(CELL, node.seat.worker, silent=node.silent)
         self.send_orders()
 
     def place(self) -> None:
@@ -79,7 +79,7 @@ class Leader:
         self.send_orders()
 
     def tick(self, seconds: float) -> None:
-        self.scheduler.tick(seconds)
+        self.scheduler.reconciler.tick(seconds)
         self.send_orders()
 
     def send_orders(self) -> None:
@@ -198,8 +198,7 @@ class World:
         leader.wake_at = None if ready.wake_at is None else ready.wake_at - self.clock_offset
         while leader.replies:
             leader.replies.pop(0)()
-        results, leader.scheduler.unacknowledged = leader.scheduler.unacknowledged, []
-        leader.scheduler.acknowledge(results)
+        leader.scheduler.reconciler.acknowledge(leader.scheduler.reconciler.take_results())
         for effect in ready.effects:
             leader.act(effect)
         leader.send_orders()

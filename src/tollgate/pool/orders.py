@@ -1,0 +1,57 @@
+"""Words the orders that start a shard, and keeps the limit for hangs that each shard is given."""
+
+from collections.abc import Callable
+
+from tollgate.base.config import Config
+from tollgate.core.hangs import HangLimit
+from tollgate.pool.placement import Request
+from tollgate.protocol.messages import Held, Limit, Start
+
+
+class Orders:
+    def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
+        self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
+        self._job_digest = config.job_digest
+        self._jobs = [(job, shard) for job in config.jobs for shard in range(job.shards)]
+        self._limits = [hang_limit(shard) for shard in range(config.shards)]
+
+    def start(self, request: Request, shard: int) -> Start:
+        dispatch, (job, job_shard) = request.dispatch, self._jobs[shard]
+        held = Held(
+            build=dispatch.build,
+            shard=shard,
+            tree=dispatch.tree,
+            job_digest=self._job_digest,
+            epoch=self._epoch,
+            limit=self._limits[shard],
+        )
+        return Start(
+            held=held,
+            attempt=dispatch.attempt,
+            job=job,
+            job_shard=job_shard,
+            ticket=request.ticket,
+            patience=dispatch.patience,
+            prepare_seconds=self._config.cluster.prepare_seconds,
+            log_bytes=self._config.retention.log_bytes_per_shard,
+        )
+
+    def would_start(self, request: Request, held: Held) -> bool:
+        """Whether a shard that some leader started is one that this leader would start for the request."""
+        dispatch = request.dispatch
+        return (held.build, held.tree, held.job_digest) == (dispatch.build, dispatch.tree, self._job_digest)
+
+    def new_limit(self, held: Held) -> Limit | None:
+        """The order that a running shard needs, if its limit is out of date."""
+        limit = self._limits[held.shard]
+        if held.limit is None or held.ending or held.limit == limit or held.limit.is_close(limit):
+            return None
+        return Limit(build=held.build, limit=limit)
+
+    def relearn_limit(self, shard: int) -> bool:
+        """Whether it changed. Only a marked change counts: it goes to every worker that runs that shard."""
+        limit = self._hang_limit(shard)
+        if limit == self._limits[shard] or limit.is_close(self._limits[shard]):
+            return False
+        self._limits[shard] = limit
+        return True

@@ -1,0 +1,98 @@
+"""A build's place on the workers, and the table of all such places."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from tollgate.core.effects import Dispatch
+from tollgate.core.model import Seat
+from tollgate.packs.ticket import Ticket
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    dispatch: Dispatch
+    ticket: Ticket
+
+    @property
+    def shards(self) -> Sequence[int]:
+        return self.dispatch.only or range(self.dispatch.shards)
+
+
+class Stage(Enum):
+    # Some workers have yet to accept. If one fails, the build only goes back to the queue.
+    OFFERED = auto()
+    # The core knows its seats. If a worker fails, the build is lost.
+    STARTED = auto()
+    # The core knows that too, and hears nothing more of it.
+    LOST = auto()
+
+
+@dataclass(slots=True, eq=False)
+class Placement:
+    build: int
+    stage: Stage
+    # By shard.
+    seats: dict[int, Seat]
+    # None if an earlier leader started it. Its tree is then unknown until one of its workers is heard.
+    request: Request | None = None
+    tree: str | None = None
+    # Shards by number: those whose result was passed on, and those not yet seen on their worker.
+    ended: set[int] = field(default_factory=set)
+    unseen: set[int] = field(default_factory=set)
+    # By shard: how many of its symptoms were passed on.
+    symptoms: dict[int, int] = field(default_factory=dict)
+    # The machines on which a shard has been silent for unusually long.
+    silent_on: set[str] = field(default_factory=set)
+
+    @property
+    def is_hint(self) -> bool:
+        return self.request is not None and self.request.dispatch.is_hint
+
+    def awaits(self, shard: int) -> bool:
+        """Whether news of that shard still matters."""
+        return shard not in self.ended and self.stage is not Stage.LOST
+
+
+# A placement, and the number of one of its shards.
+Assignment = tuple[Placement, int]
+
+
+class Placements:
+    def __init__(self) -> None:
+        self.by_build: dict[int, Placement] = {}
+        # The shard that each worker should hold.
+        self.by_worker: dict[str, Assignment] = {}
+        self._by_tree: dict[str, list[Placement]] = {}
+
+    def of_tree(self, tree: str) -> Sequence[Placement]:
+        return self._by_tree.get(tree, ())
+
+    def add(self, placement: Placement) -> None:
+        self.by_build[placement.build] = placement
+        placement.unseen = placement.seats.keys() - placement.ended
+        for shard in placement.unseen:
+            self.by_worker[placement.seats[shard].worker] = (placement, shard)
+
+    def set_tree(self, placement: Placement, tree: str) -> None:
+        placement.tree = tree
+        self._by_tree.setdefault(tree, []).append(placement)
+
+    def remove(self, placement: Placement) -> list[str]:
+        """Returns the workers that it still had."""
+        del self.by_build[placement.build]
+        if placement.tree is not None:
+            self._by_tree[placement.tree].remove(placement)
+            if not self._by_tree[placement.tree]:
+                del self._by_tree[placement.tree]
+        return self.vacate([(placement, shard) for shard in placement.seats])
+
+    def vacate(self, assignments: Sequence[Assignment]) -> list[str]:
+        """Returns the workers that still had those shards."""
+        vacated = []
+        for placement, shard in assignments:
+            name = placement.seats[shard].worker
+            if self.by_worker.get(name) == (placement, shard):
+                del self.by_worker[name]
+                vacated.append(name)
+        return vacated

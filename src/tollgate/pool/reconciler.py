@@ -1,0 +1,317 @@
+"""Makes each worker hold the shard that is placed on it, and tells the listener how the shards fare.
+
+It does no I/O and reads no clock. A change of placements only lists the workers that it concerns. They are
+compared with what they should hold once that change is complete, so no method is entered twice.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+
+from tollgate.base.config import Config
+from tollgate.core.model import Build, Seat, ShardResult
+from tollgate.pool.handover import Handover
+from tollgate.pool.interface import PoolListener
+from tollgate.pool.machine_health import MachineHealth
+from tollgate.pool.orders import Orders
+from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
+from tollgate.pool.roster import Roster, Worker
+from tollgate.protocol.connection import silence_seconds
+from tollgate.protocol.messages import Ending, Held, Order, Report, Stop
+
+# As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
+ACCEPT_SHARE = 0.5
+RETURN_SHARE = 0.25
+
+# Takes a cell, one of its workers, and the order for that worker.
+Send = Callable[[str, str, Order], None]
+
+
+class Reconciler:
+    def __init__(
+        self,
+        config: Config,
+        epoch: int,
+        listener: PoolListener,
+        send: Send,
+        requeue: Callable[[Request], None],
+    ) -> None:
+        self._lease = config.cluster.worker_lease_seconds
+        self._listener, self._send, self._requeue = listener, send, requeue
+        self.roster = Roster(config.shards)
+        self.placements = Placements()
+        self.handover = Handover(epoch, self._lease)
+        self._orders = Orders(config, epoch, listener.hang_limit)
+        least_workers = max(config.queue.min_workers or 0, config.shards)
+        self._health = MachineHealth(self.roster, listener.changes_in, least_workers)
+        self._now = 0.0
+        self._to_compare: deque[str] = deque()
+        self._results: list[Assignment] = []
+        # Deadlines. An absent worker's comes with whether its machine is to blame.
+        self._unseen_until: dict[Placement, float] = {}
+        self._absent_until: dict[str, tuple[float, bool]] = {}
+
+    # From the leader.
+
+    def adopt(self, builds: Iterable[Build]) -> None:
+        for build in builds:
+            if build.state == "running":
+                seats = dict(zip(build.shard_numbers, build.seats, strict=True))
+                ended = {result.shard for result in build.results}
+                self._seat(Placement(build.id, Stage.STARTED, seats, ended=ended), self._lease)
+            else:
+                self.handover.inherited[build.id] = set()
+        self._settle()
+
+    def offer(self, request: Request, workers: list[Worker]) -> None:
+        """`workers` has one for each shard in turn."""
+        dispatch, machines = request.dispatch, [worker.machine for worker in workers]
+        seats = {
+            shard: Seat(worker.name, worker.machine.name)
+            for shard, worker in zip(request.shards, workers, strict=True)
+        }
+        placement = Placement(dispatch.build, Stage.OFFERED, seats, request)
+        self.placements.set_tree(placement, dispatch.tree)
+        self.roster.mark_used(machines)
+        self._health.started(dispatch.build, machines, whole=not dispatch.only)
+        self._seat(placement, self._lease * ACCEPT_SHARE)
+        self._settle()
+
+    def take_over(self, request: Request) -> bool:
+        """Makes the last leader's offer its own if every shard is still held, and else stops what is left."""
+        names = sorted(self.handover.inherited.pop(request.dispatch.build))
+        idle = (self.roster.workers.get(name) for name in names if name not in self.placements.by_worker)
+        holders = {
+            held.shard: worker
+            for worker in idle
+            if worker
+            and worker.cell
+            and (held := worker.report.held)
+            and self._orders.would_start(request, held)
+        }
+        if is_whole := sorted(holders) == list(request.shards):
+            self.offer(request, [holders[shard] for shard in request.shards])
+        self._settle(names)
+        return is_whole
+
+    def release(self, build: int) -> None:
+        if placement := self.placements.by_build.get(build):
+            self._unseat(placement)
+        self._settle(sorted(self.handover.inherited.pop(build, ())))
+
+    @property
+    def has_results(self) -> bool:
+        return bool(self._results)
+
+    def take_results(self) -> list[Assignment]:
+        """The shards whose results the listener got since the last call. Acknowledge them once stored."""
+        results, self._results = self._results, []
+        return results
+
+    def acknowledge(self, results: Sequence[Assignment]) -> None:
+        self._settle(self.placements.vacate(results))
+
+    def running_on(self, build: int, shard: int, worker: str) -> bool:
+        placement = self.placements.by_build.get(build)
+        is_placed = placement is not None and placement.stage is not Stage.LOST
+        return is_placed and self.placements.by_worker.get(worker) == (placement, shard)
+
+    # From the cells, and the clock.
+
+    def heard(self, cell: str, report: Report) -> None:
+        if worker := self.roster.heard(cell, report):
+            self._absent_until.pop(worker.name, None)
+            self._compare(worker)
+            if self._to_compare:
+                self._settle()
+
+    def gone(self, cell: str, name: str, *, silent: bool) -> None:
+        if worker := self.roster.workers.get(name):
+            grace = self._lease - silence_seconds(self._lease) if silent else self._lease * RETURN_SHARE
+            self._detach(worker, cell, grace, blame=True)
+
+    def cut(self, cell: str) -> None:
+        for worker in [each for each in self.roster.workers.values() if each.cell == cell or each.hearsay]:
+            self._detach(worker, cell, self._lease, blame=False)
+
+    def tick(self, seconds: float, *, blind: bool = False) -> None:
+        """`blind`: no cell answers. The jobs may well be running, and could not be run elsewhere."""
+        self._now = now = self._now + seconds
+        self.roster.tick(now)
+        self._health.tick(now)
+        for name, (deadline, blame) in list(self._absent_until.items()):
+            if deadline <= now:
+                self._give_up_on(self.roster.workers[name], blame, blind)
+        for placement, deadline in list(self._unseen_until.items()):
+            if blind and placement.stage is Stage.STARTED:
+                self._unseen_until[placement] = now + self._lease
+            elif deadline <= now:
+                worker = placement.seats[min(placement.unseen)].worker
+                self._lose(placement, f"worker {worker} was not found holding its shard")
+        self._settle(self.handover.expire(now))
+
+    # Comparing a worker with its placement.
+
+    def _settle(self, names: Iterable[str] = ()) -> None:
+        due = self._to_compare
+        due += names
+        while due:
+            if worker := self.roster.workers.get(due.popleft()):
+                self._compare(worker)
+
+    def _compare(self, worker: Worker) -> None:
+        cell, name, held = worker.cell, worker.name, worker.report.held
+        wanted = self.placements.by_worker.get(name)
+        if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
+            if order := self._orders.new_limit(held):
+                self._send(cell, name, order)
+            self._follow(wanted[0], held)
+        elif cell:
+            if held and not self.handover.spares(name, held, self._now):
+                self._send(cell, name, Stop(build=held.build))
+            if wanted and wanted[0].awaits(wanted[1]):
+                self._missing(*wanted, worker, cell)
+        # If that freed the worker, it is listed to be compared again.
+        self.roster.mark(worker, busy=worker.awaited or held is not None or wanted is not None)
+
+    def _missing(self, placement: Placement, shard: int, worker: Worker, cell: str) -> None:
+        if shard not in placement.unseen:
+            self._lose(placement, f"worker {worker.name} came back without its shard", worker.machine.name)
+        elif placement.stage is Stage.STARTED:
+            # Not at once: the report may be an old one, from a cell that was paused.
+            soon = self._now + self._lease * RETURN_SHARE
+            self._unseen_until[placement] = min(self._unseen_until[placement], soon)
+        elif placement.request and worker.report.held is None:
+            worker.awaited = True
+            self._send(cell, worker.name, self._orders.start(placement.request, shard))
+
+    def _follow(self, placement: Placement, held: Held) -> None:
+        if placement.tree is None:
+            self.placements.set_tree(placement, held.tree)
+        if held.shard in placement.unseen:
+            placement.unseen.remove(held.shard)
+            if not placement.unseen:
+                self._unseen_until.pop(placement, None)
+        if placement.stage is Stage.OFFERED:
+            if not placement.unseen:
+                self._start(placement)
+        elif placement.awaits(held.shard):
+            self._pass_on(placement, held)
+
+    def _start(self, placement: Placement) -> None:
+        placement.stage = Stage.STARTED
+        if not self._listener.build_started(placement.build, tuple(placement.seats.values())):
+            self._unseat(placement)
+            return
+        for seat in placement.seats.values():
+            # What a quick shard reported before its build had started was not passed on.
+            worker = self.roster.workers.get(seat.worker)
+            if (
+                worker
+                and (held := worker.report.held)
+                and (held.ending or held.symptoms or held.error is not None)
+            ):
+                self._to_compare.append(seat.worker)
+
+    def _pass_on(self, placement: Placement, held: Held) -> None:
+        shard, seat = held.shard, placement.seats[held.shard]
+        for symptom in held.symptoms[placement.symptoms.get(shard, 0) :]:
+            placement.symptoms[shard] = len(held.symptoms)
+            if symptom.test is None:
+                placement.silent_on.add(seat.machine)
+            self._listener.symptom_seen(placement.build, symptom)
+        if held.error is not None:
+            self._shard_broke(placement, seat, held.error, held)
+        elif held.ending:
+            self._shard_ended(placement, shard, held.ending)
+
+    def _shard_broke(self, placement: Placement, seat: Seat, error: str, held: Held) -> None:
+        self._health.failed(placement.build, seat.machine, held.fault, error)
+        why = f"worker {seat.worker}: {error}"
+        if held.aborted:
+            self._mark_lost(placement)
+            self._listener.build_aborted(placement.build, why, seat.machine)
+        else:
+            self._lose(placement, why)
+
+    def _shard_ended(self, placement: Placement, shard: int, ending: Ending) -> None:
+        build, seat = placement.build, placement.seats[shard]
+        placement.ended.add(shard)
+        self._results.append((placement, shard))
+        if ending.outcome == "passed":
+            self._health.shard_passed(build, seat.machine)
+        else:
+            self._health.failed(
+                build, seat.machine, "test" if ending.test else "machine", f"build {build} failed"
+            )
+        result = ShardResult(
+            shard=shard,
+            worker=seat.worker,
+            tree=ending.tree,
+            outcome=ending.outcome,
+            seconds=ending.seconds,
+            test=ending.test,
+            excerpt=ending.excerpt,
+            silence=ending.silence,
+        )
+        self._listener.shard_ended(build, result)
+        if self._orders.relearn_limit(shard):
+            self._to_compare += (
+                name for name, (_, held) in self.placements.by_worker.items() if held == shard
+            )
+
+    # Workers that went away.
+
+    def _detach(self, worker: Worker, cell: str, grace: float, *, blame: bool) -> None:
+        worker.hearsay.pop(cell, None)
+        if worker.cell != cell:
+            return
+        worker.cell = None
+        self._absent_until[worker.name] = (self._now + grace, blame)
+        placement, shard = self.placements.by_worker.get(worker.name, (None, 0))
+        if placement and placement.stage is Stage.OFFERED and shard in placement.unseen:
+            self._lose(placement, f"worker {worker.name} went away")
+        self._settle([worker.name])
+        if worker.hearsay:
+            self.heard(*worker.hearsay.popitem())
+
+    def _give_up_on(self, worker: Worker, blame: bool, blind: bool) -> None:
+        del self._absent_until[worker.name]
+        self.roster.forget(worker)
+        placement, shard = self.placements.by_worker.get(worker.name, (None, 0))
+        if placement is None or not placement.awaits(shard):
+            return
+        if blame:
+            self._lose(placement, f"worker {worker.name} went away", worker.machine.name)
+        elif blind and placement.stage is Stage.STARTED:
+            placement.unseen.add(shard)
+            self._unseen_until[placement] = self._now + self._lease
+        else:
+            self._lose(placement, f"the cell of worker {worker.name} went away, and it found no other")
+
+    # Changing placements.
+
+    def _seat(self, placement: Placement, seconds: float) -> None:
+        self.placements.add(placement)
+        if placement.unseen:
+            self._unseen_until[placement] = self._now + seconds
+        self._to_compare += [seat.worker for seat in placement.seats.values()]
+
+    def _unseat(self, placement: Placement) -> None:
+        self._health.ended(placement.build)
+        self._unseen_until.pop(placement, None)
+        self._to_compare += self.placements.remove(placement)
+
+    def _mark_lost(self, placement: Placement) -> None:
+        placement.stage = Stage.LOST
+        self._unseen_until.pop(placement, None)
+
+    def _lose(self, placement: Placement, why: str, machine: str | None = None) -> None:
+        """`machine` is given if its worker died. An offer is not lost, but goes back to the queue."""
+        if placement.request and placement.stage is Stage.OFFERED:
+            self._unseat(placement)
+            self._requeue(placement.request)
+            return
+        self._mark_lost(placement)
+        if machine:
+            self._health.failed(placement.build, machine, "machine", why, died=True)
+        self._listener.build_lost(placement.build, why, machine)
