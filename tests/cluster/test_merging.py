@@ -11,7 +11,7 @@ from tests.cluster.harness import ROOT, Gate, Project, run, until
 
 SUITE = f"PYTHONPATH=src {shlex.quote(sys.executable)} -m pytest -q -p no:cacheprovider tests"
 NEW_TEST = """
-from tollgate import tokens
+from tollgate.runtime import tokens
 
 def test_a_folder_is_made(tmp_path):
     tokens.create_tokens(tmp_path / "new")

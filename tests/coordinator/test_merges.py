@@ -72,7 +72,7 @@ async def test_every_merge_is_gits_with_shared_commits_rewinds_and_sweeps(
 ):
     monkeypatch.setattr(maintenance, "TIDY_SECONDS", 0.5)
     monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", -1)
-    monkeypatch.setattr(maintenance.Upkeep, "_work_bytes", lambda self: 0 if self._sweep_before else 1)
+    monkeypatch.setattr(maintenance.Maintenance, "_work_bytes", lambda self: 0 if self._sweep_before else 1)
     monkeypatch.setattr(assembler, "FEW_MERGES", 1)
     chance, host = random.Random(f"{seed} {method}"), site.host
     site.configure("queue", policy="scouted")

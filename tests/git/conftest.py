@@ -23,4 +23,4 @@ async def leader(leaders):
 @pytest.fixture
 def eager_sweeps(monkeypatch):
     monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", -1)
-    monkeypatch.setattr(maintenance.Upkeep, "_work_bytes", lambda _: 1)
+    monkeypatch.setattr(maintenance.Maintenance, "_work_bytes", lambda _: 1)

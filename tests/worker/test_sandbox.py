@@ -180,7 +180,7 @@ async def test_an_operator_can_hide_more_and_show_what_jobs_need(tmp_path, home)
 async def test_another_gates_files_are_hidden_while_it_runs(tmp_path):
     other = write(tmp_path / "other/token")
     script = (
-        "import sys, pathlib; from tollgate.private import declare_private\n"
+        "import sys, pathlib; from tollgate.runtime.private_paths import declare_private\n"
         "declare_private([pathlib.Path(sys.argv[1])]); input()"
     )
     with subprocess.Popen([sys.executable, "-c", script, other.parent], stdin=subprocess.PIPE) as gate:  # noqa: ASYNC220
