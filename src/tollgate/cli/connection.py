@@ -1,6 +1,7 @@
 """How a client command finds the gate."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import shlex
@@ -16,6 +17,10 @@ from tollgate.cli.options import json_option
 from tollgate.runtime.tokens import Tokens
 
 POLL_SECONDS = 0.25
+# What a gate says to a field, a path or a method that it does not have.
+NOT_UNDERSTOOD = (400, 404, 405)
+# What code raises when it reads an answer of another shape than it expects.
+UNEXPECTED_ANSWER = (LookupError, TypeError, AttributeError, ValueError)
 T = TypeVar("T")
 
 change_argument = click.argument("change", metavar="ID", type=click.IntRange(min=1))
@@ -37,18 +42,42 @@ class Gate(NamedTuple):
         return f"`tollgate {words}{f' --dir {shlex.quote(str(self.folder))}' if self.folder else ''}`"
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
-        """Says what to do about a gate that does not answer, or does not know the token."""
+        """Says what to do about a gate that is silent, is another version, or does not know the token."""
         try:
             return asyncio.run(work)
         except NoAnswer as error:
             hint = f"start it with {self.command('up')}" if self.folder else "check TOLLGATE_URL"
             raise NoAnswer(f"can't reach the gate: {hint} ({error})") from None
         except ApiError as error:
-            if error.status != 401 or self.folder:
-                raise
-            raise TollgateError(
-                "the gate does not know the token in TOLLGATE_TOKEN: ask its admin for one"
-            ) from None
+            if error.status == 401 and not self.folder:
+                raise TollgateError(
+                    "the gate does not know the token in TOLLGATE_TOKEN: ask its admin for one"
+                ) from None
+            if error.status in NOT_UNDERSTOOD and (mismatch := asyncio.run(self._mismatch())):
+                raise TollgateError(f"{error} ({mismatch})") from None
+            raise
+        except UNEXPECTED_ANSWER:
+            if mismatch := asyncio.run(self._mismatch()):
+                raise TollgateError(f"can't read the gate's answer: {mismatch}") from None
+            raise
+
+    async def _mismatch(self) -> str | None:
+        """Asked only after a failure, since most commands work across versions."""
+        from importlib.metadata import version
+
+        own = version("tollgate")
+        # Halfway through an upgrade, the coordinators differ among themselves.
+        for theirs in await asyncio.gather(*map(self._version_at, self.urls)):
+            if theirs not in (None, own):
+                advice = "use the gate's version, or upgrade the gate"
+                return f"the gate runs Tollgate {theirs}, and this command is {own}: {advice}"
+        return None
+
+    async def _version_at(self, url: str) -> str | None:
+        with contextlib.suppress(TollgateError, *UNEXPECTED_ANSWER):
+            async with Client([url], self.token, self.tls_ca, 0) as client:
+                return str((await client.get("/openapi.json"))["info"]["version"])
+        return None
 
 
 def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
