@@ -17,12 +17,21 @@ and failed since the backup gave 404. A pin outlived its withdrawal by up to a p
 
 The chain hangs from the fence, so it costs no further ref in a push. It is never cut: a limit would bring the 404 back.
 
-While the origin is down, a withdrawal must still work, and it can't also be safe from a restore. So an answer waits 5 s and then goes
-out, `status` counts the endings at risk, and a restored gate says that such a withdrawal may be lost. Answering 503 instead would keep an
-admin from withdrawing the very change that the host refuses.
+While the origin is down, a withdrawal must still work, and it can't also be safe from a restore. At first its answer waited 5 s and then
+went out, because we thought that a 503 would keep an admin from withdrawing the very change that the host refuses. That was wrong: the
+store can take the withdrawal while the answer is 503. An outside review showed a withdrawal that got 200 and then landed. Now only reads
+give up waiting. A new leader does not know what its predecessor saved, so it writes the ending again before it answers 200. Reading the
+origin's endings instead would spare that push, at the price of a second way to know the same fact.
 
 A change with neither a pin nor an ending now stays queued behind the pause, since someone may have deleted its pin. Only for a backup of
 format 1 does a missing pin still end it, and the audit reports that as a dropped approval.
+
+## A second key
+
+A queued commit that was approved under a second key got 200 from the store alone. After a restore and a withdrawal, repeating that request
+made a new change, which landed. The key now gets a pin of its own before it is recorded, just as an approval does. Rewriting the change's
+pin was rejected, because a ref that only ever loses pins is what makes an edit from an outdated view safe. Recording first and pushing
+afterwards was rejected too: every repeat of a key would then have to ask whether the origin has it.
 
 ## Measured
 

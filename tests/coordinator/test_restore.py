@@ -8,8 +8,9 @@ import pytest
 from tests.coordinator.backups import go_back_to_backup, restore_into, take_backup
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.git.rig import PINS
-from tollgate.base.errors import Gone
+from tollgate.base.errors import Gone, Unavailable
 from tollgate.coordinator.landing import queue_pins
+from tollgate.core.state import State
 
 
 async def told(site, change):
@@ -146,18 +147,121 @@ async def test_a_withdrawal_outlasts_a_lost_reply_to_its_push(site):
     assert (await site.change(change.id)).state == "withdrawn"
 
 
-async def test_a_withdrawal_is_taken_while_the_origin_is_down_and_status_says_what_that_risks(
-    site, monkeypatch
-):
+@pytest.mark.parametrize("leader", ["the same", "a new one", "a new one, after the first try"])
+async def test_a_withdrawal_is_not_acknowledged_while_the_origin_is_down(site, monkeypatch, leader):
     monkeypatch.setattr(queue_pins, "ENDING_SECONDS", 1)
     await site.elect()
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
+    await take_backup(site)
     away = site.host.path.rename(site.folder / "away")
-    assert (await site.ask(lambda service: service.withdraw(change.id))).state == "withdrawn"
-    assert "a restore would lose them" in " ".join((await site.current.service.status()).notices)
+    for new_leader in (leader == "a new one", leader == "a new one, after the first try"):
+        if new_leader:
+            await site.elect()
+        with pytest.raises(Unavailable, match="the store has the withdrawal of change 1, but the origin"):
+            await site.current.service.withdraw(change.id)
+        assert "a restore would" in " ".join((await site.current.service.status()).notices)
     away.rename(site.host.path)
+    assert (await site.ask(lambda service: service.withdraw(change.id))).state == "withdrawn"
+    assert not (await site.current.service.status()).notices
+    await site.elect()
+    await site.change(change.id)
     await site.check()
+    await go_back_to_backup(site)
+    assert (await site.change(change.id)).state == "withdrawn"
+
+
+async def test_a_withdrawal_whose_pin_and_leader_are_gone_is_saved_before_it_is_acknowledged(site):
+    leader = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    await take_backup(site)
+    trap = leader.trap("after store withdrawn")
+    site.unanswered.append(asyncio.create_task(leader.service.withdraw(change.id)))
+    await until(lambda: trap.sprung)
+    site.host.delete_refs(PINS)
+    await site.elect()
+    await site.ask(lambda service: service.withdraw(change.id))
+    await go_back_to_backup(site)
+    assert (await site.change(change.id)).state == "withdrawn"
+
+
+async def test_failovers_after_a_restore_do_not_pause_the_gate_again(site):
+    await back_up_idle(site)
+    await site.elect()
+    for number in range(40):
+        await site.ask(lambda service: service.pause(f"a record that will be lost: {number}"))  # noqa: B023
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    await go_back_to_backup(site)
+    await site.ask(lambda service: service.resume())
+    for _ in range(2):
+        await site.elect()
+        await site.change(change.id)
+    site.farm.held = False
+    assert len(await site.events("restored")) == 1
+    assert (await site.verdict(change.id)).state == "merged"
+
+
+async def test_a_restore_keeps_the_builds_that_the_backup_had(site):
+    await site.elect()
+    site.farm.held = True
+    changes = [await site.approve(site.host.change(name)) for name in ("broken", "B", "C")]
+    await until(lambda: len(site.farm.running) == 4)
+    site.farm.held = False
+    await site.verdict(changes[-1].id)
+    await site.current.leader._snapshots.save()
+    ids = range(1, site.current.leader.engine.state.next_build)
+
+    async def builds():
+        return [await site.ask(lambda service: service.build(id)) for id in ids]  # noqa: B023
+
+    before = await builds()
+    await take_backup(site)
+    await restore_into(site, site.folder / "backup")
+    await site.elect()
+    await site.ask(lambda service: service.resume())
+    await site.current.leader._snapshots.save()
+    assert await builds() == before
+
+
+@pytest.mark.parametrize(("count", "oldest"), [(5, 305), (10, 300), (11, 199), (60, 150), (61, 49), (500, 1)])
+def test_retention_does_not_count_the_ids_that_restores_skipped(count, oldest):
+    state = State(next_build=310, skipped_builds=[(50, 150), (200, 300)])
+    assert state.oldest_of_last_builds(count) == oldest
+
+
+@pytest.mark.parametrize("backup", ["before the first key", "before the second key"])
+@pytest.mark.parametrize("pins", ["kept", "deleted and put back"])
+@pytest.mark.usefixtures("pin_layout")
+async def test_a_second_key_outlasts_a_restore(site, backup, pins):
+    await (back_up_idle(site) if backup == "before the first key" else site.elect())
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"), "first")
+    if backup == "before the second key":
+        await take_backup(site)
+    assert (await site.approve(change.commit, "second")).id == change.id
+    if pins != "kept":
+        site.host.delete_refs(PINS)
+    await site.elect()
+    await site.change(change.id)
+    await go_back_to_backup(site)
+    await site.ask(lambda service: service.withdraw(change.id))
+    again = await site.approve(change.commit, "second")
+    assert (again.id, again.state) == (change.id, "withdrawn")
+    await site.check()
+
+
+async def test_a_key_that_is_added_while_its_change_lands_outlasts_a_restore(site):
+    await back_up_idle(site)
+    await site.elect(trap := Trap("before push main", alone=True))
+    change = await site.approve(site.host.change("A"), "first")
+    await until(lambda: trap.sprung)
+    await site.approve(change.commit, "second")
+    trap.go_on.set()
+    await site.check()
+    await go_back_to_backup(site)
+    assert (await site.approve(change.commit, "second")).id == change.id
 
 
 async def test_an_approval_keeps_its_acknowledged_id_though_an_earlier_try_left_a_pin(site):

@@ -154,7 +154,7 @@ LISTED = {
             "\n            pass",
         ),
         ("an ending is told once the origin has it", "not self._unsaved.isdisjoint(ids)", "False"),
-        ("a pin counts only under the gate's own fence", "if approvals:", "if False:"),
+        ("a pin counts only under the gate's own fence", "if approvals or other_keys:", "if False:"),
         ("a dry run pins nothing", "if self._dry_run:", "if False:"),
     ],
     "coordinator/landing/takeover.py": [

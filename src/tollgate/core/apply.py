@@ -9,7 +9,7 @@ from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
 from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, Pause, ShardResult
-from tollgate.core.state import State
+from tollgate.core.state import BUILD_ID_GAP, State
 
 REMEMBERED_TIMEOUTS = 100
 
@@ -98,9 +98,7 @@ def apply(state: State, record: r.Record) -> None:
             state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
         case r.Restored():
-            state.known_below = state.known_below or state.next_change
-            state.next_change = max(state.next_change, record.next_change)
-            state.next_build = max(state.next_build, record.next_build)
+            _skip_ids(state, record)
         case r.Paused():
             _pause(state, record)
         case r.Resumed():
@@ -214,6 +212,15 @@ def _resume(state: State) -> None:
 def _end_pause_over(state: State, change: int) -> None:
     if (pause := state.pauses.get("deadly_builds")) and pause.change == change:
         del state.pauses["deadly_builds"]
+
+
+def _skip_ids(state: State, record: r.Restored) -> None:
+    state.known_below = state.known_below or state.next_change
+    state.next_change = max(state.next_change, record.next_change)
+    if record.next_build > state.next_build:
+        first_unused = max(state.next_build, record.next_build - BUILD_ID_GAP)
+        state.skipped_builds.append((first_unused, record.next_build))
+        state.next_build = record.next_build
 
 
 def _recover(state: State, record: r.Recovered) -> None:

@@ -26,10 +26,15 @@ class Requests:
         state = self._state
         if key in state.keys:
             return same_approval(state.changes[state.keys[key]], commit)
-        holders = [state.changes[id] for id in state.holders.get(commit, ())]
+        if change := self.queued_as(commit):
+            self._write(r.KeyAdded(now, change.id, key, by))
+        return change
+
+    def queued_as(self, commit: str) -> Change | None:
+        """The queued change of exactly this commit. Raises if the commit is inside another."""
+        holders = [self._state.changes[id] for id in self._state.holders.get(commit, ())]
         for change in holders:
             if change.commit == commit:
-                self._write(r.KeyAdded(now, change.id, key, by))
                 return change
         if holders:
             raise Conflict(f"commit {commit} is already inside queued change {holders[0].id}")

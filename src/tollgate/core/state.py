@@ -13,6 +13,8 @@ from tollgate.core.trend import Trend
 
 # One failure of bare main may be a flake.
 RED_AFTER_FAILURES = 2
+# The fence is written less often than builds are planned, so a restore skips far past its last build id.
+BUILD_ID_GAP = 1_000_000
 
 
 class State(Struct, kw_only=True):
@@ -29,6 +31,8 @@ class State(Struct, kw_only=True):
     recovered_landing: str | None = None
     # The ids that lost records may have used, as a first and an end for each restore.
     lost_ids: list[tuple[int, int]] = field(default_factory=list)
+    # In the same form, the ids of builds that each restore skipped.
+    skipped_builds: list[tuple[int, int]] = field(default_factory=list)
 
     # Empty until the origin was first read.
     main: str = ""
@@ -96,6 +100,14 @@ class State(Struct, kw_only=True):
         if self.main_failures >= RED_AFTER_FAILURES:
             return "red"
         return "green" if self.main_passed and not self.main_failures else "unknown"
+
+    def oldest_of_last_builds(self, count: int) -> int:
+        """The id at which the last `count` builds begin."""
+        oldest = self.next_build - count
+        for first, end in reversed(self.skipped_builds):
+            if oldest < end:
+                oldest -= end - first
+        return max(1, oldest)
 
     def position(self, change: Change) -> int:
         """Of a queued change, from 0."""

@@ -40,7 +40,9 @@ class _Applicant:
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     parent: Change | None = None
-    # Why it can't be compared with the origin's main. A repeat is answered all the same.
+    # The change that its commit is already queued as, under another key.
+    queued_as: Change | None = None
+    # Why it can't be compared with the origin's main. A repeat of a known key is answered all the same.
     obstacle: TollgateError | None = None
     # Of a large change, once it has been checked.
     paths: tuple[str, ...] | None = None
@@ -191,11 +193,13 @@ class Admission:
         if not (main := self._assembler.main):
             self._require_known_main()
             raise Unavailable("main is being read: try again")
-        if len(self._state.queue) >= MOST_QUEUED:
+        repeats = {each.request.key: each for each in reversed(unanswered) if each.queued_as}
+        unanswered = [each for each in unanswered if not each.queued_as]
+        if unanswered and len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._mirror.inspect([each.request.commit for each in unanswered], main)
         accepted: list[tuple[_Applicant, Approval]] = []
-        keys: set[str] = set()
+        keys = set(repeats)
         commits: set[str] = set()
         for applicant, result in zip(unanswered, results, strict=True):
             key = applicant.request.key
@@ -210,7 +214,7 @@ class Admission:
                 keys.add(key)
                 commits.update(result.covers)
                 accepted.append((applicant, self._approval(applicant, result)))
-        await self._pin_and_record(accepted)
+        await self._pin_and_record(accepted, list(repeats.values()))
 
     async def _answer_from_record(self, batch: list[_Applicant]) -> None:
         earlier = await self._archive.by_keys([each.request.key for each in batch])
@@ -223,12 +227,10 @@ class Admission:
                     applicant.accept(same_approval(change, request.commit), created=False)
                 elif request.after is not None and request.after not in parents:
                     raise TollgateError(f"`after` names change {request.after}, which does not exist")
-                elif change := self._requests.repeat(
-                    self._engine.now(), request.commit, request.key, applicant.by
-                ):
-                    applicant.accept(change, created=False)
-                elif applicant.obstacle:
-                    raise applicant.obstacle
+                else:
+                    applicant.queued_as = self._requests.queued_as(request.commit)
+                    if applicant.obstacle:
+                        raise applicant.obstacle
             except TollgateError as error:
                 applicant.refuse(error)
             applicant.parent = parents.get(request.after or 0)
@@ -261,8 +263,16 @@ class Admission:
             for each in approvals
         ]
 
-    async def _pin_and_record(self, accepted: list[tuple[_Applicant, Approval]]) -> None:
-        await self._pins.add(self._with_needs([approval for _, approval in accepted]))
+    async def _pin_and_record(
+        self, accepted: list[tuple[_Applicant, Approval]], repeats: list[_Applicant]
+    ) -> None:
+        other_keys = [(each.queued_as, each.request.key) for each in repeats if each.queued_as]
+        await self._pins.add(self._with_needs([approval for _, approval in accepted]), other_keys)
+        for applicant, (change, key) in zip(repeats, other_keys, strict=True):
+            # If it ended while the pins were pushed, the request starts again in the next batch.
+            if change.state == "queued":
+                self._requests.repeat(self._engine.now(), change.commit, key, applicant.by)
+                applicant.accept(change, created=False)
         for applicant, approval in accepted:
             # The parent may have landed while the pins were pushed.
             current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))

@@ -97,7 +97,7 @@ class Indexer:
 
     @property
     def _oldest_build(self) -> int:
-        return max(1, self._state.next_build - self._config.retention.builds)
+        return self._state.oldest_of_last_builds(self._config.retention.builds)
 
     async def _add_provisional(self, table: Table) -> None:
         state, known = self._state, self._provisional[table]
@@ -133,6 +133,8 @@ class Indexer:
         if (gone := ids.stop - len(held)) == self._level_at.get(table):
             return 0
         done = self._done[table].ljust(ids.stop, b"\0")
+        for first, end in state.skipped_builds if table == "builds" else ():
+            done[first:end] = b"\1" * (end - first)
         if batch := _newest_missing(done, ids, held):
             for id in batch:
                 done[id] = 1

@@ -15,7 +15,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Approval, Change, Ending, Landing
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
-from tollgate.git.origin.pins import Pin, pin_name
+from tollgate.git.origin.pins import OtherKey, Pin, pin_name
 
 log = structlog.get_logger()
 
@@ -43,7 +43,11 @@ class QueuePins:
         self._engine, self._state, self._archive = engine, engine.state, archive
         self._mirror, self._origin, self._dry_run = mirror, origin, mirror.repo.dry_run
         # The changes, queued or ended, whose ending the origin does not have.
-        self._unsaved: set[int] = set()
+        self._unsaved = set(() if self._dry_run else self._state.queue)
+        # Until the takeover has read the pins, an earlier leader's endings may be missing from that.
+        self._adopted = self._dry_run
+        # The withdrawn changes whose ending this leader has seen the origin take.
+        self._saved_withdrawals: set[int] = set()
         # The pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
         self._saved = asyncio.Event()
@@ -55,15 +59,15 @@ class QueuePins:
         # Called when an answer begins to wait.
         self.on_wait: Callable[[], None] = lambda: None
 
-    async def add(self, approvals: Sequence[Approval]) -> None:
-        """Record the approvals as soon as it returns, with no wait in between."""
+    async def add(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
+        """Record the approvals and the keys as soon as it returns, with no wait in between."""
         if self._dry_run:
             return
         mark = self._engine.mark
         self._arriving = {pin_name(approval.id, mark.epoch) for approval in approvals}
         try:
-            await self._origin.pin(mark.epoch, mark.index, approvals)
-            if approvals:
+            await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
+            if approvals or other_keys:
                 await self._origin.require_still_leading(mark)
         finally:
             self._arriving = set()
@@ -73,6 +77,7 @@ class QueuePins:
         """At a takeover, with the origin's pins."""
         self._unsaved.update(self._state.changes if endings_lost else self._state.queue)
         self._unsaved.update(pin.approval.id for pin in pins)
+        self._adopted = True
         await self._replace_missing()
 
     async def sweep(self) -> None:
@@ -84,12 +89,24 @@ class QueuePins:
             self._sweep_gap = min(2 * self._sweep_gap, LONGEST_SWEEP_SECONDS)
 
     async def _replace_missing(self) -> None:
-        pinned = {pin.approval.id for pin in self._origin.pins if self._is_queued(pin)}
-        if missing := [self._state.changes[id] for id in self._state.queue if id not in pinned]:
-            log.warning("pinning queued changes that have no pin", count=len(missing))
-            await self._mirror.fetch(each.commit for each in missing if not self._mirror.has(each.commit))
-            mark = self._engine.mark
-            await self._origin.pin(mark.epoch, mark.index, [c for c in missing if self._mirror.has(c.commit)])
+        pinned = {(pin.approval.id, pin.key) for pin in self._origin.pins if self._is_queued(pin)}
+        missing = [
+            (change, key)
+            for change in map(self._state.changes.__getitem__, self._state.queue)
+            for key in (change.key, *change.other_keys)
+            if (change.id, key) not in pinned
+        ]
+        if not missing:
+            return
+        log.warning("pinning queued changes that have no pin", count=len(missing))
+        await self._mirror.fetch(
+            change.commit for change, _ in missing if not self._mirror.has(change.commit)
+        )
+        missing = [(change, key) for change, key in missing if self._mirror.has(change.commit)]
+        approvals = [change for change, key in missing if key == change.key]
+        other_keys = [(change, key) for change, key in missing if key != change.key]
+        mark = self._engine.mark
+        await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
 
     def _is_queued(self, pin: Pin) -> bool:
         change = self._state.changes.get(pin.approval.id)
@@ -119,6 +136,8 @@ class QueuePins:
 
     @property
     def notice(self) -> str | None:
+        if not self._adopted and self._engine.gate.pauses.find("origin"):
+            return "the origin may lack the latest endings, and a restore would then lose them"
         if not (self._overdue and (ended := self._ended())):
             return None
         return f"the origin has yet to take the endings of {len(ended)} change(s): a restore would lose them"
@@ -151,7 +170,12 @@ class QueuePins:
 
     def cleaned(self, cleanup: Cleanup) -> None:
         """The origin has taken the endings. It may have refused to delete the pins."""
-        self._unsaved.difference_update(ending.change.id for ending in cleanup.endings)
+        for saved in (ending.change for ending in cleanup.endings):
+            # A key that was added during a landing's push needs the ending written again.
+            if self._state.changes.get(saved.id, saved).other_keys == saved.other_keys:
+                self._unsaved.discard(saved.id)
+            if saved.state == "withdrawn":
+                self._saved_withdrawals.add(saved.id)
         self._overdue = False
         self._saved.set()
         self._saved.clear()
@@ -172,8 +196,22 @@ class QueuePins:
 
     async def until_saved(self, ids: Iterable[int]) -> None:
         """Call before telling anyone of these endings. While the origin takes none, it gives up waiting."""
-        if self._overdue or not (ids := self._unsaved.intersection(ids)):
+        if not self._overdue and (unsaved := self._unsaved.intersection(ids)):
+            await self._wait_for_origin(unsaved)
+
+    async def require_saved(self, withdrawn: int) -> None:
+        """Call before acknowledging a withdrawal. One from an earlier term is written again, to be sure."""
+        if self._dry_run or withdrawn in self._saved_withdrawals:
             return
+        self._unsaved.add(withdrawn)
+        await self._wait_for_origin({withdrawn})
+        if withdrawn not in self._saved_withdrawals:
+            raise Unavailable(
+                f"the store has the withdrawal of change {withdrawn}, but the origin has not taken it yet, so"
+                " restoring an older backup could queue the change again: repeat this request"
+            )
+
+    async def _wait_for_origin(self, ids: set[int]) -> None:
         try:
             await asyncio.wait_for(self._engine.stored(), ENDING_SECONDS)
         except TimeoutError:

@@ -11,6 +11,7 @@ from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
 from tollgate.core.model import Approval, Change, Ending
+from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
 from tollgate.git.origin.fence import Fence
 from tollgate.git.origin.origin import Origin
@@ -19,8 +20,6 @@ from tollgate.store.interface import RESTORED_KEY, Store, Term
 
 log = structlog.get_logger()
 
-# The fence is written less often than builds are planned, so ids skip far past the last that it knows of.
-BUILD_ID_GAP = 1_000_000
 # Without a fence, nothing says which ids of changes were used.
 CHANGE_ID_GAP = 100_000
 ENDINGS_AT_ONCE = 500
@@ -132,6 +131,16 @@ class Recovery:
                 self._gate.requests.approve(self._now(), _renumbered(approval, new_ids, known))
             await asyncio.sleep(0)
 
+    async def add_keys(self, pins: Sequence[Pin]) -> None:
+        """Gives queued changes the further keys that only their pins know of."""
+        state = self._state
+        known = await self._archive.by_keys([pin.other_key for pin in pins if pin.other_key])
+        for pin in pins:
+            change = state.changes.get(state.keys.get(pin.approval.key, 0))
+            is_queued = change and change.state == "queued" and change.commit == pin.approval.commit
+            if is_queued and pin.other_key and pin.other_key not in known and pin.other_key not in state.keys:
+                self._gate.requests.repeat(self._now(), pin.approval.commit, pin.other_key)
+
 
 def _renumbered(approval: Approval, new_ids: dict[int, int], known: dict[int, Change]) -> Approval:
     # A parent may have merged since the pin was made, and be in the archive by now.
@@ -148,7 +157,7 @@ def _pause_reason(queued: Sequence[int], unpinned: Sequence[int], unknown: Seque
     if queued:
         parts.append(
             f"These are queued: {_listed(queued)}. Promotions since the backup are lost, and so is a"
-            " withdrawal made while the origin took no pushes."
+            " withdrawal that was not acknowledged."
         )
     if unpinned:
         parts.append(f"The origin has no trace of these, which may have been withdrawn: {_listed(unpinned)}.")

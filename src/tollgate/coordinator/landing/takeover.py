@@ -105,7 +105,8 @@ class Takeover:
             pins, fence = await origin.read_pins(), await origin.read_fence()
         await self._check_owner(fence, pins)
         epoch = max([fence.mark.epoch, *(pin.epoch for pin in pins)])
-        index = max([fence.mark.index, *(pin.index for pin in pins)])
+        # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
+        index = max([fence.mark.index, *(pin.index for pin in pins if pin.epoch >= fence.mark.epoch)])
         if epoch >= self._term.epoch or index > self._last_index:
             await self._note_restored()
         if epoch >= self._term.epoch:
@@ -189,6 +190,7 @@ class Takeover:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
             unrecorded = self._last_epoch, self._state.next_change
             await self._recovery.approve([p for p in pins if (p.epoch, p.approval.id) >= unrecorded])
+        await self._recovery.add_keys(pins)
         await self._pins.adopt(pins, endings_lost=self._fence_was_missing)
         if upgrading:
             await self._migration.finish()

@@ -121,8 +121,11 @@ class GateService:
             raise Unavailable(self._engine.trouble or otherwise) from None
 
     async def _change(self, id: int) -> Change:
+        await self._until_saved(change := await self._find(id))
+        return change
+
+    async def _find(self, id: int) -> Change:
         for change in await self._archive.changes([id]):
-            await self._until_saved(change)
             return change
         if any(first <= id < end for first, end in self._state.lost_ids):
             raise Gone(f"if there was a change {id}, it did not land, and the rest was lost in a restore")
@@ -196,11 +199,13 @@ class GateService:
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
     ) -> ChangeView:
         async with self._confirmed():
-            change = await self._change(id)
+            change = await self._find(id)
+            if change.state in ("merged", "failed"):
+                await self._until_saved(change)
             await self._between_landings(
                 lambda: self._gate.requests.withdraw(self._engine.now(), change, note, by.name)
             )
-            await self._until_saved(change)
+            await self._pins.require_saved(id)
             return self._view(change)
 
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:

@@ -102,7 +102,7 @@ class Snapshots:
         await self._store.save_snapshot(self._term, b"".join([*packed, packer.flush()]))
         if (through := index - self._retention.records) > 0:
             await self._store.trim(self._term, through)
-        if (below := state.next_build - self._retention.builds) > 0:
+        if (below := state.oldest_of_last_builds(self._retention.builds)) > 1:
             await self._archive.forget_builds(self._term, below)
         return index
 

@@ -21,7 +21,7 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
 from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Owner, read_fence, write_fence
-from tollgate.git.origin.pins import Edits, Pin, Pins
+from tollgate.git.origin.pins import Edits, OtherKey, Pin, Pins
 from tollgate.git.origin.push import PushRefused, push
 from tollgate.git.origin.squash import write_squash
 
@@ -152,11 +152,13 @@ class Origin:
                 return seen.fence.commits, main
             raise refusal
 
-    async def pin(self, epoch: int, index: int, approvals: Sequence[Approval]) -> list[str]:
+    async def pin(
+        self, epoch: int, index: int, approvals: Sequence[Approval], other_keys: Sequence[OtherKey] = ()
+    ) -> list[str]:
         """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
-        await self._mirror.require(approval.commit for approval in approvals)
-        facts = ({name: getattr(each, name) for name in Approval.__struct_fields__} for each in approvals)
-        pins = [Pin(epoch, index, Approval(**each), self.owner.gate) for each in facts]
+        wanted = [*((approval, None) for approval in approvals), *other_keys]
+        await self._mirror.require(approval.commit for approval, _ in wanted)
+        pins = [Pin(epoch, index, _facts_of(approval), self.owner.gate, key) for approval, key in wanted]
         if edits := self.pins.adding(pins):
             try:
                 await push(self._mirror, self.pins.refspecs(edits))
@@ -374,6 +376,11 @@ class Origin:
         except PushRefused as refusal:
             return refusal
         return None
+
+
+def _facts_of(approval: Approval) -> Approval:
+    """A `Change` is an `Approval` too, with fields that a pin has no use for."""
+    return Approval(**{name: getattr(approval, name) for name in Approval.__struct_fields__})
 
 
 def _with_commits(

@@ -10,6 +10,7 @@ A new holder costs the host a walk of the whole tree, and a new tag does not. So
 own, small refs are gathered later, and dropping a pin replaces only its group's tag.
 """
 
+import hashlib
 import secrets
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import islice
@@ -35,17 +36,30 @@ _HOLDER = "Tollgate's hold on queued commits\n"
 _LONG_AGO = 10**9
 
 
-class Pin(Struct, frozen=True):
+class Pin(Struct, frozen=True, omit_defaults=True):
     epoch: int
     # How far the record had got.
     index: int
     approval: Approval
     # Says whose queue it is, if the fence has been deleted.
     gate: str = ""
+    # A queued commit that is approved again under another key gets one more pin, for that key.
+    other_key: str | None = None
+
+    @property
+    def key(self) -> str:
+        return self.other_key or self.approval.key
 
     @property
     def name(self) -> str:
-        return pin_name(self.approval.id, self.epoch)
+        name = pin_name(self.approval.id, self.epoch)
+        return (
+            f"{name}-{hashlib.sha256(self.other_key.encode()).hexdigest()[:16]}" if self.other_key else name
+        )
+
+
+# A queued change, and a further key for it.
+OtherKey = tuple[Approval, str]
 
 
 class _Message(Struct):
