@@ -84,13 +84,13 @@ class GitChecks:
                 known.append((merge, commit, approved))
             else:
                 self._skip(GONE)
-        if len(known) > MANY_MERGES:
+        if sum(len(approved) for *_, approved in known) > MANY_MERGES:
             self._origin.index(self._evidence.main)
-        plain = self._origin.merge_each([(commit.parents[0], approved[0]) for _, commit, approved in known])
+        plain = self._origin.merge_series([(commit.parents[0], approved) for _, commit, approved in known])
         stacked = self._stacked()
         for (merge, commit, approved), tree in zip(known, plain, strict=True):
-            if len(approved) > 1 or tree != commit.tree or (merge.squashed and approved[0] in stacked):
-                tree = self._origin.merge_in_turn(commit.parents[0], approved)
+            if tree != commit.tree or (merge.squashed and approved[0] in stacked):
+                tree = self._origin.merge_after_squashes(commit.parents[0], approved)
             what = (
                 f"commit {commit.id[:12]} is not what git gives for main plus changes {merge.step['changes']}"
             )
@@ -141,7 +141,7 @@ class GitChecks:
 
     def _conflict(self, id: int, commit: str | None, main: str) -> None:
         if commit and commit in self._approved and self._origin.present([main]):
-            real = self._origin.merge_in_turn(main, [commit]) is None
+            real = self._origin.merge_after_squashes(main, [commit]) is None
             self._require("conflict", real, f"change {id} was failed for a conflict, but merges cleanly")
         else:
             self._skip(GONE)

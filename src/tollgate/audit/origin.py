@@ -1,6 +1,9 @@
 """Questions to the audit's copy of the origin."""
 
-from collections.abc import Iterable, Sequence
+import tempfile
+import time
+from collections.abc import Collection, Iterable, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -85,15 +88,33 @@ class Origin:
         answers = [answer.split(b"\0") for answer in output.split(b"\0\0")[:-1]]
         return [answer[1].decode() if answer[0] == b"1" else None for answer in answers]
 
-    def merge_in_turn(self, onto: str, commits: Sequence[str]) -> str | None:
-        """As `merge_each`, for several commits. One that was squashed into `onto` counts as its ancestor."""
+    def merge_series(self, series: Sequence[tuple[str, Sequence[str]]]) -> list[str | None]:
+        """As `merge_each`, for a commit and several that are merged into it one after another.
+
+        Every series takes its next step in the same process, so only the longest adds processes.
+        """
+        trees: list[str | None] = [None] * len(series)
+        tips = {place: onto for place, (onto, _) in enumerate(series)}
+        step = 0
+        while tips:
+            pairs = [(tip, series[place][1][step]) for place, tip in tips.items()]
+            step, unfinished = step + 1, {}
+            for place, pair, tree in zip(tips, pairs, self.merge_each(pairs), strict=True):
+                trees[place] = tree
+                if tree and step < len(series[place][1]):
+                    unfinished[place] = (tree, *pair)
+            tips = dict(zip(unfinished, self._commit_each(unfinished.values()), strict=True))
+        return trees
+
+    def merge_after_squashes(self, onto: str, commits: Sequence[str]) -> str | None:
+        """One series, in which a commit that was squashed into `onto` counts as its ancestor. It is slow."""
         tree: str | None = self._git.line("rev-parse", f"{onto}^{{tree}}")
         for commit in commits:
             if hidden := self._squashed_ancestors(onto, commit):
-                onto = self._commit(str(tree), onto, *sorted(hidden))
+                (onto,) = self._commit_each([(str(tree), onto, *sorted(hidden))])
             if not (tree := self.merge_each([(onto, commit)])[0]):
                 return None
-            onto = self._commit(tree, onto, commit)
+            (onto,) = self._commit_each([(tree, onto, commit)])
         return tree
 
     def _squashed_ancestors(self, onto: str, commit: str) -> set[str]:
@@ -105,9 +126,16 @@ class Origin:
         # A squashed sibling has brought in the commits that the two share.
         return ancestors.intersection(self._git.lines("rev-list", "--stdin", f"^{onto}", feed=_lines(landed)))
 
-    def _commit(self, tree: str, *parents: str) -> str:
-        options = [word for parent in parents for word in ("-p", parent)]
-        return self._git.line("commit-tree", "--no-gpg-sign", "-m", "audit", *options, tree)
+    def _commit_each(self, commits: Collection[tuple[str, ...]]) -> list[str]:
+        """Each is given as a tree and its parents."""
+        who = f"audit <audit@localhost> {int(time.time())} +0000"
+        with tempfile.TemporaryDirectory(prefix="tollgate-audit-") as folder:
+            files = [Path(folder, str(number)) for number in range(len(commits))]
+            for file, (tree, *parents) in zip(files, commits, strict=True):
+                head = (f"tree {tree}", *(f"parent {parent}" for parent in parents))
+                file.write_bytes(_lines([*head, f"author {who}", f"committer {who}", "", "audit"]))
+            options = ("-w", "-t", "commit", "--no-filters", "--stdin-paths")
+            return self._git.lines("hash-object", *options, feed=_lines(map(str, files)))
 
     def _log(self, *arguments: str, feed: bytes = b"") -> dict[str, Commit]:
         commits = {}
