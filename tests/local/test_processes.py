@@ -1,4 +1,6 @@
+import asyncio
 import os
+import signal
 import subprocess
 
 import msgspec
@@ -8,6 +10,9 @@ import pytest
 from tollgate.local import ports, processes
 from tollgate.local.manifest import Node
 from tollgate.local.ports import reserve_ports
+
+# A shell whose child is stopped just as it starts waits as if for a disk.
+FROZEN = {psutil.STATUS_STOPPED, psutil.STATUS_DISK_SLEEP}
 
 
 @pytest.fixture
@@ -64,3 +69,25 @@ def test_ports_avoid_the_kernels_own_range_while_there_are_others(tmp_path, monk
     monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr(ports, "_is_free", lambda port: True)
     assert reserve_ports(2) in allowed
+
+
+def test_a_frozen_family_has_no_member_that_was_born_too_late_for_the_signal(monkeypatch):
+    listing = processes.with_descendants
+
+    def slow_listing(roots):
+        """On a busy machine, the list is out of date by the time that it is complete."""
+        family = listing(roots)
+        while roots[0].status() not in FROZEN and set(listing(roots)) <= set(family):
+            pass
+        return family
+
+    monkeypatch.setattr(processes, "with_descendants", slow_listing)
+    with subprocess.Popen(
+        ["sh", "-c", "while :; do sleep 9 & sleep 0.05; done"], start_new_session=True
+    ) as shell:
+        try:
+            asyncio.run(processes.freeze([root := psutil.Process(shell.pid)]))
+            states = [process.status() for process in listing([root])]
+        finally:
+            os.killpg(shell.pid, signal.SIGKILL)
+    assert len(states) > 1 and set(states) <= FROZEN | {psutil.STATUS_ZOMBIE}

@@ -87,6 +87,20 @@ async def kill(processes: Sequence[psutil.Process]) -> None:
         raise TollgateError(f"process {left[0].pid} outlived SIGKILL: is its disk stuck?")
 
 
+async def freeze(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
+    """Stops them and all that they have started, and returns that family once none of it runs.
+
+    One signal is not enough: a child may be born after the family was listed, and a signal takes a moment.
+    """
+    stopped: list[psutil.Process] = []
+    while True:
+        send(roots := with_descendants(roots), signal.SIGSTOP)
+        if set(roots) == set(stopped):
+            return roots
+        stopped = [process for process in roots if _status(process) != psutil.STATUS_RUNNING]
+        await asyncio.sleep(0.005)
+
+
 async def wait_gone(processes: Sequence[psutil.Process]) -> Sequence[psutil.Process]:
     """Returns those that did not end in time."""
     deadline = time.monotonic() + STOP_SECONDS
@@ -96,10 +110,14 @@ async def wait_gone(processes: Sequence[psutil.Process]) -> Sequence[psutil.Proc
 
 
 def _alive(process: psutil.Process) -> bool:
+    return process.is_running() and _status(process) not in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+
+
+def _status(process: psutil.Process) -> str:
     try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        return str(process.status())
     except psutil.NoSuchProcess:
-        return False
+        return str(psutil.STATUS_DEAD)
 
 
 def with_descendants(roots: Sequence[psutil.Process]) -> list[psutil.Process]:

@@ -1,7 +1,6 @@
 """A workload's faults, carried out on the processes of a local cluster."""
 
 import asyncio
-import contextlib
 import math
 import random
 import shutil
@@ -9,7 +8,7 @@ import signal
 import subprocess
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import psutil
@@ -125,7 +124,7 @@ class FaultPlayer:
         if kind == "kill":
             await self._cluster.kill(nodes)
         elif kind == "pause":
-            processes.send(self._family(nodes), signal.SIGSTOP)
+            await processes.freeze(self._family(nodes))
         elif self._network:
             self._network.unplug(self._keys(kind, nodes))
 
@@ -141,7 +140,8 @@ class FaultPlayer:
         self._track_quorum()
 
     async def _replace_disks(self, names: list[str], nodes: list[Node], copies: Path | None) -> None:
-        family = self._family(nodes)
+        writers = self._family(nodes) + [git for name in names for git in _detached_gits(self._disk(name))]
+        family = await processes.freeze(writers)
         await self._hold("kill", nodes)
         await processes.kill(family)
         for name in names:
@@ -150,7 +150,7 @@ class FaultPlayer:
             if name == "git" and not copies:
                 await asyncio.to_thread(_refill_origin, Git(disk))
                 continue
-            # Moved aside first: a child that was born during the kill may still be writing there.
+            # Moved aside first: a job that outlives its worker for a moment may still be writing there.
             lost = disk.rename(disk.with_name(f"{disk.name}.lost-{time.monotonic_ns()}"))
             await asyncio.to_thread(shutil.rmtree, lost, ignore_errors=True)
             if copies:
@@ -160,15 +160,13 @@ class FaultPlayer:
     async def _copy_disk(self, name: str, copy: Path) -> None:
         copy.parent.mkdir(exist_ok=True)
         command = ["cp", "-a", "--sparse=always", str(self._disk(name)), str(copy)]
-        async with self._frozen(self._nodes(name)):
-            await asyncio.to_thread(subprocess.run, command, check=True)
-
-    @contextlib.asynccontextmanager
-    async def _frozen(self, nodes: list[Node]) -> AsyncIterator[None]:
+        nodes = self._nodes(name)
         await self._hold("pause", nodes)
+        strays = await processes.freeze(_detached_gits(self._disk(name)))
         try:
-            yield
+            await asyncio.to_thread(subprocess.run, command, check=True)
         finally:
+            processes.send(strays, signal.SIGCONT)
             await self._let_go("pause", nodes)
 
     def _track_quorum(self) -> None:
@@ -205,6 +203,15 @@ class FaultPlayer:
     def _family(self, nodes: Iterable[Node]) -> list[psutil.Process]:
         roots = filter(None, map(self._cluster.process, {node.host: node for node in nodes}.values()))
         return processes.with_descendants(list(roots))
+
+
+def _detached_gits(disk: Path) -> list[psutil.Process]:
+    """A git that tidies a repository after a push leaves its parent, and so does one whose server died."""
+    return [
+        process
+        for process in psutil.process_iter(["name", "cwd"])
+        if process.info["name"] == "git" and Path(process.info["cwd"] or "/").is_relative_to(disk.resolve())
+    ]
 
 
 def _refill_origin(origin: Git) -> None:
