@@ -13,7 +13,6 @@ from typing import Any, NamedTuple
 
 import click
 
-from experiments.released_scouted.policy import Scouted as Released
 from tollgate.base.config import Queue
 from tollgate.core.policy import MakePolicy
 from tollgate.lab.sim import Delays, Simulation, sim_config
@@ -24,7 +23,6 @@ from tollgate.policy.registry import POLICIES
 from tollgate.policy.scouted.policy import Scouted
 from tollgate.policy.scouted.tuning import Tuning
 
-PLAYERS: dict[str, MakePolicy] = POLICIES | {"released": Released}
 # What a cluster's delays come to when it plays a workload 60 times as fast.
 ROUGH = Delays(failover=180, merge=0.25, checkout=20)
 
@@ -82,8 +80,8 @@ def with_new_leaders(workload: Workload, *minutes: float) -> Workload:
 
 def simulation_of(case: Case, make_policy: MakePolicy | None = None) -> Simulation:
     workload = with_new_leaders(workload_of(case), *(range(60, 360, 60) if case.rough else ()))
-    queue = Queue(policy=case.policy if case.policy in POLICIES else "scouted", thin_chain=case.thin)
-    usual = partial(Scouted, tuning=case.tuning) if case.policy == "scouted" else PLAYERS[case.policy]
+    queue = Queue(policy=case.policy, thin_chain=case.thin)
+    usual = partial(Scouted, tuning=case.tuning) if case.policy == "scouted" else POLICIES[case.policy]
     config = sim_config(workload, queue, squash=case.squash)
     return Simulation(workload, config, make_policy or usual, ROUGH if case.rough else None)
 

@@ -1,7 +1,7 @@
-"""Measures the policies in the simulator. `released` is 693b42d's `scouted`.
+"""Measures the policies in the simulator.
 
 python -m benchmarks.policies table                 # every target workload, seeds 101-110
-python -m benchmarks.policies table peak field --policy wide --policy released --seeds 1-5
+python -m benchmarks.policies table peak field --policy wide --policy classic --seeds 1-5
 python -m benchmarks.policies table real --set gather=0.1 --set "layers_if_jobs_stop=(BARE, 0.9)"
 python -m benchmarks.policies plot wait-against-load.svg
 python -m benchmarks.policies window docs/images/window.svg
@@ -26,7 +26,6 @@ import click
 import msgspec
 
 from benchmarks.plays import (
-    PLAYERS,
     Case,
     Played,
     play,
@@ -76,7 +75,7 @@ def main() -> None:
 
 @main.command()
 @click.argument("workloads", nargs=-1)
-@click.option("--policy", "policies", multiple=True, default=["scouted"], type=click.Choice(list(PLAYERS)))
+@click.option("--policy", "policies", multiple=True, default=["scouted"], type=click.Choice(list(POLICIES)))
 @click.option("--seeds", default="101-110", callback=seed_range)
 @click.option(
     "--set", "settings", multiple=True, callback=tunings, help="NAME=VALUE, for `scouted`'s Tuning."

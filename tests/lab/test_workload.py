@@ -63,9 +63,11 @@ def test_the_seed_alone_decides_the_traffic():
         ("field", "249422fc", (53.8, 69.0)),
         ("field-opaque", "b759b290", (69.0, 95.9)),
         ("field-thaw", "860b9199", (65.3, 87.9)),
-        ("field-storm", "69e2193f", (62.0, 88.4)),
+        ("field-storm", "69e2193f", (63.4, 126.5)),
+        ("field-triple", "a55c82bd", (57.1, 69.4)),
+        ("hard", "f8062c7e", (66.2, 130.9)),
         ("real-going", "a65f100c", (49.9, 87.2)),
-        ("real-sick", "aefb3547", (54.3, 86.9)),
+        ("real-sick", "aefb3547", (53.5, 76.7)),
         ("mixed", "1b4ad9ce", (56.6, 80.9)),
     ],
 )

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from tollgate.base.errors import TollgateError
+from tollgate.lab.workloads.hard import HardRecipe, bad_push_and_revert, flake_storm
 from tollgate.lab.workloads.tidy import Recipe
 from tollgate.lab.workloads.untidy import FieldRecipe, MixedRecipe
 from tollgate.lab.workloads.workload import (
@@ -22,7 +23,7 @@ from tollgate.lab.workloads.workload import (
     read_workload,
 )
 
-AnyRecipe = Recipe | FieldRecipe | MixedRecipe
+AnyRecipe = Recipe | FieldRecipe | MixedRecipe | HardRecipe
 
 
 def generate(name: str, seed: int = 1) -> Workload:
@@ -79,12 +80,6 @@ _REAL = replace(
     about="field, with compile errors, stragglers, and failures that move in time",
     build_errors=0.25,
     header={"jitter": 0.2, "stragglers": 0.01},
-)
-_FIELD_STORM = (
-    FlakeRate(at=1.5 * HOUR, rate=0.2),
-    FlakeRate(at=3 * HOUR, rate=0.03),
-    OutsidePush(at=4.5 * HOUR, id="p1", edits=((2499, 0, 0),), defects=(Defect(test="c2499/t1", at=0.4),)),
-    OutsidePush(at=5 * HOUR, id="p2", edits=((2499, 1, 0),), reverts="p1"),
 )
 
 RECIPES: dict[str, AnyRecipe] = {
@@ -188,7 +183,7 @@ RECIPES: dict[str, AnyRecipe] = {
         withdrawn=0.03,
         crowded=0.2,
         header={"run_spread": 0.2, "flaky_tests": 20, "slots": 100},
-        script=_FIELD_STORM,
+        script=(*flake_storm(1.5 * HOUR, 0.2), *bad_push_and_revert(4.5 * HOUR)),
     ),
     "field-faults": replace(
         _FIELD,
@@ -196,6 +191,7 @@ RECIPES: dict[str, AnyRecipe] = {
         script=_FAULTS,
         drawn_as="field",
     ),
+    "field-triple": replace(_FIELD, about="four hours of field at 1,050 an hour", traffic=((4, 1050),)),
     "field-tenfold": replace(
         _FIELD,
         about="tenfold, as untidy as field",
@@ -226,6 +222,7 @@ RECIPES: dict[str, AnyRecipe] = {
         drawn_as="real-going",
     ),
     "mixed": MixedRecipe("another company's day for each seed: every rate and trait is drawn"),
+    "hard": HardRecipe("peak with three misfortunes, which each seed draws"),
 }
 
 

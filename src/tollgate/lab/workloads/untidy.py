@@ -31,6 +31,7 @@ FIELD_HEADER = {"run_spread": 0.1, "flake_rate": 0.025, "flaky_tests": 100, "com
 # A change may stack on, need or clash with those approved this shortly before it.
 RECENT_SECONDS = 40 * MINUTE
 MOST_TESTS = 200
+CODEMOD_CHANGES, MENDED_WITHIN = 40, 60
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,10 @@ class FieldRecipe:
     wander: float = 0.15
     # The chance that a change's next file is in another component.
     sprawl: float = 0.25
+    # The share of breaks that a later approval mends.
+    mended: float = 0.0
+    # From this time on, half of the next 40 approvals each break one of the same four tests.
+    codemod_at: float = math.inf
     # The median number of tests that a defect fails.
     breadth: int = 1
     blind: bool = False
@@ -150,7 +155,26 @@ class _Day:
             if self._happens(self._recipe.withdrawn):
                 delay = min(90 * MINUTE, self._chance.lognormvariate(math.log(400), 1.1))
                 withdrawals.append(Withdraw(at=round(at + delay, 1), id=approval.id))
+        self._spread_codemod()
+        self._mend_later()
         return [*self._approvals, *withdrawals]
+
+    def _spread_codemod(self) -> None:
+        approvals = self._approvals
+        first = bisect_left(approvals, self._recipe.codemod_at, key=lambda approval: approval.at)
+        for place in range(len(approvals))[first : first + CODEMOD_CHANGES]:
+            if self._happens(0.5):
+                test = self._chance.randrange(4)
+                defect = Defect(test=f"codemod/{test}", at=0.15 + 0.2 * test)
+                approvals[place] = replace(approvals[place], defects=(defect,))
+
+    def _mend_later(self) -> None:
+        approvals, share = self._approvals, self._recipe.mended
+        for place, approval in enumerate(approvals[:-MENDED_WITHIN] if share else ()):
+            defects = approval.defects
+            if defects and not any(each.with_ or each.unless for each in defects) and self._happens(share):
+                fix = (approvals[place + self._chance.randint(1, MENDED_WITHIN)].id,)
+                approvals[place] = replace(approval, defects=tuple(replace(d, unless=fix) for d in defects))
 
     def _recent(self, at: float) -> list[Approve]:
         """The latest comes first."""
