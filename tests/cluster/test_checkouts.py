@@ -1,6 +1,7 @@
 """What a job's checkout holds, on a running gate."""
 
 import shutil
+from functools import partial
 
 from tests.cluster.harness import TOLLGATE, run, until
 from tests.git.rig import Host
@@ -38,14 +39,30 @@ def test_a_damaged_cache_neither_passes_a_broken_change_nor_fails_a_good_one(gat
     gate.check_promises()
 
 
-def test_lfs_content_and_submodules_are_tested(gate, project, tmp_path):
-    def with_lib(name, commit, files):
-        project.branch(name, {".gitmodules": gitmodules(lib="../lib.git"), **files}, push=False)
-        project.git("update-index", "--add", "--cacheinfo", f"160000,{commit},lib")
-        project.git("commit", "--amend", "--no-edit")
-        project.git("push", "origin", name)
-        return project.git("rev-parse", "HEAD")
+def add_lib(project, name, commit, files):
+    project.branch(name, {".gitmodules": gitmodules(lib="../lib.git"), **files}, push=False)
+    project.git("update-index", "--add", "--cacheinfo", f"160000,{commit},lib")
+    project.git("commit", "--amend", "--no-edit")
+    project.git("push", "origin", name)
+    return project.git("rev-parse", "HEAD")
 
+
+def test_a_submodule_commit_that_is_dropped_during_its_build_does_not_land(gate, project, tmp_path):
+    lib = Host(tmp_path / "lib.git")
+    api = gate.up("--workers", 2)
+    gate.hold()
+    dropped = api.approve(add_lib(project, "dropped", lib.change("a"), {}))
+    gate.chain_builds(1)
+    lib.forget_branches()
+    lib.git("gc", "--quiet", "--prune=now")
+    gate.release()
+    assert api.endings(dropped, api.approve(project.branch("good"))) == ["failed", "merged"]
+    assert api.change(dropped)["reason"] == "unbuildable"
+    gate.check_promises()
+
+
+def test_lfs_content_and_submodules_are_tested(gate, project, tmp_path):
+    with_lib = partial(add_lib, project)
     lib = Host(tmp_path / "lib.git")
     gate.job = "! grep --recursive --exclude-dir=.git poison ."
     with content_server(tmp_path) as server:

@@ -4,6 +4,8 @@ from tests.mutations.mutation import Mutation
 
 REUSE, DAMAGE = "tests/worker/test_checkout.py", "tests/worker/test_verification.py"
 SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftovers.py"
+HOSTS, LFS = "tests/worker/test_hosts.py", "tests/worker/test_lfs_servers.py"
+DROPPED = "tests/worker/test_dropped_content.py"
 
 # As (file, tests that answer for it, name, code, what stands there without it).
 LISTED = (
@@ -72,7 +74,7 @@ LISTED = (
         "",
     ),
     ("worker/checkout/worktree.py", REUSE, "git holds the lock", ", inherit=[self._lock]", ""),
-    ("worker/checkout/lfs_files.py", SOURCES, "LFS content is hashed", "!= pointer.oid:", "is None:"),
+    ("worker/checkout/lfs_files.py", SOURCES, "LFS content is hashed", "== pointer.oid:", "is not None:"),
     (
         "worker/cache/loan.py",
         DAMAGE,
@@ -104,6 +106,54 @@ LISTED = (
     ),
     ("packs/publish/addresses.py", SOURCES, "nor are they borrowed", " and not borrows", ""),
     ("packs/publish/lfs.py", SOURCES, "a login stays on its site", "if same_site and", "if"),
+    ("packs/publish/lfs.py", LFS, "a login follows no redirect", "host_of(target) == host_of(url)", "True"),
+    (
+        "packs/publish/lfs.py",
+        LFS,
+        "no redirect drops TLS",
+        'target.scheme not in ("https", url.scheme)',
+        "False",
+    ),
+    (
+        "packs/publish/http.py",
+        LFS,
+        "a stranger sees no header",
+        "if trusted or name in",
+        "if True or name in",
+    ),
+    ("packs/publish/blame.py", HOSTS, "a refusal must last", ">= REFUSAL_SECONDS", ">= 0"),
+    ("packs/publish/blame.py", HOSTS, "main's hosts blame nobody", "if not on_host:", "if True:"),
+    ("packs/publish/blame.py", HOSTS, "the login must work elsewhere", "await need.probe()", "pass"),
+    ("packs/publish/blame.py", HOSTS, "two blips are no outage", "now - began + LONGEST_GAP_SECONDS", "1e9"),
+    (
+        "worker/checkout/contents.py",
+        DROPPED,
+        "a new submodule is confirmed",
+        "        if is_new:",
+        "        if False:",
+    ),
+    (
+        "worker/checkout/contents.py",
+        DROPPED,
+        "new LFS content is confirmed",
+        "if not via and (added",
+        "if False and (added",
+    ),
+    ("packs/publish/clone.py", DROPPED, "a ref must hold the commit", " and await self.git(*holders)", ""),
+    (
+        "worker/shard.py",
+        "tests/cluster/test_checkouts.py",
+        "a pass confirms its sources",
+        "await self._confirm_sources(runner.assignment.supply)",
+        "pass",
+    ),
+    (
+        "worker/node.py",
+        "tests/worker/test_faults.py",
+        "an error holds no login",
+        "redact(describe(fault))",
+        "describe(fault)",
+    ),
 )
 
 MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

@@ -2,6 +2,7 @@ import pytest
 
 from tests.packs.rig import open_network
 from tests.worker.machine import Machine
+from tests.worker.sources import no_retries, server, stranger  # noqa: F401
 
 
 @pytest.fixture

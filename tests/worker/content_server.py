@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import os
+import ssl
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -24,10 +25,12 @@ def gitmodules(**urls: str) -> str:
 
 
 class ContentServer(ThreadingHTTPServer):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, tls: ssl.SSLContext | None = None) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
         self.folder = folder
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True)
         # By repository and id.
         self.objects: dict[tuple[str, str], bytes] = {}
         # As USER:PASSWORD. With none, anyone may read.
@@ -37,6 +40,12 @@ class ContentServer(ThreadingHTTPServer):
         self.requests = 0
         # The status of every answer, while it is set.
         self.failing: int | None = None
+        # Only requests whose path has this are failed, or redirected.
+        self.troubled = ""
+        # The status of a redirect, and what takes the place of the repository in its address.
+        self.redirect: tuple[int, str] | None = None
+        # The status for a wrong login.
+        self.denial = 401
         self.storage_url = self.url
         # The headers that it names for each download.
         self.link_headers: dict[str, str] = {}
@@ -54,10 +63,16 @@ class _Handler(BaseHTTPRequestHandler):
         server.requests += 1
         body = self._body()
         login = base64.b64decode(self.headers.get("Authorization", "").removeprefix("Basic ")).decode()
-        server.shown |= {login, self.headers.get("X-Secret", "")} - {""}
+        server.shown |= {login, self.headers.get("X-Secret", ""), self.headers.get("Cookie", "")} - {""}
         repository, _, rest = self.path[1:].partition("/")
-        if server.failing or (server.logins and login not in server.logins):
-            self._answer(server.failing or 401, b"", {"WWW-Authenticate": 'Basic realm="git"'})
+        challenge = {"WWW-Authenticate": 'Basic realm="git"'}
+        if server.failing and server.troubled in self.path:
+            self._answer(server.failing, b"", challenge)
+        elif server.logins and login not in server.logins:
+            said = f"{login or 'nobody'} may not read this".encode()
+            self._answer(server.denial if login else 401, said, challenge | {"Content-Type": "text/plain"})
+        elif server.redirect and server.troubled in self.path:
+            self._answer(server.redirect[0], b"", {"Location": f"{server.redirect[1]}/{rest}"})
         elif rest == "info/lfs/objects/batch":
             objects = [self._describe(repository, each) for each in json.loads(body)["objects"]]
             self._answer(200, json.dumps({"objects": objects}).encode())
@@ -114,8 +129,8 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def content_server(folder: Path) -> Iterator[ContentServer]:
-    with ContentServer(folder) as server:
+def content_server(folder: Path, tls: ssl.SSLContext | None = None) -> Iterator[ContentServer]:
+    with ContentServer(folder, tls) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         try:
             yield server

@@ -41,6 +41,11 @@ async def test_any_other_exception_is_the_machines_fault_and_is_logged_with_its_
     assert [line["exc_info"] for line in logged] == [True]
 
 
+async def test_no_error_takes_a_login_to_the_leader():
+    held = await held_after(ValueError("bad URL http://ci:made-up#2027@host/x"))
+    assert held.error == "unexpected ValueError: bad URL http://host/x"
+
+
 def test_importing_the_worker_leaves_the_recursion_limit_alone():
     script = "import sys, tollgate.worker.shell.runner; print(sys.getrecursionlimit())"
     assert subprocess.check_output([sys.executable, "-c", script]) == b"1000\n"

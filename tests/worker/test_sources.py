@@ -10,11 +10,12 @@ from types import SimpleNamespace
 import pytest
 
 from tests.git.rig import Host, damage, run_git
-from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
+from tests.worker.content_server import content_server, pointer
 from tests.worker.machine import Machine, next_second
+from tests.worker.sources import offline_supply, with_lfs, with_submodule
 from tollgate.base.config import Checkout
 from tollgate.packs.faults import ServerFault, Unbuildable
-from tollgate.packs.publish import supplier
+from tollgate.packs.publish import blame
 from tollgate.runtime.private_paths import declare_private
 from tollgate.worker.cache import repository as shared
 from tollgate.worker.checkout import lfs_files
@@ -23,34 +24,8 @@ MODEL = os.urandom(300_000)
 
 
 @pytest.fixture(autouse=True)
-def impatient(monkeypatch):
-    monkeypatch.setattr(shared, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(supplier, "REST_SECONDS", 0)
-
-
-@pytest.fixture
-async def server(machine, tmp_path):
-    """The origin's host, which wants a password."""
-    with content_server(tmp_path) as server:
-        server.logins = {"gate:push", "reader:read"}
-        server.origin = f"{server.url}/origin.git".replace("://", "://gate:push@")
-        await machine.network.elect(url=server.origin)
-        yield server
-
-
-@pytest.fixture
-def stranger(tmp_path):
-    with content_server(tmp_path) as server:
-        yield server
-
-
-def with_lfs(host, files, parent=None):
-    return host.commit(parent or host.first, {".gitattributes": LFS_ATTRIBUTES, **files})
-
-
-def with_submodule(host, url, commit, parent=None, more=""):
-    files = {".gitmodules": gitmodules(lib=url) + more}
-    return host.commit(parent or host.first, files, extra=f"M 160000 {commit} lib\n")
+def refusals_count_at_once(no_retries, monkeypatch):
+    monkeypatch.setattr(blame, "REFUSAL_SECONDS", 0)
 
 
 @pytest.mark.parametrize("git_lfs", [False, True])
@@ -101,14 +76,6 @@ async def test_lfs_content_crosses_once_and_is_written_only_when_it_differs(mach
     server.failing = None
     await machine.build(with_lfs(host, {"model.bin": server.upload("origin.git", b"next")}, base))
     assert model.read_bytes() == b"next"
-
-
-async def offline_supply(machine, server, *commits):
-    """The leader merges while the host is up. Then it fails as before."""
-    failing, server.failing = server.failing, None
-    supply = await machine.supply(*commits)
-    server.failing = failing
-    return supply
 
 
 @pytest.mark.parametrize("places", [["cache"], ["cache", "packs"]])
@@ -219,11 +186,13 @@ async def test_nested_submodules_with_relative_urls_and_lfs(machine, server, tmp
     await machine.build(machine.host.commit(machine.host.first, {"lib/README": "plain\n"}))
     assert [path.name for path in (machine.workdir / "lib").iterdir()] == ["README"]
     server.failing = 503
-    commit = with_submodule(machine.host, "../lib.git", first)
-    await machine.check_out(await offline_supply(machine, server, commit))
+    machine.host.set_main(with_submodule(machine.host, "../lib.git", first))
+    await machine.check_out(await offline_supply(machine, server))
     assert (machine.workdir / "lib/lib/model.bin").read_bytes() == MODEL
     server.failing = None
-    await machine.build(with_submodule(machine.host, "../lib.git", first, more="\tupdate = none\n"))
+    await machine.build(
+        with_submodule(machine.host, "../lib.git", first, machine.host.main, "\tupdate = none\n")
+    )
     assert not list((machine.workdir / "lib").iterdir())
 
 

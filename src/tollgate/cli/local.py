@@ -25,11 +25,11 @@ from tollgate.base.config import (
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.git.command import redact
 from tollgate.local import preflight
 from tollgate.local.cluster import BranchTaken, LocalCluster, Report
 from tollgate.local.manifest import Shape
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
+from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
 from tollgate.worker.sandbox.sandbox import origin_secret
@@ -226,7 +226,7 @@ def _describe(cluster: LocalCluster, as_json: bool) -> None:
     facts = {
         "api": ",".join(manifest.api),
         "dashboard": f"{manifest.api[0]}/#token={cluster.token('viewer')}",
-        "origin": redact(manifest.origin),
+        "origin": shown_url(manifest.origin),
         "logs": str(cluster.folder / "logs"),
     }
     if as_json:

@@ -15,7 +15,8 @@ from pathlib import Path
 from typing import Protocol
 
 from tollgate.base.errors import Unavailable
-from tollgate.runtime.git_auth import as_variables
+from tollgate.base.redaction import redact
+from tollgate.runtime.git_auth import as_variables, secret_in
 
 LOCAL_TIMEOUT_SECONDS = 1800.0
 # Variables that say how to reach a host. Git's others could redirect it to another repository.
@@ -23,6 +24,7 @@ _TRANSPORT = ("GIT_SSH", "GIT_SSL", "GIT_ASKPASS", "GIT_PROXY", "GIT_EXEC_PATH",
 _PROGRESS = re.compile(
     r"(remote: )?(\w+ (objects|deltas|connectivity):|Total \d|Delta compression|From |To )"
 )
+_SERVERS_WORDS = re.compile(r"remote:|fatal: remote error:")
 _REF_TROUBLE = re.compile(r"(cannot lock|cannot update|could not delete|unable to update local) ref")
 _DISK_FULL = re.compile(r"No space left|quota exceeded|File too large")
 # Not the loop's own few threads: a silent origin would hold them all, and the store needs them.
@@ -68,13 +70,14 @@ def environment(settings: Mapping[str, str] | None = None, *, remote: bool = Fal
     return variables | as_variables({**fixed, **(settings or {})})
 
 
-def redact(text: str) -> str:
-    return re.sub(r"(?<=://)[^\s]*@", "", text)
+def summarize(stderr: bytes, secret: str = "") -> str:
+    """Git's complaint on one line, without progress meters, hints or credentials.
 
-
-def summarize(stderr: bytes) -> str:
-    """Git's complaint on one line, without progress meters, hints or credentials."""
-    lines = (line.strip() for line in redact(stderr.decode(errors="replace")).splitlines())
+    A server may repeat the `secret` that it was shown. In git's own words, a match would be chance.
+    """
+    lines = [line.strip() for line in redact(stderr.decode(errors="replace")).splitlines()]
+    if secret:
+        lines = [line.replace(secret, "***") if _SERVERS_WORDS.match(line) else line for line in lines]
     kept = dict.fromkeys(line for line in lines if line and not _PROGRESS.match(line) and line[:5] != "hint:")
     return "; ".join(kept)[:2000]
 
@@ -122,7 +125,8 @@ async def git(
         await finished
         raise
     if process.returncode:
-        complaint = summarize(stderr) or f"git {arguments[0]} ended with status {process.returncode}"
+        complaint = summarize(stderr, secret_in(env or {}))
+        complaint = complaint or f"git {arguments[0]} ended with status {process.returncode}"
         raise GitFailed(complaint, redact(stdout.decode(errors="replace")), process.returncode)
     return stdout
 
@@ -181,5 +185,13 @@ def lock_files(git_dir: Path) -> list[Path]:
 
 def is_local_fault(error: Exception, git_dir: Path) -> bool:
     """Whether a fetch failed over something in `git_dir`, so that it may succeed in a new repository."""
-    own = "; ".join(part for part in str(error).split("; ") if not part.startswith("remote:"))
-    return (f"{git_dir}/" in own or bool(_REF_TROUBLE.search(own))) and not _DISK_FULL.search(own)
+    own = _own_words(error)
+    return (f"{git_dir}/" in own or bool(_REF_TROUBLE.search(own))) and not is_disk_full(error)
+
+
+def is_disk_full(error: Exception) -> bool:
+    return bool(_DISK_FULL.search(_own_words(error)))
+
+
+def _own_words(error: Exception) -> str:
+    return "; ".join(part for part in str(error).split("; ") if not part.startswith("remote:"))

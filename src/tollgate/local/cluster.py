@@ -17,11 +17,11 @@ from msgspec.structs import replace
 from tollgate.api.client import Client, NoAnswer
 from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.git.command import redact
 from tollgate.local import layout, processes
 from tollgate.local.config_file import save_config
 from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Manifest, Node, Role, Shape
+from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.tokens import Right, Tokens, create_tokens
 
 # `up` gives up after this long without any sign of progress.
@@ -119,7 +119,7 @@ class LocalCluster:
                 f"the data in {self.folder} is in {self.manifest.shape.store}: use a new --dir"
             )
         # The URL may hold a password, which may be changed.
-        if redact(config.repo.url) != redact(self.manifest.origin):
+        if shown_url(config.repo.url) != shown_url(self.manifest.origin):
             raise TollgateError(f"{self.folder} is the gate of another origin: use a new --dir")
         if config.repo.branch != self.manifest.branch:
             raise TollgateError(

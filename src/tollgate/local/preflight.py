@@ -15,12 +15,14 @@ from msgspec import Struct
 
 from tollgate.base.config import Config
 from tollgate.base.errors import TollgateError
+from tollgate.base.redaction import redact
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
-from tollgate.git.command import redact
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin
+from tollgate.runtime.git_auth import shown_url
+from tollgate.runtime.logins import read_logins
 from tollgate.runtime.net import client_context, client_session, listen_host, server_context
 from tollgate.runtime.tokens import Right, Tokens
 from tollgate.store.guard.process import check_members, find_etcd
@@ -85,6 +87,8 @@ async def check_tokens(config: Config) -> str:
     every = [token for right in get_args(Right) for token in set(tokens.lines(right))]
     if len(set(every)) < len(every):
         raise TollgateError(f"two files in {config.security.tokens_dir} hold the same token")
+    if problem := read_logins(tokens).problem:
+        raise TollgateError(f"in {config.security.tokens_dir}, {problem}")
     return f"in {config.security.tokens_dir}"
 
 
@@ -112,11 +116,11 @@ async def check_origin(config: Config) -> str:
                     " `--branch master` (repo.branch in a configuration)"
                 )
             if repo.dry_run:
-                return f"{redact(repo.url)} has {repo.branch}, and a dry run pushes nothing"
+                return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
             await Origin(mirror).check()
         finally:
             await mirror.close()
-    return f"{redact(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
+    return f"{shown_url(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
 
 
 async def check_forge(config: Config) -> str:
@@ -152,6 +156,6 @@ async def _finding(name: str, check: Callable[[], Awaitable[str]], tries: int = 
         return Finding(name, True, await check())
     except (TollgateError, OSError) as error:
         if tries == 1 or "returned error: 429" not in str(error):
-            return Finding(name, False, str(error))
+            return Finding(name, False, redact(str(error)))
     await asyncio.sleep(LIMIT_SECONDS)
     return await _finding(name, check, tries - 1)

@@ -58,6 +58,11 @@ class LfsStore:
             return path.stat().st_size == pointer.size
         return False
 
+    def is_sound(self, pointer: Pointer) -> bool:
+        """Reads every byte, so call it in a thread."""
+        with self.path(pointer).open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest() == pointer.oid
+
     async def put(self, pointer: Pointer, chunks: AsyncIterator[bytes]) -> None:
         """Raises Damaged, unless `chunks` are what the pointer names."""
         path, found = self.path(pointer), hashlib.sha256()

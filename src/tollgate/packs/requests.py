@@ -55,5 +55,18 @@ class LfsObjects(Question, frozen=True, kw_only=True):
     pointers: tuple[Pointer, ...]
 
 
+class ConfirmCommit(Question, frozen=True, kw_only=True):
+    """Answered with nothing, if the server offers the commit now. An empty answer is never cached."""
+
+    commit: Oid
+
+
+class ConfirmLfs(Question, frozen=True, kw_only=True):
+    """The same for LFS objects."""
+
+    url: str | None = None
+    pointers: tuple[Pointer, ...]
+
+
 def digest(content: bytes) -> str:
     return hashlib.sha1(content).hexdigest()

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 from typing import NamedTuple
 from urllib.parse import unquote
 
+from tollgate.base.redaction import redact
+
 # A token may stand alone, in the user's place.
 _HTTP_URL = re.compile(r"(https?://)(?:([^/:]*)(?::([^/]*))?@)?([^/]*)(.*)")
 _HELPER = '!printf %s "$TOLLGATE_SIGN_IN" #'
@@ -17,6 +19,8 @@ class SignIn(NamedTuple):
     # For git's configuration, in this order, and for its environment.
     settings: dict[str, str]
     variables: dict[str, str]
+    user: str | None = None
+    password: str | None = None
 
     @property
     def environment(self) -> dict[str, str]:
@@ -42,10 +46,22 @@ def sign_in(url: str, credentials: tuple[str, str] | None = None) -> SignIn:
     if password is None:
         # The account's own helpers come first, as they may know this user's password.
         alone = {f"{scope}.username": user, f"{scope}.helper": _ANY_PASSWORD} if user else {}
-        return SignIn(plain, alone, {})
+        return SignIn(plain, alone, {}, user)
     # The empty helper sets the account's own aside.
     settings = {"credential.helper": "", f"{scope}.helper": _HELPER}
-    return SignIn(plain, settings, {"TOLLGATE_SIGN_IN": f"username={user}\npassword={password}\n"})
+    return SignIn(
+        plain, settings, {"TOLLGATE_SIGN_IN": f"username={user}\npassword={password}\n"}, user, password
+    )
+
+
+def secret_in(environment: Mapping[str, str]) -> str:
+    """The password that `sign_in` put there, if any."""
+    return environment.get("TOLLGATE_SIGN_IN", "").partition("\npassword=")[2].removesuffix("\n")
+
+
+def shown_url(url: str) -> str:
+    """Without its login, whatever characters that holds."""
+    return redact(sign_in(url).url)
 
 
 def _decoded(text: str | None) -> str | None:

@@ -11,6 +11,9 @@ from typing import Any
 
 import structlog
 import uvloop
+from structlog.typing import EventDict
+
+from tollgate.base.redaction import redact
 
 
 def log_to_stderr(level: int = logging.INFO) -> None:
@@ -20,11 +23,16 @@ def log_to_stderr(level: int = logging.INFO) -> None:
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             structlog.processors.format_exc_info,
+            _without_credentials,
             structlog.processors.JSONRenderer(),
         ],
         wrapper_class=structlog.make_filtering_bound_logger(level),
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
+
+
+def _without_credentials(_: object, __: str, line: EventDict) -> EventDict:
+    return {key: redact(value) if isinstance(value, str) else value for key, value in line.items()}
 
 
 def _log_stray_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

@@ -54,6 +54,13 @@ class Tokens:
     def lines(self, name: str) -> list[str]:
         return list(self._named(name))
 
+    def text(self, name: str) -> str:
+        """Empty if there is no such file."""
+        try:
+            return (self._folder / name).read_text(encoding="utf-8-sig", errors="replace")
+        except FileNotFoundError:
+            return ""
+
     def _named(self, name: str) -> dict[str, str]:
         """The tokens in one file, each with its name or else an empty one."""
         path = self._folder / name
@@ -63,7 +70,7 @@ class Tokens:
             return {}
         version = (stat.st_ino, stat.st_mtime_ns, stat.st_size)
         if name not in self._cache or self._cache[name][0] != version:
-            lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
+            lines = self.text(name).splitlines()
             self._cache[name] = (version, {token: who for token, who in map(_parse, lines) if token})
         return self._cache[name][1]
 

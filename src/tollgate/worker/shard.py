@@ -9,6 +9,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from tollgate.base.redaction import redact
 from tollgate.core.model import Outcome, Symptom
 from tollgate.packs.faults import FetchFailed, MachineFault, ServerFault
 from tollgate.packs.ticket import Fetch, Supply
@@ -89,12 +90,14 @@ class Shard:
             self._ended = True
             self.log.close()
             self._history.note("end", **facts, outcome=logged, seconds=seconds)
+        if outcome == "passed":
+            await self._confirm_sources(runner.assignment.supply)
         return Ending(
             tree=held.tree,
             outcome=outcome,
             seconds=seconds,
             test=short_name(test),
-            excerpt="" if outcome == "passed" else self.log.excerpt(),
+            excerpt="" if outcome == "passed" else redact(self.log.excerpt()),
             silence=silence,
         )
 
@@ -152,6 +155,16 @@ class Shard:
         if tree != assignment.tree:
             raise MachineFault(f"the checkout holds tree {tree}, not {assignment.tree}")
         return runner
+
+    async def _confirm_sources(self, supply: Supply) -> None:
+        """It waits for a server that is down, since running the job again would cost more."""
+        give_up_at = time.monotonic() + self._order.prepare_seconds
+        while True:
+            try:
+                return await self._workspace.confirm_sources(supply)
+            except (FetchFailed, ServerFault):
+                if time.monotonic() >= give_up_at:
+                    raise
 
     async def _through_cell(self, fetch: Fetch) -> None:
         async def fetch_from(cell: str) -> bool:

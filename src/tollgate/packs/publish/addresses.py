@@ -4,33 +4,27 @@ Any author can write `.gitmodules` and `.lfsconfig`. So only the origin's host a
 lists are *trusted*: no other is shown a password, an SSH key, or the account's git configuration.
 """
 
-import asyncio
-import contextlib
 import os
 import re
-import socket
-import urllib.request
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec import Struct
 from yarl import URL
 
-from tollgate.base.errors import Unavailable
-from tollgate.git.command import environment, redact
+from tollgate.base.redaction import redact
+from tollgate.git.command import environment
 from tollgate.packs.faults import Unbuildable
+from tollgate.packs.publish.http import HttpSettings
 from tollgate.packs.requests import Via
 from tollgate.runtime.git_auth import sign_in
+from tollgate.runtime.logins import HOST, SCHEMES, parse_url, read_logins, site_of
 from tollgate.runtime.private_paths import private_paths
 from tollgate.runtime.tokens import Tokens
 
-CREDENTIALS_FILE = "git-credentials"
 REMOTE = "tollgate-source"
 # One pack a fetch, which appears whole or not at all.
 _SETTINGS = {"fetch.unpackLimit": "1", "fetch.recurseSubmodules": "no", "protocol.version": "2"}
-_SCHEMES = ("https", "http", "ssh", "git")
-_SCP_LIKE = re.compile(r"(?P<host>(?:[^/:@]+@)?(?:\[[^/]+\]|[^/:]+)):(?!//)(?P<path>.*)")
-_HOST = re.compile(r"[\w:][\w.:-]*", re.ASCII)
 _IDENTITY = ("GIT_ASKPASS", "SSH_ASKPASS", "GIT_SSL_CERT", "GIT_SSL_KEY", "XDG_CONFIG_HOME", "NETRC")
 
 
@@ -44,44 +38,44 @@ class Address(Struct, frozen=True):
     def __str__(self) -> str:
         return redact(self.text)
 
-    def environment(self) -> dict[str, str]:
+    async def environment(self, git_dir: Path) -> dict[str, str]:
         """For a git that knows this address as the remote `REMOTE`."""
         access = sign_in(self.text)
         settings = {**_SETTINGS, f"remote.{REMOTE}.url": access.url, **access.settings}
-        env = environment(settings, remote=True) | access.variables
-        env["GIT_ALLOW_PROTOCOL"] = ":".join(_SCHEMES) if self.url else "file"
+        variables = {**access.variables, "GIT_ALLOW_PROTOCOL": ":".join(SCHEMES) if self.url else "file"}
         # A local repository is shown no login, and may need the account's `safe.directory`.
         if self.trusted or not self.url:
-            return env
+            return environment(settings, remote=True) | variables
+        settings |= (await HttpSettings.read(git_dir, self.url, trusted=False)).for_git
+        env = environment(settings, remote=True) | variables
         anonymous = {"HOME": os.devnull, "GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1"}
         return {name: value for name, value in env.items() if name not in _IDENTITY} | anonymous
 
-    @contextlib.asynccontextmanager
-    async def blaming_unknown_host(self) -> AsyncIterator[None]:
-        """A misspelt host is not a server that is down: waiting for it would hold the queue for good."""
-        try:
-            yield
-        except Unavailable:
-            # Behind a proxy, this machine may know no outside name.
-            if self.url and not self.trusted and not urllib.request.getproxies().keys() - {"no"}:
-                try:
-                    await asyncio.get_running_loop().getaddrinfo(self.url.raw_host, None)
-                except socket.gaierror as error:
-                    if error.errno == socket.EAI_NONAME:
-                        raise Unbuildable(f"there is no host named {self.url.host}") from None
-            raise
-
 
 class Addresses:
-    def __init__(self, origin: str, tokens: Tokens, local_folders: Sequence[str]) -> None:
-        self._origin = origin
-        self._tokens = tokens
+    def __init__(
+        self,
+        origin: str,
+        tokens: Tokens,
+        local_folders: Sequence[str],
+        origin_login: tuple[str, str] | None = None,
+    ) -> None:
+        """`origin_login` replaces the one in the origin's URL."""
+        access = sign_in(origin, origin_login)
+        self._origin = access.url
         self._local = list(map(_path, local_folders))
-        self._beside_origin = [] if _parse(origin) else [_path(origin).parent]
+        # The operator's come first, so that they take the place of the origin's, which can push.
+        self._listed = read_logins(tokens).urls
+        if url := _parse(access.url):
+            has_login = access.user is not None
+            self._listed.append(
+                url.with_user(access.user).with_password(access.password) if has_login else url
+            )
+        self._beside_origin = [] if url else [_path(origin).parent]
 
     def repository(self, via: Via) -> Address:
         """Raises Unbuildable for a place where the gate does not go."""
-        text = sign_in(self._origin).url
+        text = self._origin
         for step in via:
             text = _join(text, step)
         return self.at(text)
@@ -92,28 +86,24 @@ class Addresses:
             raise Unbuildable(f"{redact(text)!r} is not a valid URL")
         if not (url := _parse(text)):
             return Address(str(self._allowed(text)), None, trusted=False)
-        if url.scheme not in _SCHEMES or not _HOST.fullmatch(url.raw_host or "") or text.startswith("-"):
+        if url.scheme not in SCHEMES or not HOST.fullmatch(url.raw_host or "") or text.startswith("-"):
             raise Unbuildable(f"the gate does not fetch from {redact(text)}: use an https or ssh URL")
         known = self._known(url)
         if url.scheme == "ssh":
             return Address(text, url, trusted=True) if known else self.over_the_web(url)
-        if known and known.user:
+        if known and (known.user or known.password):
             url = url.with_user(known.user).with_password(known.password)
         # Git gets the URL as it was read here, so the two can't disagree about its host.
         return Address(str(url), url, trusted=bool(known))
 
     def over_the_web(self, url: URL) -> Address:
         """The repository of an SSH URL, with no need of a key. A web port that the operator names is used."""
-        web = [each for each in self._listed() if each.host == url.host and each.scheme[:4] == "http"]
+        web = [each for each in self._listed if each.host == url.host and each.scheme[:4] == "http"]
         site = web[0].origin() if web else URL.build(scheme="https", host=url.host or "")
         return self.at(str(site.with_path(url.path)))
 
-    def _listed(self) -> list[URL]:
-        """The operator's come first, so that they take the place of the origin's, which can push."""
-        return list(filter(None, map(_parse, [*self._tokens.lines(CREDENTIALS_FILE), self._origin])))
-
     def _known(self, url: URL) -> URL | None:
-        return next((each for each in self._listed() if site_of(each) == site_of(url)), None)
+        return next((each for each in self._listed if site_of(each) == site_of(url)), None)
 
     def _allowed(self, text: str) -> Path:
         path = _repository_at(text)
@@ -128,25 +118,16 @@ class Addresses:
         )
         if text.startswith(("/", "file://")) and allowed and not borrows:
             return path
-        raise Unbuildable(f"the gate does not read {text} from its own machine: see checkout.local_folders")
-
-
-def site_of(url: URL) -> tuple[str, str | None, int | None]:
-    return url.scheme, url.host, url.port or {"ssh": 22, "git": 9418}.get(url.scheme)
+        raise Unbuildable(
+            f"the gate does not read {redact(text)} from its own machine: see checkout.local_folders"
+        )
 
 
 def _parse(text: str) -> URL | None:
-    """None for a path."""
-    if text.startswith("file://") or ":" not in text.partition("/")[0]:
-        return None
-    if short := _SCP_LIKE.fullmatch(text):
-        text = f"ssh://{short['host']}/{short['path'].removeprefix('/')}"
     try:
-        url = URL(text)
-        site_of(url)
+        return parse_url(text)
     except ValueError:
         raise Unbuildable(f"{redact(text)!r} is not a valid URL") from None
-    return url
 
 
 def _path(text: str) -> Path:

@@ -3,11 +3,9 @@
 import asyncio
 import base64
 import contextlib
-import os
 import re
 import shlex
-import urllib.request
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
 
 import aiohttp
@@ -16,30 +14,37 @@ from msgspec import Struct, field
 from yarl import URL
 
 from tollgate.base.errors import Unavailable
-from tollgate.git.command import GitFailed, git, redact
+from tollgate.git.command import GitFailed, git
 from tollgate.packs.disk import LfsStore, WrongSize
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.format import Damaged
-from tollgate.packs.publish.addresses import Address, Addresses, site_of
+from tollgate.packs.publish.addresses import Address, Addresses
+from tollgate.packs.publish.blame import Down, NoObject, NoRepository, Refused
 from tollgate.packs.publish.clone import denied
+from tollgate.packs.publish.http import HttpSettings
 from tollgate.packs.requests import Pointer
 from tollgate.packs.transfer import CHUNK_BYTES, chunks_of
+from tollgate.runtime.logins import host_of, site_of
 from tollgate.runtime.net import client_session
 
 AT_ONCE = 8
 MOST_ANSWER_BYTES = 2**22
-_MEDIA = "application/vnd.git-lfs+json"
+MOST_REDIRECTS = 10
+_MEDIA = {"Accept": "application/vnd.git-lfs+json", "Content-Type": "application/vnd.git-lfs+json"}
 _ABSENT = (404, 410, 422)
+_DENIED = (401, 403)
+_REDIRECTS = (301, 302, 303, 307, 308)
+_TRY_LATER = (408, 429)
 
 
 class _Link(Struct):
     href: str = ""
+    # These may be secret, so they follow no redirect to another host.
     header: dict[str, str] | None = None
 
 
 class _Error(Struct):
     code: int = 0
-    message: str = ""
 
 
 class _Object(Struct):
@@ -55,135 +60,226 @@ class _Batch(Struct):
 
 
 class LfsServer:
-    """`address` is a repository's, or with `is_endpoint` the one that `.lfsconfig` gives."""
+    """`address` is a repository's, or with `is_endpoint` the one that `.lfsconfig` gives.
+
+    Its methods raise Down or Refused. No message quotes a link or an answer, which may hold a secret.
+    """
 
     def __init__(
         self, addresses: Addresses, address: Address, is_endpoint: bool, git_dir: Path, timeout_seconds: float
     ) -> None:
+        self.address = address
         self._addresses = addresses
-        self._address = address
         self._is_endpoint = is_endpoint
         self._git_dir = git_dir
         self._timeout_seconds = timeout_seconds
+        self._settings: dict[URL, asyncio.Future[HttpSettings]] = {}
 
     async def download(self, pointers: Sequence[Pointer], store: LfsStore) -> None:
-        """Raises Unbuildable if the server says that it lacks one, and Unavailable if it is at fault."""
+        slots = asyncio.Semaphore(AT_ONCE)
+
+        async def download(pointer: Pointer, link: _Link) -> None:
+            async with slots, self._request(session, "GET", link) as (response, _):
+                self._check_status(response.status, pointer)
+                await store.put(pointer, response.content.iter_chunked(CHUNK_BYTES))
+
+        with self._naming_causes():
+            if not self.address.url:
+                for pointer in pointers:
+                    await store.put(pointer, chunks_of(self._local_file(pointer)))
+                return
+            async with client_session() as session:
+                downloads = map(download, pointers, await self._links(session, pointers))
+                for error in filter(None, await asyncio.gather(*downloads, return_exceptions=True)):
+                    raise error
+
+    async def confirm(self, pointers: Sequence[Pointer]) -> None:
+        """Checks that the server still offers them."""
+        with self._naming_causes():
+            if not self.address.url:
+                for pointer in pointers:
+                    self._local_file(pointer)
+                return
+            async with client_session() as session:
+                await self._links(session, pointers)
+
+    async def probe(self) -> None:
+        """Checks that it serves the repository, by asking for an object that need not exist."""
+        with contextlib.suppress(NoObject):
+            await self.confirm([Pointer("0" * 64, 1)])
+
+    @contextlib.contextmanager
+    def _naming_causes(self) -> Iterator[None]:
+        failed = f"can't get LFS content from {self.address}"
         try:
-            if url := self._address.url:
-                await self._download(await self._endpoint(url), pointers, store)
-            else:
-                await self._copy(Path(self._address.text), pointers, store)
+            yield
         except WrongSize as error:
             raise Unbuildable(str(error)) from None
-        except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError, Damaged, GitFailed) as error:
-            why = redact(str(error)) or "no answer"
-            raise Unavailable(f"can't get LFS content from {self._address}: {why}") from None
+        except aiohttp.ClientConnectorError as error:
+            raise (Refused if isinstance(error, aiohttp.ClientSSLError) else Down)(
+                f"{failed}: {error}"
+            ) from None
+        except (aiohttp.ClientError, TimeoutError, ValueError, msgspec.DecodeError) as error:
+            raise Down(f"{failed}: {type(error).__name__}") from None
+        except (Damaged, GitFailed) as error:
+            raise Down(f"{failed}: {error}") from None
+        except OSError as error:
+            # This machine's disk, or a file that git's settings name.
+            raise Unavailable(f"{failed}: {error}") from None
 
-    def _absent(self, pointer: Pointer) -> Unbuildable:
-        return Unbuildable(f"{self._address} has no LFS object {pointer.oid}")
+    def _absent(self, pointer: Pointer) -> NoObject:
+        return NoObject(f"{self.address} has no LFS object {pointer.oid}", pointer.oid)
 
-    async def _copy(self, repository: Path, pointers: Sequence[Pointer], store: LfsStore) -> None:
-        held = LfsStore(repository)
-        for pointer in pointers:
-            path = held.path(pointer)
-            if not path.is_file() or not path.resolve().is_relative_to(repository):
-                raise self._absent(pointer)
-            await store.put(pointer, chunks_of(path))
+    def _check_status(self, status: int, pointer: Pointer | None = None) -> None:
+        """For an answer about one object, or else about the repository."""
+        if status in _ABSENT and pointer:
+            raise self._absent(pointer)
+        if status in _ABSENT:
+            raise NoRepository(
+                f"{self.address} has no LFS server, or hides it from the gate's login ({status})"
+            )
+        if status in _DENIED:
+            raise denied(self.address)
+        if status != 200:
+            kind = Refused if status < 500 and status not in _TRY_LATER else Down
+            raise kind(f"can't get LFS content from {self.address}: it answered {status}")
 
-    async def _endpoint(self, url: URL) -> _Link:
-        if url.scheme == "ssh":
-            if (told := await self._ask_over_ssh(url)).href:
+    def _local_file(self, pointer: Pointer) -> Path:
+        repository = Path(self.address.text)
+        path = LfsStore(repository).path(pointer)
+        if not path.is_file() or not path.resolve().is_relative_to(repository):
+            raise self._absent(pointer)
+        return path
+
+    async def _links(self, session: aiohttp.ClientSession, pointers: Sequence[Pointer]) -> list[_Link]:
+        """Where to download each."""
+        endpoint = await self._endpoint()
+        try:
+            answers, asked = await self._batch(session, endpoint, pointers)
+        except Refused as refusal:
+            if not endpoint.header:
+                raise
+            # Git and git-lfs read a public repository whatever is wrong with the login.
+            try:
+                answers, asked = await self._batch(session, _Link(endpoint.href), pointers)
+            except Refused:
+                raise refusal from None
+        return [self._link(pointer, answers.get(pointer.oid), asked) for pointer in pointers]
+
+    def _link(self, pointer: Pointer, answer: _Object | None, asked: _Link) -> _Link:
+        if answer and answer.error:
+            self._check_status(answer.error.code, pointer)
+        if not answer or not (link := (answer.actions or {}).get("download")):
+            raise Damaged(f"it gave no link for {pointer.oid}")
+        same_site = site_of(URL(link.href)) == site_of(URL(asked.href))
+        login = asked.header if same_site and not answer.authenticated else None
+        return _Link(link.href, (login or {}) | (link.header or {}))
+
+    async def _batch(
+        self, session: aiohttp.ClientSession, endpoint: _Link, pointers: Sequence[Pointer]
+    ) -> tuple[dict[str, _Object], _Link]:
+        """Returns the answers by id, and the link that gave them."""
+        objects = [msgspec.structs.asdict(pointer) for pointer in pointers]
+        question = msgspec.json.encode({"operation": "download", "transfers": ["basic"], "objects": objects})
+        link, answer = _Link(f"{endpoint.href.rstrip('/')}/objects/batch", endpoint.header), b""
+        async with self._request(session, "POST", link, question) as (response, asked):
+            self._check_status(response.status)
+            while len(answer) < MOST_ANSWER_BYTES and (chunk := await response.content.readany()):
+                answer += chunk
+        return {each.oid: each for each in msgspec.json.decode(answer, type=_Batch).objects}, asked
+
+    @contextlib.asynccontextmanager
+    async def _request(
+        self, session: aiohttp.ClientSession, method: str, link: _Link, question: bytes | None = None
+    ) -> AsyncIterator[tuple[aiohttp.ClientResponse, _Link]]:
+        """Yields the answer, and the link that gave it. A redirected POST stays one, as in git-lfs."""
+        timeout = aiohttp.ClientTimeout(sock_connect=self._timeout_seconds, sock_read=self._timeout_seconds)
+        for _ in range(MOST_REDIRECTS):
+            # A signed link must go out exactly as it came.
+            url = URL(link.href, encoded=True)
+            settings = await self._settings_for(url)
+            own = {name.title(): value for name, value in (link.header or {}).items()}
+            async with session.request(
+                method,
+                url,
+                headers=settings.headers | (_MEDIA if question else {}) | own,
+                data=question,
+                allow_redirects=False,
+                proxy=settings.proxy,
+                ssl=settings.tls,
+                timeout=timeout,
+            ) as response:
+                if response.status not in _REDIRECTS or "Location" not in response.headers:
+                    yield response, link
+                    return
+                target = url.join(URL(response.headers["Location"], encoded=True))
+            if target.scheme not in ("https", url.scheme):
+                raise Refused(f"{self.address} redirects from {url.scheme} to {target.scheme}")
+            if host_of(target) == host_of(url):
+                link = _Link(str(target), link.header)
+            else:
+                # Storage wants no login beside its signed link.
+                link = _Link(str(target), await self._login(self._at(target), target) if question else None)
+        raise Refused(f"{self.address} redirects without end")
+
+    async def _settings_for(self, url: URL) -> HttpSettings:
+        """The objects of one folder share a look at git's settings."""
+        if (folder := url.parent) not in self._settings:
+            reading = HttpSettings.read(self._git_dir, url, trusted=self._is_trusted(url))
+            self._settings[folder] = asyncio.ensure_future(reading)
+        return await self._settings[folder]
+
+    def _is_trusted(self, url: URL) -> bool:
+        """The web side of a trusted host is trusted too."""
+        own = self.address.url
+        return bool(own and self.address.trusted and host_of(own) == host_of(url)) or self._at(url).trusted
+
+    def _at(self, url: URL) -> Address:
+        try:
+            return self._addresses.at(str(url.origin()))
+        except Unbuildable:
+            raise Damaged("it gave a link that is not a web address") from None
+
+    async def _endpoint(self) -> _Link:
+        address, told = self.address, _Link()
+        assert address.url
+        if address.url.scheme == "ssh":
+            if (told := await self._ask_over_ssh(address.url)).href:
                 return told
-            address = self._addresses.over_the_web(url)
-            web = LfsServer(self._addresses, address, self._is_endpoint, self._git_dir, self._timeout_seconds)
-            guessed = await web._endpoint(URL(address.text))
-            return _Link(guessed.href, told.header or guessed.header)
-        if url.scheme == "git":
-            url = url.with_scheme("https")
-        href = str(url.with_user(None)).rstrip("/")
+            address = self._addresses.over_the_web(address.url)
+        url = URL(address.text).with_user(None)
+        url = url.with_scheme("https") if url.scheme == "git" else url
+        href = str(url).rstrip("/")
         if not self._is_endpoint:
             href = href.removesuffix(".git") + ".git/info/lfs"
-        # Git knows the account's credential helpers, and the password in the URL.
+        return _Link(href, told.header or await self._login(address, url))
+
+    async def _login(self, address: Address, url: URL) -> dict[str, str] | None:
+        """Git knows the account's credential helpers, and the password in the address."""
+        asked = f"url={url.origin()}{url.raw_path}\n".encode()
         with contextlib.suppress(GitFailed):
-            known = await self._git("credential", "fill", stdin=f"url={url.with_user(None)}\n".encode())
-            fields = dict(line.split("=", 1) for line in known.decode().splitlines())
-            basic = base64.b64encode(f"{fields['username']}:{fields['password']}".encode()).decode()
-            return _Link(href, {"Authorization": f"Basic {basic}"})
-        return _Link(href)
+            known = await self._git(address, "credential", "fill", stdin=asked)
+            fields = dict(line.split(b"=", 1) for line in known.splitlines())
+            basic = base64.b64encode(b"%s:%s" % (fields[b"username"], fields[b"password"])).decode()
+            return {"Authorization": f"Basic {basic}"}
+        return None
 
     async def _ask_over_ssh(self, url: URL) -> _Link:
         """The link has no address if the host names none, or lacks the command."""
-        path = url.path if "://" in self._address.text else self._address.text.rpartition(":")[2]
+        path = url.path if "://" in self.address.text else self.address.text.rpartition(":")[2]
         port = ["-p", str(url.explicit_port)] if url.explicit_port else []
         host = f"{url.user}@{url.host}" if url.user else str(url.host)
         # As an alias, ssh runs with git's deadline, and as git would choose it.
         ssh = 'alias.ssh=!eval "${GIT_SSH_COMMAND:-$(git config core.sshCommand || echo "${GIT_SSH:-ssh}")}"'
         words = [*port, "--", host, shlex.join(["git-lfs-authenticate", path, "download"])]
         try:
-            return msgspec.json.decode(await self._git("-c", ssh, "ssh", shlex.join(words)), type=_Link)
+            told = await self._git(self.address, "-c", ssh, "ssh", shlex.join(words))
         except GitFailed as error:
             if error.exit_status == 127 or re.search(r"git-lfs-authenticate: .*not found", str(error)):
                 return _Link()
             raise
+        return msgspec.json.decode(told, type=_Link)
 
-    async def _git(self, *arguments: str, stdin: bytes = b"") -> bytes:
-        env = self._address.environment()
+    async def _git(self, address: Address, *arguments: str, stdin: bytes = b"") -> bytes:
+        env = await address.environment(self._git_dir)
         return await git(self._git_dir, *arguments, stdin=stdin, env=env, timeout=self._timeout_seconds)
-
-    async def _download(self, endpoint: _Link, pointers: Sequence[Pointer], store: LfsStore) -> None:
-        slots = asyncio.Semaphore(AT_ONCE)
-
-        async def download(pointer: Pointer, found: _Object | None) -> None:
-            if found and found.error and found.error.code in _ABSENT:
-                raise self._absent(pointer)
-            if not found or not (link := (found.actions or {}).get("download")):
-                raise Damaged(f"it gave no link for {pointer.oid}: {found and found.error}")
-            same_site = site_of(URL(link.href)) == site_of(URL(endpoint.href))
-            login = endpoint.header if same_site and not found.authenticated else None
-            headers = {name.title(): value for name, value in ((login or {}) | (link.header or {})).items()}
-            async with slots, self._request(session, pointer, link.href, headers) as body:
-                await store.put(pointer, body.iter_chunked(CHUNK_BYTES))
-
-        async with client_session(os.environ.get("GIT_SSL_CAINFO")) as session:
-            found = await self._batch(session, endpoint, pointers)
-            downloads = (download(pointer, found.get(pointer.oid)) for pointer in pointers)
-            for error in filter(None, await asyncio.gather(*downloads, return_exceptions=True)):
-                raise error
-
-    async def _batch(
-        self, session: aiohttp.ClientSession, endpoint: _Link, pointers: Sequence[Pointer]
-    ) -> dict[str, _Object]:
-        objects = [msgspec.structs.asdict(pointer) for pointer in pointers]
-        asked = msgspec.json.encode({"operation": "download", "transfers": ["basic"], "objects": objects})
-        headers = {"Accept": _MEDIA, "Content-Type": _MEDIA, **(endpoint.header or {})}
-        url, answer = f"{endpoint.href.rstrip('/')}/objects/batch", b""
-        async with self._request(session, pointers[0], url, headers, asked) as body:
-            while len(answer) < MOST_ANSWER_BYTES and (chunk := await body.readany()):
-                answer += chunk
-        return {each.oid: each for each in msgspec.json.decode(answer, type=_Batch).objects}
-
-    @contextlib.asynccontextmanager
-    async def _request(
-        self,
-        session: aiohttp.ClientSession,
-        pointer: Pointer,
-        url: str,
-        headers: dict[str, str],
-        data: bytes | None = None,
-    ) -> AsyncIterator[aiohttp.StreamReader]:
-        # A signed link must go out exactly as it came.
-        target = URL(url, encoded=True)
-        # `trust_env` would find the proxy too, but would also send the account's `.netrc` to any host.
-        direct = urllib.request.proxy_bypass(target.host or "")
-        proxy = None if direct else urllib.request.getproxies().get(target.scheme)
-        timeout = aiohttp.ClientTimeout(sock_connect=self._timeout_seconds, sock_read=self._timeout_seconds)
-        async with session.request(
-            "POST" if data else "GET", target, headers=headers, data=data, proxy=proxy, timeout=timeout
-        ) as response:
-            if response.status in _ABSENT:
-                raise self._absent(pointer)
-            if response.status in (401, 403) and data:
-                raise denied(self._address)
-            if response.status != 200:
-                raise Damaged(f"it answered {response.status}")
-            yield response.content

@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 
 import aiohttp
@@ -10,7 +10,18 @@ import aiohttp
 from tollgate.base.errors import NotFound
 from tollgate.packs.disk import LfsStore, folder_for, tidy
 from tollgate.packs.format import Damaged
-from tollgate.packs.requests import History, LfsObjects, Pointer, Question, Snapshot, Tags, Via, digest
+from tollgate.packs.requests import (
+    ConfirmCommit,
+    ConfirmLfs,
+    History,
+    LfsObjects,
+    Pointer,
+    Question,
+    Snapshot,
+    Tags,
+    Via,
+    digest,
+)
 from tollgate.packs.transfer import CHUNK_BYTES, SourceRequest
 from tollgate.worker.cache.cache import ROOTS, ObjectCache
 from tollgate.worker.cache.repository import CacheManifest, Downloads, SharedRepository
@@ -68,17 +79,26 @@ class Source(SharedRepository):
             await self.fill(cell_url, f"the history of {commit}", fetch)
 
     async def ensure_lfs(self, lfs_url: str | None, pointers: Iterable[Pointer], cell_url: str) -> None:
-        async def fetch(batch: list[Pointer], url: str, _: CacheManifest, fresh: bool) -> None:
+        async def fetch(batch: Sequence[Pointer], url: str, _: CacheManifest, fresh: bool) -> None:
             if missing := tuple(pointer for pointer in batch if not self.lfs.has(pointer)):
                 question = LfsObjects(via=self._via, url=lfs_url, pointers=missing)
                 async with self.downloads.get(_address(url, question), fresh) as (body, _size):
                     for pointer in missing:
                         await self.lfs.put(pointer, _next_bytes(body, pointer.size))
 
-        wanted = sorted(pointer for pointer in set(pointers) if not self.lfs.has(pointer))
-        for first in range(0, len(wanted), POINTERS_AT_ONCE):
-            batch = wanted[first : first + POINTERS_AT_ONCE]
+        for batch in batches(pointer for pointer in pointers if not self.lfs.has(pointer)):
             await self.fill(cell_url, "LFS content", functools.partial(fetch, batch))
+
+
+def batches(pointers: Iterable[Pointer]) -> list[tuple[Pointer, ...]]:
+    ordered = tuple(sorted(set(pointers)))
+    return [ordered[first : first + POINTERS_AT_ONCE] for first in range(0, len(ordered), POINTERS_AT_ONCE)]
+
+
+async def confirm(cache: ObjectCache, question: ConfirmCommit | ConfirmLfs, cell_url: str) -> None:
+    """Has the leader ask the server itself, past every cache."""
+    async with cache.downloads.get(_address(f"{cell_url}/packs", question), fresh=True):
+        pass
 
 
 async def source_in(cache: ObjectCache, via: Via, *kind: object) -> Source:

@@ -2,9 +2,7 @@
 
 import contextlib
 import json
-import os
 import pwd
-import re
 import stat
 from collections.abc import Mapping
 from functools import partial
@@ -12,19 +10,20 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.git.command import GitFailed
+from tollgate.packs.declarations import LIST_CONFIG, lfs_url, parse_config, submodule_urls
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import Unbuildable
-from tollgate.packs.requests import Via
+from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Pointer, Via
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.repository import SharedRepository
-from tollgate.worker.cache.source import source_in
+from tollgate.worker.cache.source import batches, confirm, source_in
 from tollgate.worker.checkout import git_dir as repository
 from tollgate.worker.checkout import lfs_files
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.trees import Trees
+from tollgate.worker.checkout.trees import SUBMODULE, Entry, Trees, object_id
 from tollgate.worker.checkout.worktree import Memory, WorkTree
 
 MOST_SUBMODULES = 1000
@@ -47,19 +46,27 @@ class Contents:
     def __init__(self, cache: ObjectCache, supply: Supply, places: Places) -> None:
         # One for each repository so far.
         self.loans: list[Loan] = []
+        # For the content that the base lacks. A cache may have it long after its server has dropped it, and
+        # main could then not be cloned.
+        self.confirmations: list[ConfirmCommit | ConfirmLfs] = []
+        # The entries that the build's tree adds to the base's, and the base's own tree.
+        self._added: set[Entry] = set()
+        self._base_tree = b""
         self._cache = cache
         self._ticket, self._through_cell = supply
         self._settings = supply.ticket.checkout
         self._places = places
 
     async def write(self, memory: Memory) -> None:
-        await self._write(self._places.workdir, memory, (), self._ticket.base)
+        await self._write(self._places.workdir, memory, (), self._ticket.base, is_new=False)
         for loan in set(self._places.loans.iterdir()) - {each.folder for each in self.loans}:
             remove(loan)
 
-    async def _write(self, path: Path, memory: Memory, via: Via, commit: str) -> None:
-        """`commit` is a submodule's, or with no `via` the build's base."""
+    async def _write(self, path: Path, memory: Memory, via: Via, commit: str, *, is_new: bool) -> None:
+        """`commit` is the base, or with `via` a submodule's. That `is_new` unless the base names it too."""
         places = self._places
+        if is_new:
+            await self._confirm(ConfirmCommit(via=via, commit=commit))
         loan, tags = await self._borrow(path, via, commit)
         self.loans.append(loan)
         work = WorkTree(path, folder_for(places.state, str(path)), memory, places.account, places.lock)
@@ -69,11 +76,42 @@ class Contents:
             read = partial(_read_config, work, trees, tree)
             if pointers and self._settings.lfs:
                 await self._fill_lfs(work, root, pointers, via, await read(".lfsconfig"))
-            declared = await read(".gitmodules") if folder.submodules and self._settings.submodules else {}
-            await self._fill_submodules(work, folder.submodules, _urls_by_path(declared), via)
+            if not via and (added := self._added_lfs(memory)):
+                await self._confirm_lfs(lfs_url(await read(".lfsconfig")), added)
+            wanted = folder.submodules if self._settings.submodules else {}
+            urls = submodule_urls(await read(".gitmodules")) if wanted else {}
+            if via or not urls:
+                new = set(urls) if is_new else set()
+            else:
+                new = await self._new_submodules(work, trees, wanted, urls)
+            await self._fill_submodules(work, folder.submodules, urls, via, new)
             if memory.lfs_objects and memory.lfs_objects.exists():
                 repository.add_lfs(work.git_dir, memory.lfs_objects, lfs_files.job_config())
             await to_the_end(partial(work.hand_over, root))
+
+    async def _confirm(self, question: ConfirmCommit | ConfirmLfs) -> None:
+        await self._through_cell(partial(confirm, self._cache, question))
+        self.confirmations.append(question)
+
+    def _added_lfs(self, memory: Memory) -> list[Pointer]:
+        return [memory.lfs_pointers[entry.id] for entry in self._added if entry.id in memory.lfs_pointers]
+
+    async def _confirm_lfs(self, url: str | None, pointers: list[Pointer]) -> None:
+        for batch in batches(pointers):
+            await self._confirm(ConfirmLfs(url=url, pointers=batch))
+
+    async def _new_submodules(
+        self, work: WorkTree, trees: Trees, commits: Mapping[str, str], urls: Mapping[str, str]
+    ) -> set[str]:
+        """The paths of those whose commit or URL is not the base's."""
+        on_base: Mapping[str, str] = {}
+        # The change may be the one that mends a broken `.gitmodules`.
+        with contextlib.suppress(Unbuildable):
+            on_base = submodule_urls(await _read_config(work, trees, self._base_tree, ".gitmodules"))
+        moved = {entry.id.hex() for entry in self._added if entry.kind == SUBMODULE}
+        return {
+            path for path, commit in commits.items() if commit in moved or urls.get(path) != on_base.get(path)
+        }
 
     async def _borrow(self, path: Path, via: Via, commit: str) -> tuple[Loan, bytes | None]:
         """Returns the tags too, if the checkout has history."""
@@ -113,7 +151,8 @@ class Contents:
             (work.git_dir / "HEAD").write_text(f"{commit}\n")
             return trees, tree, root
         repository.write_build(work.git_dir, self._ticket, content)
-        trees.read_difference(tree, built := bytes.fromhex(self._ticket.tree))
+        built = bytes.fromhex(self._ticket.tree)
+        self._base_tree, self._added = tree, trees.read_difference(tree, built)
         return trees, built, root
 
     async def _fill_lfs(
@@ -121,20 +160,25 @@ class Contents:
     ) -> None:
         if not (pointers := await lfs_files.wanted(work.git, written, config)):
             return
-        url = config.get("lfs.url") or config.get("remote.origin.lfsurl")
+        url = lfs_url(config)
         try:
             _limit_urls((*via, url or ""))
             source = await source_in(self._cache, via, "lfs", url)
-            await self._through_cell(partial(source.ensure_lfs, url, pointers.values()))
+            await self._through_cell(
+                partial(source.ensure_lfs, url, [each.stored for each in pointers.values()])
+            )
         except Unbuildable as error:
-            paths = [path for path, pointer in pointers.items() if pointer.oid in str(error)]
+            paths = [path for path, pointer in pointers.items() if pointer.stored.oid in str(error)]
             raise Unbuildable(f"can't fill {min(paths or pointers)!r}: {error}") from None
         await lfs_files.fill(work.git, root, pointers, source.lfs)
         await to_the_end(partial(lfs_files.verify, root, pointers, source.lfs))
         work.memory.lfs_objects = source.git_dir / "objects"
+        work.memory.lfs_pointers |= {
+            object_id(b"blob", written[path]): pointers[path].stored for path in pointers
+        }
 
     async def _fill_submodules(
-        self, work: WorkTree, commits: Mapping[str, str], urls: Mapping[str, str], via: Via
+        self, work: WorkTree, commits: Mapping[str, str], urls: Mapping[str, str], via: Via, new: set[str]
     ) -> None:
         """One that `.gitmodules` does not name, or says not to update, stays empty, as in a clone."""
         last = work.memory.submodules
@@ -151,31 +195,22 @@ class Contents:
                         f"over {MOST_SUBMODULES} submodules, or nested over {MOST_NESTING} deep"
                     )
                 _limit_urls((*via, url))
-                await self._write(work.path / path, memory, (*via, url), commits[path])
+                await self._write(work.path / path, memory, (*via, url), commits[path], is_new=path in new)
             except Unbuildable as error:
                 raise Unbuildable(f"submodule {path!r}: {error}") from None
 
 
 async def _read_config(work: WorkTree, trees: Trees, tree: bytes, name: str) -> dict[str, str]:
-    """Never through a link, which could lead to any file of this machine."""
+    """Git too ignores a link in its place."""
     if not (entry := trees.entries(tree).get(name)) or not stat.S_ISREG(entry.kind):
         return {}
     try:
-        listing = await work.git("config", "--null", "--list", "--no-includes", "--file", name)
+        listing = await work.git(*LIST_CONFIG, "--file", "-", stdin=trees.blob(entry.id))
     except GitFailed as error:
         if "bad config" in str(error):
-            raise Unbuildable(str(error)) from None
+            raise Unbuildable(f"{name}: {error}") from None
         raise
-    return dict(line.partition("\n")[::2] for line in os.fsdecode(listing).split("\0"))
-
-
-def _urls_by_path(config: Mapping[str, str]) -> dict[str, str]:
-    names = (key.removesuffix("path") for key in config if re.fullmatch(r"submodule\..*\.path", key))
-    return {
-        config[f"{name}path"]: config[f"{name}url"]
-        for name in names
-        if config.get(f"{name}url") and config.get(f"{name}update") != "none"
-    }
+    return parse_config(listing)
 
 
 def _limit_urls(urls: Via) -> None:

@@ -4,20 +4,17 @@ import functools
 import hashlib
 import json
 import os
-import re
 import shlex
 import shutil
 from collections.abc import Mapping
 
-from tollgate.git.command import GitFailed, Run
+from tollgate.git.command import GitFailed, Run, environment
+from tollgate.git.command import git as run_git
+from tollgate.packs.declarations import PointerFile, parse_pointer
 from tollgate.packs.disk import LfsStore
-from tollgate.packs.requests import Pointer
+from tollgate.packs.faults import Unbuildable
 from tollgate.worker.checkout.verify import opened
 
-_POINTER = re.compile(
-    rb"version (?:https://(?:git-lfs|hawser)\.github\.com/spec/v1|http://git-media\.io/v/2)\s+"
-    rb"oid sha256:([0-9a-f]{64})\s+size ([0-9]{1,18})\s*"
-)
 # Git's filters, in shell. With the first, git sees a filled file as unchanged.
 CLEAN = (
     "size=$(wc -c <%f); if [ $size = 0 ] || { [ $size -lt 1024 ] && grep -q '^oid sha256:' <%f; }; then cat;"
@@ -26,7 +23,7 @@ CLEAN = (
 )
 _SMUDGE = (
     'while read -r key value; do [ "$key" = oid ] && oid=${value#sha256:}; done; oid=${oid%%[!0-9a-f]*};'
-    ' rest=${oid#??}; exec cat "$store/${oid%"$rest"}/${rest%"${rest#??}"}/$oid"'
+    ' rest=${oid#??}; cat "$store/${oid%"$rest"}/${rest%"${rest#??}"}/$oid"'
 )
 
 
@@ -40,13 +37,9 @@ def job_config() -> str:
     return '[filter "lfs"]\n' + "".join(f"\t{key} = {json.dumps(value)}\n" for key, value in settings.items())
 
 
-async def wanted(git: Run, written: Mapping[str, bytes], config: Mapping[str, str]) -> dict[str, Pointer]:
+async def wanted(git: Run, written: Mapping[str, bytes], config: Mapping[str, str]) -> dict[str, PointerFile]:
     """Those of the `written` files that a developer's clone would fill. `config` is from `.lfsconfig`."""
-    pointers = {
-        path: Pointer(match[1].decode(), int(match[2]))
-        for path, content in written.items()
-        if (match := _POINTER.fullmatch(content))
-    }
+    pointers = {path: found for path, content in written.items() if (found := parse_pointer(content))}
     fields = _split(await git("check-attr", "-z", "--stdin", "filter", stdin=_joined(pointers)))
     paths = {path for path, value in zip(fields[::3], fields[2::3], strict=True) if value == "lfs"}
     if included := config.get("lfs.fetchinclude"):
@@ -56,23 +49,42 @@ async def wanted(git: Run, written: Mapping[str, bytes], config: Mapping[str, st
     return {path: pointers[path] for path in paths}
 
 
-async def fill(git: Run, root: int, pointers: Mapping[str, Pointer], store: LfsStore) -> None:
+async def fill(git: Run, root: int, pointers: Mapping[str, PointerFile], store: LfsStore) -> None:
     """Git writes them, so that its index has their times and sizes."""
     for path in pointers:
         os.unlink(path, dir_fd=root)
-    smudge = f"store={shlex.quote(str(store.folder))}; {_SMUDGE}".replace("%", "%%")
-    options = ("-c", f"filter.lfs.smudge={smudge}", "-c", "filter.lfs.required=true")
-    await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=_joined(pointers))
+    for extensions in {pointer.extensions for pointer in pointers.values()}:
+        paths = {path: pointer for path, pointer in pointers.items() if pointer.extensions == extensions}
+        steps = [f"store={shlex.quote(str(store.folder))}; {_SMUDGE}".replace("%", "%%")]
+        steps += [await _smudge_command(store, name, min(paths)) for name in reversed(extensions)]
+        # What an extension makes of bad input is for `verify` to judge.
+        smudge = " | ".join(steps) + ("; true" if extensions else "")
+        options = ("-c", f"filter.lfs.smudge={smudge}", "-c", "filter.lfs.required=true")
+        await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=_joined(paths))
 
 
-def verify(root: int, pointers: Mapping[str, Pointer], store: LfsStore) -> None:
+async def _smudge_command(store: LfsStore, extension: str, path: str) -> str:
+    """Only the account's own git settings can name a program, as with git-lfs."""
+    key = f"lfs.extension.{extension}.smudge"
+    command = await run_git(store.folder, "config", "--default=", key, env=environment(remote=True))
+    if not command.strip():
+        raise Unbuildable(f"{path!r} needs an LFS extension, and the worker's git has no setting {key}")
+    return os.fsdecode(command).strip()
+
+
+def verify(root: int, pointers: Mapping[str, PointerFile], store: LfsStore) -> None:
     """Deletes from the store what turns out wrong. Call it in a thread."""
     wrong = None
     for path, pointer in pointers.items():
         with opened(path, root, 0) as descriptor, open(descriptor, "rb", closefd=False) as file:
-            if hashlib.file_digest(file, "sha256").hexdigest() != pointer.oid:
-                store.path(pointer).unlink(missing_ok=True)
-                wrong = path
+            if hashlib.file_digest(file, "sha256").hexdigest() == pointer.oid:
+                continue
+        if pointer.extensions and store.is_sound(pointer.stored):
+            raise Unbuildable(
+                f"the LFS extensions of {path!r} do not give the content that its pointer names"
+            )
+        store.path(pointer.stored).unlink(missing_ok=True)
+        wrong = path
     if wrong:
         raise WrongLfsContent(f"{wrong!r} does not have the content of its LFS object")
 

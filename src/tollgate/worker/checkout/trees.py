@@ -64,6 +64,10 @@ class Trees:
         [content] = self._read(b"commit", [bytes.fromhex(id)])
         return content
 
+    def blob(self, id: bytes) -> bytes:
+        [content] = self._read(b"blob", [id])
+        return content
+
     def entries(self, tree: bytes | None) -> dict[str, Entry]:
         if tree not in self._recent:
             self.read_ahead([tree])
@@ -80,8 +84,12 @@ class Trees:
                 for mode, name, id in _ENTRY.findall(content)
             }
 
-    def read_difference(self, one: bytes, other: bytes) -> None:
-        """Reads the trees that `git diff` would. Given a wrong one, a job may find nothing to test."""
+    def read_difference(self, one: bytes, other: bytes) -> set[Entry]:
+        """Reads the trees that `git diff` would, and returns the entries that `other` adds or changes.
+
+        Given a wrong tree, a job may find nothing to test.
+        """
+        added = set()
         level: set[tuple[bytes | None, bytes | None]] = {(one, other)}
         while level:
             self.read_ahead({tree for pair in level for tree in pair})
@@ -89,8 +97,10 @@ class Trees:
             for old, new in level:
                 before, after = self.entries(old), self.entries(new)
                 names = {name for name, _ in before.items() ^ after.items()}
+                added |= {after[name] for name in names if name in after}
                 below |= {(_subtree(before.get(name)), _subtree(after.get(name))) for name in names}
             level = below - {(None, None)}
+        return added
 
     def _read(self, kind: bytes, ids: Sequence[bytes]) -> Iterator[bytes]:
         questions, answers = self._git.stdin, self._git.stdout

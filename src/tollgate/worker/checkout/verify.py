@@ -14,14 +14,13 @@ from array import array
 from collections.abc import Iterator
 
 from tollgate.git.command import Run
+from tollgate.packs.declarations import POINTER_BYTES
 from tollgate.worker.checkout.clean import Folder
 from tollgate.worker.checkout.recursion import Recursive
 from tollgate.worker.checkout.trees import EXECUTABLE, Entry, Trees, WrongContent, object_id
 
 READ_BYTES = 2**20
 PATHS_AT_ONCE = 200
-# Git-lfs takes nothing longer for a pointer.
-POINTER_BYTES = 1024
 
 
 @contextlib.contextmanager
@@ -37,7 +36,7 @@ class Verification:
     """`root` is the open checkout. Files with a ctime from `since_ns` on count as written."""
 
     def __init__(self, trees: Trees, root: int, since_ns: int) -> None:
-        # Written files that begin as an LFS pointer does, by path.
+        # Written files that may be LFS pointers, by path.
         self.pointers: dict[str, bytes] = {}
         self._trees = trees
         self._root = root
@@ -106,7 +105,7 @@ class Verification:
             while left and (chunk := os.read(file, min(left, READ_BYTES))):
                 digest.update(chunk)
                 left -= len(chunk)
-                if found.st_size < POINTER_BYTES and chunk.startswith(b"version http"):
+                if found.st_size < POINTER_BYTES and b"oid sha256:" in chunk:
                     self.pointers[path + name] = chunk
         finally:
             os.close(file)

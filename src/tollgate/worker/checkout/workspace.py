@@ -10,6 +10,7 @@ import fcntl
 import os
 import pwd
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 import structlog
@@ -18,9 +19,11 @@ from tollgate.base.config import Checkout
 from tollgate.git.command import GitFailed
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault, Unbuildable
+from tollgate.packs.requests import ConfirmCommit, ConfirmLfs
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
+from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.leftovers import clear, holds_mount, is_full, remove
 from tollgate.worker.checkout.threads import to_the_end
@@ -51,6 +54,7 @@ class Workspace:
         # Of the last checkout.
         self._settings: Checkout | None = None
         self._loans: list[Loan] = []
+        self._confirmations: list[ConfirmCommit | ConfirmLfs] = []
 
     @property
     def _loans_folder(self) -> Path:
@@ -59,6 +63,7 @@ class Workspace:
 
     async def fetch(self, supply: Supply) -> None:
         """Brings the ticket's tree and base into the machine's cache."""
+        self._confirmations = []
         await self.make_room()
         try:
             await self._fetch(supply)
@@ -88,6 +93,11 @@ class Workspace:
             # If there is room now, this job may be what took it. That shows if it repeats on other machines.
             raise (DiskFull if is_full(self.folder) else TreeFault)("the job failed, with its disk full")
 
+    async def confirm_sources(self, supply: Supply) -> None:
+        """Raises Unbuildable if a server has dropped, since the checkout, content that the tree adds."""
+        for question in self._confirmations:
+            await supply.through_cell(partial(confirm, self.cache, question))
+
     async def make_room(self, *, anyway: bool = False) -> bool:
         """Deletes an idle checkout if the disk is full. Returns whether it was."""
         if not self.folder.exists() or not (anyway or is_full(self.folder)):
@@ -106,7 +116,7 @@ class Workspace:
         if not reused:
             await to_the_end(self._erase)
         contents = Contents(self.cache, supply, places)
-        self._settings, self._loans = settings, contents.loans
+        self._settings, self._loans, self._confirmations = settings, contents.loans, contents.confirmations
         try:
             await contents.write(self._memory)
         except (GitFailed, OSError, DiskFull) as error:

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from tollgate.git.command import GitFailed, environment, git
+from tollgate.packs.requests import Pointer
 from tollgate.worker.checkout.clean import Folder, Sweep
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
@@ -43,6 +44,8 @@ class Memory:
     handed_over_ns: int = 0
     # The object directory of the source that last gave it LFS content.
     lfs_objects: Path | None = None
+    # The LFS object of each pointer that it has filled, by the id of the pointer's blob.
+    lfs_pointers: dict[bytes, Pointer] = field(default_factory=dict)
     # By path and URL.
     submodules: dict[tuple[str, str], "Memory"] = field(default_factory=dict)
 

@@ -1,0 +1,54 @@
+"""What a tree says of content that lives elsewhere: its submodules, its LFS server and its LFS pointers."""
+
+import os
+import re
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tollgate.packs.requests import Pointer
+
+# Git-lfs takes nothing longer for a pointer.
+POINTER_BYTES = 1024
+# Lists a file of settings, which is named next, for `parse_config`.
+LIST_CONFIG = ("config", "--null", "--list", "--no-includes")
+_POINTER = re.compile(
+    rb"\s*version (?:https://(?:git-lfs|hawser)\.github\.com/spec/v1|http://git-media\.io/v/2)\s+"
+    rb"oid sha256:([0-9a-f]{64})\s+size ([0-9]{1,18})\s*"
+)
+_EXTENSION = re.compile(rb"(?m)^ext-([0-9])-(\w[\w-]*) sha256:([0-9a-f]{64})\r?\n")
+
+
+class PointerFile(NamedTuple):
+    # What the LFS server holds.
+    stored: Pointer
+    # The extensions of git-lfs that made `stored` from the file, in the order in which they ran.
+    extensions: tuple[str, ...]
+    # The SHA-256 of the file itself.
+    oid: str
+
+
+def parse_pointer(content: bytes) -> PointerFile | None:
+    if len(content) >= POINTER_BYTES or not (match := _POINTER.fullmatch(_EXTENSION.sub(b"", content))):
+        return None
+    stored, steps = Pointer(match[1].decode(), int(match[2])), sorted(_EXTENSION.findall(content))
+    # Each extension's line has the hash of its input.
+    oid = steps[0][2].decode() if steps else stored.oid
+    return PointerFile(stored, () if oid == stored.oid else tuple(name.decode() for _, name, _ in steps), oid)
+
+
+def parse_config(listing: bytes) -> dict[str, str]:
+    return dict(line.partition("\n")[::2] for line in os.fsdecode(listing).split("\0") if line)
+
+
+def lfs_url(lfsconfig: Mapping[str, str]) -> str | None:
+    return lfsconfig.get("lfs.url") or lfsconfig.get("remote.origin.lfsurl")
+
+
+def submodule_urls(gitmodules: Mapping[str, str]) -> dict[str, str]:
+    """By path, for those that a recursive clone would fetch."""
+    names = (key.removesuffix("path") for key in gitmodules if re.fullmatch(r"submodule\..*\.path", key))
+    return {
+        gitmodules[f"{name}path"]: gitmodules[f"{name}url"]
+        for name in names
+        if gitmodules.get(f"{name}url") and gitmodules.get(f"{name}update") != "none"
+    }

@@ -1,0 +1,147 @@
+"""Decides when trouble with another server becomes the fault of the change that leads there.
+
+Blaming at once fails good changes in every short outage, and never blaming lets one change hold the queue.
+
+    what happens                       origin's host, or one main needs    listed host     any other host
+    it lacks an LFS object             a minute                            a minute        a minute
+    it has no such repository          a minute, if it serves main's       ten minutes     a minute
+    it refuses access                  never                               ten minutes     a minute
+    it is down                         never                               ten minutes     ten minutes
+
+A listed host was shown the operator's login, which may be why it refuses.
+"""
+
+import asyncio
+import contextlib
+import socket
+import time
+import urllib.request
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.wording import duration
+from tollgate.packs.faults import Unbuildable
+from tollgate.packs.publish.addresses import Address
+from tollgate.runtime.logins import host_of, read_logins
+from tollgate.runtime.tokens import Tokens
+
+REFUSAL_SECONDS = 60.0
+OUTAGE_SECONDS = 600.0
+# Of the time between two failed tries, only so much counts. The server may have been well for the rest.
+LONGEST_GAP_SECONDS = 20.0
+KEPT_TROUBLES = 1024
+
+Service = Literal["git", "lfs"]
+
+
+class Down(Unavailable):
+    """The server gave no usable answer."""
+
+
+class Refused(Unavailable):
+    """The server answered, and said no."""
+
+
+class NoRepository(Refused):
+    """Hosts say this too of one that the login may not read."""
+
+
+class NoObject(Refused):
+    """The LFS server serves the repository, and lacks this object."""
+
+    def __init__(self, message: str, oid: str) -> None:
+        super().__init__(message)
+        self.oid = oid
+
+
+class Need(NamedTuple):
+    """A server that a clone of main would ask."""
+
+    address: Address
+    service: Service
+    # Raises unless it serves the gate now.
+    probe: Callable[[], Awaitable[object]]
+
+
+@dataclass(slots=True)
+class _Trouble:
+    seen_at: float
+    seconds: float = 0.0
+    # Since the last failure that was not a refusal.
+    refused_seconds: float = 0.0
+
+
+class Blame:
+    def __init__(self, tokens: Tokens, main_needs: Callable[[], Awaitable[Sequence[Need]]]) -> None:
+        self._tokens = tokens
+        self._main_needs = main_needs
+        # By address, service and missing object. The longest unseen is first.
+        self._troubles: dict[tuple[str, Service, str], _Trouble] = {}
+
+    @contextlib.asynccontextmanager
+    async def asking(self, address: Address, service: Service) -> AsyncIterator[None]:
+        """Turns Down or Refused into Unbuildable, once it is the change's fault."""
+        began = time.monotonic()
+        try:
+            yield
+        except (Down, Refused) as error:
+            raise await self._judge(address, service, await _sharpened(address, error), began) from None
+        self._troubles.pop((str(address), service, ""), None)
+
+    async def _judge(
+        self, address: Address, service: Service, error: Down | Refused, began: float
+    ) -> Exception:
+        if not address.url:
+            return Unbuildable(str(error)) if isinstance(error, Refused) else error
+        trouble = self._note((str(address), service, getattr(error, "oid", "")), error, began)
+        if isinstance(error, Refused) and (problem := read_logins(self._tokens).problem):
+            return Unavailable(f"{problem}. So the gate can't tell why {error}")
+        refuses = isinstance(error, Refused) and trouble.refused_seconds >= REFUSAL_SECONDS
+        is_overdue = refuses or trouble.seconds >= OUTAGE_SECONDS
+        if not (is_overdue and await self._is_the_changes(address, service, error, trouble)):
+            return error
+        return Unbuildable(f"{error} (tried for {duration(trouble.seconds)})")
+
+    def _note(self, key: tuple[str, Service, str], error: Down | Refused, began: float) -> _Trouble:
+        now = time.monotonic()
+        trouble = self._troubles[key] = self._troubles.pop(key, _Trouble(now))
+        seconds = min(now - trouble.seen_at, now - began + LONGEST_GAP_SECONDS)
+        trouble.seen_at = now
+        trouble.seconds += seconds
+        trouble.refused_seconds = trouble.refused_seconds + seconds if isinstance(error, Refused) else 0.0
+        if len(self._troubles) > KEPT_TROUBLES:
+            del self._troubles[next(iter(self._troubles))]
+        return trouble
+
+    async def _is_the_changes(
+        self, address: Address, service: Service, error: Down | Refused, trouble: _Trouble
+    ) -> bool:
+        """For trouble that has lasted one of the two limits."""
+        if isinstance(error, NoObject):
+            return True
+        assert address.url
+        host, needs = host_of(address.url), await self._main_needs()
+        on_host = [need for need in needs if need.address.url and host_of(need.address.url) == host]
+        if not on_host:
+            return not address.trusted or trouble.seconds >= OUTAGE_SECONDS
+        peers = [need for need in on_host if need.service == service]
+        if not isinstance(error, NoRepository) or any(str(need.address) == str(address) for need in peers):
+            return False
+        for need in peers:
+            with contextlib.suppress(TollgateError):
+                await need.probe()
+                return True
+        return False
+
+
+async def _sharpened(address: Address, error: Down | Refused) -> Down | Refused:
+    """A misspelt host is not a server that is down. But behind a proxy, no outside name may be known."""
+    if isinstance(error, Down) and address.url and not urllib.request.getproxies().keys() - {"no"}:
+        try:
+            await asyncio.get_running_loop().getaddrinfo(address.url.raw_host, None)
+        except socket.gaierror as answer:
+            if answer.errno == socket.EAI_NONAME:
+                return Refused(f"there is no host named {address.url.host}: {error}")
+    return error

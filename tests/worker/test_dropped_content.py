@@ -1,0 +1,72 @@
+"""Content that a change adds must still be on its server, whichever cache has it."""
+
+import pytest
+
+from tests.git.rig import Host
+from tests.worker.sources import offline_supply, with_lfs, with_submodule
+from tollgate.packs.faults import Unbuildable
+from tollgate.packs.publish import blame
+
+
+@pytest.fixture(autouse=True)
+def refusals_count_at_once(no_retries, monkeypatch):
+    monkeypatch.setattr(blame, "REFUSAL_SECONDS", 0)
+
+
+def drop_all_but_main(repository):
+    repository.forget_branches()
+    repository.git("update-ref", "-d", "refs/pull/1/head")
+    repository.git("gc", "--quiet", "--prune=now")
+
+
+@pytest.mark.parametrize("held_by", ["a branch", "a pull request"])
+@pytest.mark.parametrize("nested", [False, True])
+async def test_a_dropped_submodule_commit_is_unbuildable(machine, server, tmp_path, held_by, nested):
+    lib = Host(tmp_path / "lib.git")
+    machine.host.set_main(main := with_submodule(machine.host, "../lib.git", lib.first))
+    url, commit = "../lib.git", lib.change("a")
+    if held_by == "a pull request":
+        lib.git("update-ref", "refs/pull/1/head", commit)
+        lib.forget_branches()
+    if nested:
+        url, commit = "../outer.git", with_submodule(Host(tmp_path / "outer.git"), url, commit)
+    supply = await machine.supply(with_submodule(machine.host, url, commit, main))
+    await machine.check_out(supply)
+    await machine.workspace.confirm_sources(supply)
+    drop_all_but_main(lib)
+    with pytest.raises(Unbuildable, match=r"lib\.git does not have the commit"):
+        await machine.workspace.confirm_sources(supply)
+    with pytest.raises(Unbuildable, match="submodule 'lib'"):
+        await machine.check_out(supply)
+
+
+async def test_a_submodule_that_moves_to_another_server_must_be_there(machine, server, tmp_path):
+    lib, fork = Host(tmp_path / "lib.git"), Host(tmp_path / "fork.git")
+    machine.host.set_main(main := with_submodule(machine.host, "../lib.git", commit := lib.change("a")))
+    lib.git("push", str(fork.path), f"{commit}:refs/pull/1/head")
+    supply = await machine.supply(with_submodule(machine.host, "../fork.git", commit, main))
+    await machine.check_out(supply)
+    drop_all_but_main(fork)
+    with pytest.raises(Unbuildable, match=r"fork\.git"):
+        await machine.check_out(supply)
+
+
+async def test_a_dropped_lfs_object_is_unbuildable(machine, server):
+    supply = await machine.supply(with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")}))
+    await machine.check_out(supply)
+    server.objects.clear()
+    for check in (machine.workspace.confirm_sources, machine.check_out):
+        with pytest.raises(Unbuildable, match="has no LFS object"):
+            await check(supply)
+
+
+async def test_what_main_already_names_needs_no_server(machine, server, tmp_path):
+    lfs = with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")})
+    main = with_submodule(machine.host, "../lib.git", Host(tmp_path / "lib.git").first, lfs)
+    machine.host.set_main(main)
+    await machine.build()
+    supply = await offline_supply(machine, server, machine.host.change("a", main))
+    server.requests = 0
+    await machine.check_out(supply)
+    await machine.workspace.confirm_sources(supply)
+    assert server.requests == 0

@@ -1,0 +1,169 @@
+"""When trouble with another server becomes a change's fault. The leader's clock is the test's."""
+
+import socketserver
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from tests.git.rig import Host
+from tests.worker.content_server import pointer
+from tests.worker.sources import offline_supply, with_lfs, with_submodule
+from tollgate.packs.faults import ServerFault, Unbuildable
+from tollgate.packs.publish import blame
+
+NEVER = None
+KINDS = ["lfs", "submodule"]
+
+
+@pytest.fixture(autouse=True)
+def clock(no_retries, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(blame, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(blame, "LONGEST_GAP_SECONDS", 60)
+    return clock
+
+
+async def blamed_after(machine, supply, clock):
+    """The minutes until the tree is blamed, with one try a minute."""
+    for minute in range(12):
+        with pytest.raises((ServerFault, Unbuildable)) as raised:
+            await machine.check_out(supply)
+        if raised.type is Unbuildable:
+            return minute
+        clock.now += 60
+    return NEVER
+
+
+def naming(kind, machine, server, name="lib", parent=None):
+    """A commit that needs the repository `name` on `server`, which has what it needs."""
+    if kind == "submodule":
+        lib = Host(server.folder / f"{name}.git")
+        return with_submodule(machine.host, f"{server.url}/{name}.git", lib.change(name), parent)
+    lfsconfig = f"[lfs]\nurl = {server.url}/{name}.git/info/lfs\n"
+    files = {"a.bin": server.upload(f"{name}.git", name.encode()), ".lfsconfig": lfsconfig}
+    return with_lfs(machine.host, files, parent)
+
+
+@pytest.mark.parametrize(("status", "minutes"), [(403, 1), (404, 1), (400, 1), (429, 10), (503, 10)])
+@pytest.mark.parametrize("kind", KINDS)
+async def test_a_host_that_only_the_change_names_is_its_fault_in_the_end(
+    machine, stranger, clock, kind, status, minutes
+):
+    supply = await machine.supply(naming(kind, machine, stranger))
+    stranger.failing = status
+    assert await blamed_after(machine, supply, clock) == minutes
+    stranger.failing = None
+    await machine.check_out(supply)
+
+
+async def test_a_git_server_that_answers_every_fetch_with_an_error_refuses(machine, clock):
+    class Refusing(socketserver.BaseRequestHandler):
+        def handle(self):
+            self.request.recv(4096)
+            self.request.sendall(b"0010ERR go away\n")
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Refusing) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        url = f"git://127.0.0.1:{server.server_address[1]}/lib.git"
+        supply = await machine.supply(with_submodule(machine.host, url, "1" * 40))
+        assert await blamed_after(machine, supply, clock) == 1
+        server.shutdown()
+
+
+@pytest.mark.parametrize("status", [403, 404, 503])
+@pytest.mark.parametrize("kind", KINDS)
+async def test_the_origins_host_blames_nobody(machine, server, clock, kind, status):
+    server.failing = status
+    supply = await offline_supply(machine, server, naming(kind, machine, server))
+    assert await blamed_after(machine, supply, clock) is NEVER
+
+
+@pytest.mark.parametrize("status", [404, 503])
+@pytest.mark.parametrize("needed_for", [*KINDS, "a nested submodule"])
+async def test_a_host_that_main_needs_blames_nobody(machine, stranger, tmp_path, clock, needed_for, status):
+    if needed_for in KINDS:
+        main = naming(needed_for, machine, stranger, "old")
+    else:
+        outer = Host(tmp_path / "outer.git")
+        nesting = with_submodule(outer, f"{stranger.url}/old.git", Host(tmp_path / "old.git").first)
+        main = with_submodule(machine.host, "../outer.git", nesting)
+    machine.host.set_main(main)
+    await machine.build()
+    supply = await machine.supply(naming("submodule", machine, stranger, parent=main))
+    stranger.failing = status
+    assert await blamed_after(machine, supply, clock) is NEVER
+
+
+@pytest.mark.parametrize("kind", KINDS)
+async def test_a_repository_that_a_working_host_lacks_is_the_changes_fault(machine, server, clock, kind):
+    supply = await machine.supply(naming(kind, machine, server))
+    server.failing, server.troubled = 404, "/lib.git/"
+    assert await blamed_after(machine, supply, clock) == 1
+
+
+async def test_a_repository_that_main_needs_is_never_the_changes_fault(machine, server, tmp_path, clock):
+    lib = Host(tmp_path / "lib.git")
+    machine.host.set_main(main := with_submodule(machine.host, "../lib.git", lib.first))
+    await machine.build()
+    supply = await machine.supply(with_submodule(machine.host, "../lib.git", lib.change("a"), main))
+    server.failing, server.troubled = 404, "/lib.git/"
+    assert await blamed_after(machine, supply, clock) is NEVER
+
+
+@pytest.mark.parametrize("status", [401, 403, 404])
+async def test_a_wrong_login_of_the_operators_blames_nobody(machine, server, tmp_path, clock, status):
+    (tmp_path / "git-credentials").write_text(server.url.replace("://", "://reader:expired@"))
+    server.denial = status
+    supply = await machine.supply(with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")}))
+    assert await blamed_after(machine, supply, clock) is NEVER
+
+
+async def test_a_listed_host_that_refuses_gets_as_long_as_an_outage(machine, stranger, tmp_path, clock):
+    (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://reader:expired@"))
+    stranger.logins, stranger.denial = {"reader:new"}, 404
+    supply = await machine.supply(naming("lfs", machine, stranger))
+    assert await blamed_after(machine, supply, clock) == 10
+
+
+async def test_a_missing_lfs_object_is_the_changes_fault_after_a_minute(machine, server, clock):
+    supply = await machine.supply(with_lfs(machine.host, {"a.bin": pointer(b"never pushed")}))
+    assert await blamed_after(machine, supply, clock) == 1
+
+
+async def test_short_troubles_do_not_add_up(machine, stranger, clock, monkeypatch):
+    monkeypatch.setattr(blame, "LONGEST_GAP_SECONDS", 20)
+    supply = await machine.supply(naming("submodule", machine, stranger))
+    for _ in range(3):
+        stranger.failing = 404
+        for seconds in (8, 3600, 8):
+            with pytest.raises(ServerFault):
+                await machine.check_out(supply)
+            clock.now += seconds
+        stranger.failing = None
+        await machine.check_out(supply)
+
+
+async def test_a_malformed_login_is_named_and_blames_nobody(machine, stranger, tmp_path, clock, capsys):
+    (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://ci:made-up#2027@"))
+    stranger.logins = {"ci:made-up#2027"}
+    supply = await machine.supply(naming("lfs", machine, stranger))
+    assert await blamed_after(machine, supply, clock) is NEVER
+    with pytest.raises(ServerFault, match="line 1 of git-credentials is malformed") as raised:
+        await machine.check_out(supply)
+    assert "made-up" not in f"{raised.value} {capsys.readouterr()}"
+
+
+@pytest.mark.parametrize("password", ["made-up#2027", "made-up?x", "made up@2027"])
+async def test_the_origins_password_may_hold_what_a_url_may_not(machine, server, password):
+    server.logins = {f"gate:{password}"}
+    await machine.network.elect(url=f"{server.url}/origin.git".replace("://", f"://gate:{password}@"))
+    await machine.build(with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")}))
+    assert (machine.workdir / "a.bin").read_text() == "a"
+
+
+async def test_a_host_that_repeats_the_password_is_not_quoted(machine, server, tmp_path):
+    (tmp_path / "git-credentials").write_text(server.url.replace("://", "://reader:made-up@"))
+    server.denial = 400
+    with pytest.raises(ServerFault, match=r"reader:\*\*\* may not read"):
+        await machine.build(naming("submodule", machine, server))
