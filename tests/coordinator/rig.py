@@ -61,6 +61,12 @@ async def until(condition: Callable[[], object]) -> None:
             await asyncio.sleep(0.01)
 
 
+async def loop_runs_dry() -> None:
+    """Lets all happen that needs no timer, store or git, however slow the machine is."""
+    for _ in range(100):
+        await asyncio.sleep(0)
+
+
 @dataclass
 class Trap:
     """`point` is such as "before store approved" or "after push main"."""
@@ -82,6 +88,37 @@ class Checkpoints:
         self.awake.set()
         self.quorum = True
         self.tried, self.done = Counter[str](), Counter[str]()
+        # Every point that the leader has reached, and "effect KIND" for each effect that it has let out.
+        self.order: list[str] = []
+        self.reads_of_origin = 0
+        # The tasks that wait for the store, each by its coroutine's name, such as "Lander.run".
+        self.waiting = Counter[str]()
+
+    def watch(self, leader: Leader) -> None:
+        stored, act = leader.engine.stored, leader._act
+
+        async def counted_stored() -> None:
+            self.waiting[name := asyncio.current_task().get_coro().__qualname__] += 1
+            try:
+                await stored()
+            finally:
+                self.waiting[name] -= 1
+
+        def listed_act(records: Any, effects: Any) -> None:
+            self.order += [f"effect {type(effect).__name__}" for effect in effects]
+            act(records, effects)
+
+        leader.engine.stored, leader._act = counted_stored, listed_act
+
+    def in_order(self, *points: str) -> bool:
+        """Whether each was first reached after the one before it."""
+        places = list(map(self.order.index, points))
+        return places == sorted(places)
+
+    async def lander_has_had_its_turn(self) -> None:
+        """Returns once it has begun and ended a whole turn since the call, or has begun to push main."""
+        enough = self.reads_of_origin + 2
+        await until(lambda: self.reads_of_origin >= enough or "before push main" in self.order)
 
     async def around(self, steps: Iterable[str], call: Callable[[], Awaitable[T]]) -> T:
         steps = list(steps)
@@ -99,6 +136,7 @@ class Checkpoints:
 
     async def _reach(self, points: list[str]) -> None:
         await self.awake.wait()
+        self.order += points
         for trap in self.traps:
             if trap.point in points and not trap.sprung:
                 trap.sprung = True
@@ -133,6 +171,7 @@ class WatchedMirror(Mirror):
         """A frozen leader does not see its successor's fence, and so goes on to try its push."""
         main = await super().refresh(**options)
         await self.checkpoints.awake.wait()
+        self.checkpoints.reads_of_origin += 1
         return main
 
     async def push(self, *arguments: str) -> None:
@@ -281,6 +320,7 @@ class Site:
         with mock.patch("tollgate.coordinator.leadership.leader.Pool") as pool:
             pool.side_effect = lambda *arguments: FakePool(self.farm, mirror, checkpoints, *arguments)
             leader = Leader(context, term, state)
+        checkpoints.watch(leader)
         self.current = Coordinator(leader, term, checkpoints, asyncio.create_task(leader.run()))
         self._stack.push_async_callback(self.current.kill)
         return self.current

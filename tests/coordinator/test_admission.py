@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.rig import Trap, until
+from tests.coordinator.rig import Trap, loop_runs_dry, until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals import admission
@@ -25,12 +25,17 @@ async def at_once(site, *requests):
 async def test_no_answer_leaves_before_the_pin_and_the_record(site, step):
     leader = await site.elect()
     trap = leader.trap(f"before {step}", alone=True)
-    answer = asyncio.create_task(site.approve(site.host.change("A")))
+    answer = asyncio.create_task(leader.service.approve(request(site.host.change("A"))))
+    answer.add_done_callback(lambda _: leader.checkpoints.order.append("answer"))
     await until(lambda: trap.sprung)
-    await asyncio.sleep(0.2)
+    await loop_runs_dry()
     assert not answer.done()
+    assert bool(leader.leader.engine.state.queue) == (step == "store approved")
     trap.go_on.set()
-    assert (await answer).state == "queued"
+    assert (await answer)[0].state == "queued"
+    assert leader.checkpoints.in_order(
+        "after push pin", "before store approved", "after store approved", "answer"
+    )
 
 
 async def test_nothing_is_dispatched_or_pushed_before_its_record(site):
@@ -38,12 +43,18 @@ async def test_nothing_is_dispatched_or_pushed_before_its_record(site):
     planned = leader.trap("before store planned", alone=True)
     intended = leader.trap("before store landing_intended", alone=True)
     answer = asyncio.create_task(site.approve(site.host.change("A")))
-    for trap, effect in ((planned, "dispatch"), (intended, "push main")):
-        await until(lambda: trap.sprung)  # noqa: B023
-        await asyncio.sleep(0.5)
-        assert not leader.checkpoints.done[effect]
-        trap.go_on.set()
+    checkpoints = leader.checkpoints
+    await until(lambda: planned.sprung)
+    await loop_runs_dry()
+    assert not {"effect Dispatch", "before dispatch"} & set(checkpoints.order)
+    planned.go_on.set()
+    await until(lambda: intended.sprung)
+    await checkpoints.lander_has_had_its_turn()
+    assert not {"effect Push", "before push main"} & set(checkpoints.order)
+    intended.go_on.set()
     assert (await site.verdict((await answer).id)).state == "merged"
+    assert checkpoints.in_order("after store planned", "effect Dispatch", "before dispatch")
+    assert checkpoints.in_order("after store landing_intended", "effect Push", "before push main")
 
 
 async def test_an_approval_outlives_its_branch_and_its_leader(site):
@@ -152,17 +163,21 @@ async def test_without_a_quorum_nothing_is_acknowledged_or_landed_and_work_resum
     leader = await site.elect()
     site.farm.held = True
     change, late = await site.approve(site.host.change("A")), site.host.change("B")
-    await until(lambda: change.id in {build.change for build in leader.leader.engine.state.builds.values()})
+    state = leader.leader.engine.state
+    await until(lambda: any(each.change == change.id and each.state == "running" for each in state.live()))
     leader.checkpoints.quorum, site.farm.held = False, False
     await until(lambda: leader.leader.engine.trouble)
     with pytest.raises(Unavailable, match="no quorum"):
         await leader.service.approve(request(late))
-    await asyncio.sleep(0.5)
+    await until(lambda: not state.queue or state.passed(state.child(state.root, change.id)))
+    await leader.checkpoints.lander_has_had_its_turn()
+    assert "before push main" not in leader.checkpoints.order
     assert site.titles() == []
     leader.checkpoints.quorum = True
     await site.verdict((await site.approve(late)).id)
     await site.check()
     assert site.titles() == ["A", "B"]
+    assert leader.checkpoints.in_order("after store landing_intended", "before push main")
 
 
 async def test_a_pin_that_an_old_leader_pushes_late_is_deleted(site):

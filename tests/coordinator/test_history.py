@@ -149,14 +149,21 @@ async def test_no_row_snapshot_or_deleted_pin_gets_ahead_of_the_record(site, req
     leader = await site.elect()
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
-    leader.checkpoints.tried.clear()
+    checkpoints = leader.checkpoints
+    checkpoints.order.clear()
     trap = leader.trap(f"before store {record}", alone=True)
     asked = leader.service.withdraw(change.id) if record == "withdrawn" else leader.service.pause("hold")
     site.unanswered.append(asyncio.create_task(asked))
     await until(lambda: trap.sprung)
     request.getfixturevalue("eager_snapshots")
-    await asyncio.sleep(1.5)
-    assert not {"put", "save_snapshot", "push unpin"} & set(leader.checkpoints.tried)
+    writers = ["Snapshots.run", "Lander.run"] if record == "withdrawn" else ["Snapshots.run"]
+    writes = {"before put", "before save_snapshot", "before push unpin"}
+    await until(lambda: all(map(checkpoints.waiting.get, writers)) or writes & set(checkpoints.order))
+    assert not writes & set(checkpoints.order)
+    trap.go_on.set()
+    due = writes if record == "withdrawn" else {"before save_snapshot"}
+    await until(lambda: due <= set(checkpoints.order))
+    assert all(checkpoints.in_order(f"after store {record}", write) for write in due)
 
 
 async def test_a_gap_in_the_record_stops_a_new_leader(site):

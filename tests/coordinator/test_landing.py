@@ -202,8 +202,12 @@ async def test_a_pass_does_not_land_if_the_new_leaders_git_merges_differently(si
 async def test_a_leader_whose_election_is_not_stored_leaves_the_fence_alone(site):
     leader = await site.elect(trap := Trap("before store elected", alone=True))
     await until(lambda: trap.sprung)
-    await asyncio.sleep(1)
-    assert not leader.checkpoints.tried["push fence"]
+    checkpoints = leader.checkpoints
+    await until(lambda: checkpoints.waiting["Lander.run"] or "before push fence" in checkpoints.order)
+    assert "before push fence" not in checkpoints.order
+    trap.go_on.set()
+    await until(lambda: checkpoints.done["push fence"])
+    assert checkpoints.in_order("after store elected", "before push fence")
 
 
 async def test_an_earlier_landing_on_the_fence_is_not_taken_for_the_one_in_doubt(site):

@@ -21,6 +21,7 @@ class Recorder:
         self.refused = set()
         self.quorum = asyncio.Event()
         self.quorum.set()
+        self.awaits_quorum = False
 
     def pool_changed(self, live_workers, machines):
         self.sizes.append((live_workers, machines))
@@ -58,6 +59,7 @@ class Recorder:
         return self.limit
 
     async def stored(self):
+        self.awaits_quorum = not self.quorum.is_set()
         await self.quorum.wait()
 
     def outcomes(self, build):

@@ -47,7 +47,9 @@ async def test_a_result_that_was_never_stored_reaches_the_next_leader(rig):
     rig.heard.quorum.clear()
     rig.end(1)
     await until(lambda: len(rig.heard.results[1]) == 2)
-    await asyncio.sleep(0.5)
+    await until(lambda: rig.heard.awaits_quorum or rig.pool.busy < 2)
+    # A shard's log is done once its result is acknowledged. Reading it goes as far as the worker and back.
+    assert [(await rig.log(1, shard)).done for shard in (0, 1)] == [False, False]
     assert rig.pool.busy == 2
     rig.heard.results.clear()
     await rig.lead(1)
