@@ -2,13 +2,17 @@
 
     python benchmarks/forecast.py                       # field, seeds 201-206
     python benchmarks/forecast.py peak quiet --policy classic --seeds 2
+    python benchmarks/forecast.py quiet small --by-diff  # a job whose run time follows the changes
+    python benchmarks/forecast.py drain                 # 330 changes at once, on 16 workers
 
 "On approval" is the first range that a change gets. "While waiting" is every queued change's, once a minute.
 """
 
 import statistics
+import zlib
 from concurrent.futures import ProcessPoolExecutor
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 import click
 
@@ -18,10 +22,15 @@ from tollgate.coordinator.status.progress import current_build
 from tollgate.core.model import Change
 from tollgate.core.records import Approved, Record
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.catalog import cook, load_workload
+from tollgate.lab.workloads.tidy import Recipe
+from tollgate.lab.workloads.truth import Fate
 
 POLL_SECONDS = 60
 FIRST_SEED = 201
+DRAIN = Recipe("a backlog on a small pool", ((4, 2), (0.3, 1100)), header={"workers": 16, "shards": 1})
+# The share of a whole run that a change's tests take. Each is as likely as the others.
+TEST_SHARES = (0.03, 0.03, 0.03, 0.03, 0.15, 0.15, 0.15, 0.4, 0.4, 1.0)
 
 
 class Quote(NamedTuple):
@@ -57,9 +66,24 @@ def score(sim: Simulation, quotes: list[Quote]) -> Score:
     )
 
 
-def play(name: str, policy: str, seed: int) -> tuple[Score, Score]:
-    workload = load_workload(name, seed)
+def time_by_diff(sim: Simulation) -> None:
+    """A build now takes as long as the slowest tests of the changes in it."""
+    whole_run = sim.truth.build_fates
+
+    def build_fates(firing: Any, tree: str, *rest: Any) -> list[Fate]:
+        names = sim.origin.trees[tree] - sim.origin.content()
+        shares = (TEST_SHARES[zlib.crc32(name.encode()) % len(TEST_SHARES)] for name in names)
+        share = max(shares, default=min(TEST_SHARES))
+        return [fate._replace(seconds=share * fate.seconds) for fate in whole_run(firing, tree, *rest)]
+
+    sim.truth.build_fates = build_fates
+
+
+def play(name: str, policy: str, by_diff: bool, seed: int) -> tuple[Score, Score]:
+    workload = cook(DRAIN, name, seed) if name == "drain" else load_workload(name, seed)
     sim = Simulation(workload, sim_config(workload, Queue(policy=policy)))
+    if by_diff:
+        time_by_diff(sim)
     gate, forecast = sim.gate, Forecast(sim.gate)
     on_approval, while_waiting, polled_at = [], [], 0.0
 
@@ -86,15 +110,16 @@ def play(name: str, policy: str, seed: int) -> tuple[Score, Score]:
 @click.command(help=__doc__)
 @click.argument("workloads", nargs=-1)
 @click.option("--policy", default=Queue().policy)
+@click.option("--by-diff", is_flag=True)
 @click.option("--seeds", default=6)
 @click.option("--processes", default=3)
-def main(workloads: tuple[str, ...], policy: str, seeds: int, processes: int) -> None:
+def main(workloads: tuple[str, ...], policy: str, by_diff: bool, seeds: int, processes: int) -> None:
     columns = "had a range | within (early, late) | median width, min | median time left, min"
     print(f"| | on approval: {columns} | while waiting: {columns} |\n{'| --- ' * 9}|")
     with ProcessPoolExecutor(processes) as pool:
         for name in workloads or ["field"]:
             numbers = range(FIRST_SEED, FIRST_SEED + seeds)
-            runs = list(pool.map(play, [name] * seeds, [policy] * seeds, numbers))
+            runs = list(pool.map(partial(play, name, policy, by_diff), numbers))
             means = [
                 Score(*map(statistics.mean, zip(*scores, strict=True))) for scores in zip(*runs, strict=True)
             ]

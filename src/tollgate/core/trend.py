@@ -7,6 +7,8 @@ from tollgate.core.model import Build, Change
 MOST_PERIODS = 200
 LONGEST_PERIOD_SECONDS = 512
 RUN_TIME_WEIGHT = 0.1
+# Of so many passes, these shares are quicker than a short run, and than a long one.
+KEPT_RUNS, SHORT_RUN_SHARE, LONG_RUN_SHARE = 100, 0.05, 0.98
 
 
 class Period(Struct, gc=False):
@@ -54,6 +56,20 @@ class Trend(Struct):
     period_seconds: int = 1
     periods: list[Period] = field(default_factory=list)
     run_seconds: float | None = None
+    # The latest passes of changes. They differ widely if the job tests only what changed.
+    recent_runs: list[float] = field(default_factory=list)
+
+    @property
+    def sorted_runs(self) -> list[float]:
+        return sorted(self.recent_runs) or [self.run_seconds or 0.0]
+
+    @property
+    def short_run_seconds(self) -> float:
+        return (runs := self.sorted_runs)[int(SHORT_RUN_SHARE * len(runs))]
+
+    @property
+    def long_run_seconds(self) -> float:
+        return (runs := self.sorted_runs)[int(LONG_RUN_SHARE * len(runs))]
 
     def since(self, at: float) -> Period:
         """The sum of the period that holds `at`, and all later ones."""
@@ -84,6 +100,8 @@ class Trend(Struct):
         if build.state == "passed" and not build.only:
             usual = self.run_seconds or seconds
             self.run_seconds = usual + RUN_TIME_WEIGHT * (seconds - usual)
+            if build.kind != "main":
+                self.recent_runs = [*self.recent_runs, seconds][-KEPT_RUNS:]
 
     def _add(self, part: Period) -> None:
         self._fold(part)

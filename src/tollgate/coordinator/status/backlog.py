@@ -10,7 +10,7 @@ from tollgate.core.gate import Gate
 
 HOUR = 3600
 # Verdicts come in bunches about a run apart, so the rates are taken over more than one.
-WINDOW_RUNS, LEAST_WINDOW_SECONDS = 2, 20
+WINDOW_RUNS, LEAST_WINDOW_SECONDS = 2, 30
 # The gate is behind once a new approval would wait this many run times.
 BEHIND_RUNS = 3
 
@@ -19,7 +19,7 @@ def backlog(gate: Gate, forecast: Forecast, now: float) -> Backlog | None:
     state, trend = gate.state, gate.state.trend
     if not state.queue:
         return None
-    window = max(WINDOW_RUNS * (trend.run_seconds or 0), LEAST_WINDOW_SECONDS, trend.period_seconds)
+    window = max(WINDOW_RUNS * trend.long_run_seconds, LEAST_WINDOW_SECONDS, trend.period_seconds)
     recent, latest = trend.since(now - window), trend.since(now - window / 2)
     seconds, ended = now - recent.start, recent.merged + recent.failed + recent.withdrawn
     direction = _direction(recent.approved, ended)
@@ -47,11 +47,9 @@ def _outlook(gate: Gate, forecast: Forecast, arrivals: float, now: float) -> tup
     """`arrivals` is in changes a second."""
     state, queued = gate.state, len(gate.state.queue)
     last = forecast.expect(queued - 1, current_build(gate, state.changes[state.queue[-1]], queued - 1), now)
-    if not (last and (run := state.trend.run_seconds)):
-        return (
-            None,
-            f"There is no estimate until {'the pause ends' if gate.pauses.current else 'a build passes'}.",
-        )
+    if not (last and (run := state.trend.long_run_seconds)):
+        event = "the pause ends" if gate.pauses.current else "a build passes"
+        return None, f"There is no estimate until {event}."
     wait = max(last.likely - now, 1)
     if wait > BEHIND_RUNS * run:
         if (gain := queued / wait - arrivals) <= 0:
@@ -59,4 +57,5 @@ def _outlook(gate: Gate, forecast: Forecast, arrivals: float, now: float) -> tup
         # Even a gate that keeps up holds the approvals of one run time.
         wait = max(wait, (queued - arrivals * run) / gain)
         return now + wait, f"The backlog should clear in about {duration(wait)}."
-    return now + wait, f"What is queued now should clear in about {duration(wait)}."
+    latest = duration(max(last.late - now, wait))
+    return now + wait, f"What is queued now should clear in about {duration(wait)}, and within {latest}."

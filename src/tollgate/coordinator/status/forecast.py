@@ -1,28 +1,22 @@
 """When a queued change's verdict is due, as a range that holds about nine verdicts in ten.
 
-A plain guess comes from its build and its place. Ten times a run, the guesses for some changes are noted.
-Their verdicts show by what factor such guesses have lately been off, and those factors make the range.
-So it needs no model of the policy.
+If nothing fails, a change waits for the rest of its build, and in a backlog for its place in line. Recent
+passes say how short and how long a build may be, and recent verdicts how fast the line moves. Each end of the
+range adds a margin to that. Ten times a run, the ranges of some changes are noted: one that misses widens its
+margin, and one that holds narrows it a little. So it needs no model of the policy.
 """
 
 import math
-from collections import defaultdict, deque
-from typing import NamedTuple
+from bisect import bisect
+from collections import Counter, deque
+from typing import Literal, NamedTuple
 
 from tollgate.coordinator.status.progress import current_build
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 
-# These are in run times.
-LEAST_GUESS, QUICK_RUN, SAMPLE_EVERY, BACKLOG_WAIT, PACE_WINDOW = 0.1, 0.9, 0.1, 3.5, 12
-LEAST_SAMPLE_SECONDS = 0.5
-SAMPLE_SIZE, KEPT_FACTORS, MOST_OPEN = 32, 1500, 20_000
-# Misses come in bunches that the past did not show, so the tails are cut at less than a tenth in all.
-EARLY_SHARE, LATE_SHARE = 0.02, 0.04
-# A slow spell shows in the first change's wait before it shows in any verdict.
-FIRST_WAIT_FACTOR = 1.75
-# With few factors, the range is never narrower than the default one.
-FEW_FACTORS, ENOUGH_FACTORS = 20, 120
+# A change's build has ended, is running, is about to start, or has to wait its turn.
+Stage = Literal["built", "building", "next", "in_line"]
 
 
 class Range(NamedTuple):
@@ -31,115 +25,175 @@ class Range(NamedTuple):
     late: float
 
 
-DEFAULT_FACTORS = Range(0.4, 1.0, 3.0)
+# The share of verdicts that should come before each. Misses come in bunches, so it aims at over 90%.
+TARGETS = Range(0.03, 0.5, 0.95)
+# Margins are multiples of what a rebuild would cost the change.
+FIRST_MARGINS: dict[Stage, Range] = {
+    "built": Range(0.0, 0.05, 0.8),
+    "building": Range(-0.05, 0.0, 0.55),
+    "next": Range(-0.05, 0.2, 0.9),
+    "in_line": Range(-0.85, 0.0, 0.5),
+}
+LEAST_MARGINS, MOST_MARGIN = Range(-1.0, -1.0, 0.1), 4.0
+# How far a margin moves in a run time during which every range misses.
+LEARNING_RATES = Range(0.1, 0.3, 0.5)
+SAMPLE_EVERY_RUNS, LEAST_SAMPLE_SECONDS, MOST_WEIGHT = 0.1, 0.2, 0.3
+SAMPLE_SIZE, MOST_SAMPLES = 32, 20_000
+# The pace of a backlog is taken over this many run times. At first, each build is taken to end 1.5 changes.
+PACE_RUNS, FIRST_CHANGES_A_BUILD = 12, 1.5
+# Each change ahead may fail. And a build that is overdue may be so for twice as long again.
+LINE_RISK, OVERDUE_RISK = 2, 2
+# Once a long run has grown by this factor, the misses so far were due to that, and the margins start again.
+OUTDATED_AT = 1.5
 
 
 class Kind(NamedTuple):
-    """Guesses of one kind are off by like factors."""
+    """Changes of one kind share their margins."""
 
-    basis: str
-    # The position, in powers of four.
-    depth: int
+    stage: Stage
+    # The others include those whose troubles are already over.
+    is_new: bool
 
 
 class Sample(NamedTuple):
+    """One end of a range that was given, or its likeliest time."""
+
     change: Change
-    at: float
     kind: Kind
-    guess: float
+    # An index into a `Range`.
+    end: int
+    due_at: float
+    weight: float
+
+
+class Mark(NamedTuple):
+    at: float
+    # Running totals, over the time in which changes had to wait their turn.
+    seconds: float
+    endings: int
 
 
 class Forecast:
-    """Lasts for one term, and starts from the default factors."""
+    """Lasts for one term, and starts from the first margins."""
 
     def __init__(self, gate: Gate) -> None:
         self._gate, self._state = gate, gate.state
-        self._open: deque[Sample] = deque(maxlen=MOST_OPEN)
-        self._factors = defaultdict[Kind, deque[float]](lambda: deque(maxlen=KEPT_FACTORS))
-        self._ranges: dict[Kind, Range] = {}
-        self._sampled_at = self._paused_at = -math.inf
-        self._rounds = 0
-        # While the queue outgrows the builds: the recent time from one verdict to the next.
-        self._pace: float | None = None
+        self._margins, self._long_run_seconds = _first_margins(), 0.0
+        self._samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)
+        self._marks = deque([Mark(-math.inf, 0.0, 0)])
+        self._rounds, self._ended, self._had_line = 0, 0, False
 
     def expect(self, ahead: int, build: Build | None, now: float) -> Range | None:
         """As times. There is none during a pause, or before any build has passed."""
-        if not (run := self._state.trend.run_seconds) or self._gate.pauses.current:
+        if not self._state.trend.run_seconds or self._gate.pauses.current:
             return None
-        kind, guess = self._guess(ahead, build, run, now)
-        early, likely, late = self._ranges.get(kind) or _default(kind, guess, run)
-        first, own = (self._state.changes[self._state.queue[place]].approved_at for place in (0, ahead))
-        longer = max(0.0, own - max(first, self._paused_at))
-        # A backlog may clear at once.
-        soonest = min(early * guess, self._plain_guess(ahead, build, run, now)[1])
-        return Range(now + soonest, now + likely * guess, now + max(late * guess, FIRST_WAIT_FACTOR * longer))
+        return self._range(ahead, build, now)[1]
 
     def observe(self, now: float) -> None:
         """Call it after each step. It returns at once unless a sample is due."""
-        state, run = self._state, self._state.trend.run_seconds
+        trend = self._state.trend
         if self._gate.pauses.current:
             # A pause can't be foreseen, and says nothing about the waits that follow it.
-            self._open.clear()
-            self._paused_at, self._pace = now, None
-        elif run and state.head and now - self._sampled_at >= max(SAMPLE_EVERY * run, LEAST_SAMPLE_SECONDS):
-            self._sampled_at, self._rounds = now, self._rounds + 1
-            backlog = now - max(state.head.approved_at, self._paused_at) > BACKLOG_WAIT * run
-            self._pace = self._recent_pace(run, now) if backlog else None
-            self._learn()
-            step = len(state.queue) // SAMPLE_SIZE + 1
-            for ahead in range(self._rounds % step, len(state.queue), step):
-                change = state.changes[state.queue[ahead]]
-                build = current_build(self._gate, change, ahead)
-                self._open.append(Sample(change, now, *self._guess(ahead, build, run, now)))
+            self._samples.clear()
+            self._had_line = False
+        elif trend.run_seconds and (elapsed := abs(now - self._marks[-1].at)) >= self._sample_seconds:
+            if trend.long_run_seconds > OUTDATED_AT * self._long_run_seconds:
+                self._margins = _first_margins()
+                self._samples.clear()
+            self._long_run_seconds = trend.long_run_seconds
+            self._mark(now)
+            self._learn(now)
+            self._sample(now, min(elapsed / trend.long_run_seconds, MOST_WEIGHT))
 
-    def _guess(self, ahead: int, build: Build | None, run: float, now: float) -> tuple[Kind, float]:
-        basis, guess = self._plain_guess(ahead, build, run, now)
-        if self._pace is not None:
-            basis, guess = "pace", max(guess, (ahead + 1) * self._pace)
-        return Kind(basis, int(math.log(ahead + 1, 4))), guess
+    @property
+    def _sample_seconds(self) -> float:
+        return max(SAMPLE_EVERY_RUNS * self._state.trend.long_run_seconds, LEAST_SAMPLE_SECONDS)
 
-    def _plain_guess(self, ahead: int, build: Build | None, run: float, now: float) -> tuple[str, float]:
-        """If nothing fails."""
+    @property
+    def _at_once(self) -> int:
+        return max(1, min(self._gate.policy.window, self._gate.planner.capacity))
+
+    @property
+    def _pace(self) -> float:
+        """Seconds from one verdict to the next in a backlog. The first guess weighs as much as one run."""
+        first, last = self._marks[0], self._marks[-1]
+        seconds = last.seconds - first.seconds + self._state.trend.long_run_seconds
+        return seconds / (last.endings - first.endings + FIRST_CHANGES_A_BUILD * self._at_once)
+
+    def _range(self, ahead: int, build: Build | None, now: float) -> tuple[Kind, Range]:
+        trend, line = self._state.trend, ahead * self._pace
+        stage, plain = self._if_nothing_fails(ahead, build, now)
+        waited = now - self._state.changes[self._state.queue[ahead]].approved_at
+        kind = Kind(stage, is_new=waited < trend.long_run_seconds / 2)
+        rebuild = trend.long_run_seconds + LINE_RISK * line
+        units = Range(trend.short_run_seconds + (line if stage == "in_line" else 0), rebuild, rebuild)
+        plain = plain._replace(late=max(plain.late, OVERDUE_RISK * self._overdue_seconds(build, now)))
+        waits = (
+            max(0.0, wait + margin * unit)
+            for wait, margin, unit in zip(plain, self._margins[kind], units, strict=True)
+        )
+        return kind, Range(*sorted(now + wait for wait in waits))
+
+    def _if_nothing_fails(self, ahead: int, build: Build | None, now: float) -> tuple[Stage, Range]:
+        trend = self._state.trend
         if build and not build.live:
-            return "build", LEAST_GUESS * run
+            return "built", Range(0, 0, 0)
+        runs, ran = trend.sorted_runs, _running_seconds(build, now)
+        longer = runs[bisect(runs, ran) :] or [ran]
+        totals = (trend.short_run_seconds, longer[len(longer) // 2], trend.long_run_seconds)
         if build and build.started_at is not None:
-            # An overdue build is given as long again as it is overdue.
-            return "build", max(abs(build.started_at + run - now), LEAST_GUESS * run)
-        at_once = max(1, min(self._gate.policy.window, self._gate.planner.capacity))
-        return "place", run * (1 + ahead // at_once)
+            return "building", Range(*(max(0, total - ran) for total in totals))
+        if ahead < self._at_once:
+            return "next", Range(*totals)
+        return "in_line", Range(*(total + ahead * self._pace for total in totals))
 
-    def _recent_pace(self, run: float, now: float) -> float:
-        periods = self._state.trend.periods
-        since = max(now - PACE_WINDOW * run, self._paused_at, periods[0].start)
-        return (now - since) / (1 + sum(each.merged + each.failed for each in periods if each.start >= since))
+    def _overdue_seconds(self, build: Build | None, now: float) -> float:
+        """Of its own build, or of the first change's, which everyone waits for."""
+        first = current_build(self._gate, self._state.changes[self._state.queue[0]], 0)
+        ran = max(_running_seconds(each, now) for each in (build, first))
+        return ran - self._state.trend.long_run_seconds
 
-    def _learn(self) -> None:
-        samples, self._open = self._open, deque(maxlen=MOST_OPEN)
+    def _mark(self, now: float) -> None:
+        state, marks = self._state, self._marks
+        (at, seconds, endings), ended = marks[-1], state.next_change - len(state.queue)
+        if self._had_line:
+            seconds, endings = seconds + max(0.0, now - at), endings + ended - self._ended
+        marks.append(Mark(now, seconds, endings))
+        self._ended, self._had_line = ended, len(state.queue) > self._at_once
+        while marks[0].at < now - PACE_RUNS * state.trend.long_run_seconds:
+            marks.popleft()
+
+    def _sample(self, now: float, runs: float) -> None:
+        """The samples of each kind stand for that many run times, however many changes are of that kind."""
+        state, found = self._state, []
+        self._rounds += 1
+        step = len(state.queue) // SAMPLE_SIZE + 1
+        for ahead in range(self._rounds % step, len(state.queue), step):
+            change = state.changes[state.queue[ahead]]
+            found.append((change, *self._range(ahead, current_build(self._gate, change, ahead), now)))
+        counts = Counter(kind for _, kind, _ in found)
+        for change, kind, times in found:
+            weight = runs / counts[kind]
+            self._samples += (Sample(change, kind, end, due_at, weight) for end, due_at in enumerate(times))
+
+    def _learn(self, now: float) -> None:
+        """A time that has passed is known to be too soon, so a slow spell shows before its verdicts do."""
+        samples, self._samples = self._samples, deque(maxlen=MOST_SAMPLES)
         for sample in samples:
-            change, at, kind, guess = sample
-            if change.ended_at is None:
-                self._open.append(sample)
+            change, kind, end, due_at, weight = sample
+            if change.ended_at is None and now <= due_at:
+                self._samples.append(sample)
             elif change.state != "withdrawn":
-                self._factors[kind].append(max(0.0, change.ended_at - at) / guess)
-        self._ranges = {
-            kind: _quantiles(sorted(known))
-            for kind, known in self._factors.items()
-            if len(known) >= FEW_FACTORS
-        }
+                came_before = change.ended_at is not None and change.ended_at < due_at
+                margin = self._margins[kind][end]
+                # A wide margin moves in proportion, so that one bad day is soon forgotten.
+                margin += LEARNING_RATES[end] * weight * (TARGETS[end] - came_before) * max(1.0, margin)
+                self._margins[kind][end] = min(max(margin, LEAST_MARGINS[end]), MOST_MARGIN)
 
 
-def _default(kind: Kind, guess: float, run: float) -> Range:
-    """A build that has not begun takes about a run. And a failure ahead costs any change another."""
-    early, likely, late = DEFAULT_FACTORS
-    return Range(
-        max(early, QUICK_RUN * run / guess if kind.basis == "place" else 0),
-        likely,
-        max(late, 1 + run / guess),
-    )
+def _first_margins() -> dict[Kind, list[float]]:
+    return {Kind(stage, new): list(each) for stage, each in FIRST_MARGINS.items() for new in (True, False)}
 
 
-def _quantiles(factors: list[float]) -> Range:
-    early, likely, late = (factors[int(share * len(factors))] for share in (EARLY_SHARE, 0.5, 1 - LATE_SHARE))
-    if len(factors) < ENOUGH_FACTORS:
-        return Range(min(early, DEFAULT_FACTORS.early), likely, max(late, DEFAULT_FACTORS.late))
-    return Range(early, likely, late)
+def _running_seconds(build: Build | None, now: float) -> float:
+    return now - build.started_at if build and build.live and build.started_at is not None else 0.0

@@ -6,12 +6,12 @@ from tollgate.api.schemas import ChangeView, Phase
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
 
-# A build is overdue once it has run this many times as long as recent passes.
+# A build is overdue once it has run this many times as long as the longer of recent passes.
 OVERDUE_RUNS = 1.25
 
 
 def overdue_at(gate: Gate, started_at: float) -> float:
-    return started_at + OVERDUE_RUNS * (gate.state.trend.run_seconds or math.inf)
+    return started_at + OVERDUE_RUNS * (gate.state.trend.long_run_seconds or math.inf)
 
 
 def current_build(gate: Gate, change: Change, ahead: int) -> Build | None:
