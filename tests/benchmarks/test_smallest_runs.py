@@ -1,0 +1,98 @@
+"""Each benchmark is played at its smallest, so that it can't rot unseen. No figure is judged."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.harness import ROOT
+from tollgate.lab.workloads.workload import Approve, Header, Workload, save_workload
+
+BENCHMARKS = ROOT / "benchmarks"
+
+
+@pytest.fixture
+def run(tmp_path):
+    def run(name: str, *arguments: object, **constants: object) -> str:
+        """`constants` replace the module's own, such as the number of repeats."""
+        script = f"import {name} as it; vars(it).update({constants!r}); it.main()"
+        env = os.environ | {"PYTHONPATH": str(BENCHMARKS), "TMPDIR": str(tmp_path)}
+        command = [sys.executable, "-c", script, *map(str, arguments)]
+        with subprocess.Popen(command, cwd=ROOT, env=env, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                output, _ = process.communicate()
+            finally:
+                process.terminate()  # After a timeout, this lets it stop its cluster.
+        assert process.returncode == 0, output
+        return output
+
+    return run
+
+
+@pytest.fixture
+def three_changes(tmp_path) -> Path:
+    header = Header(workload="three", workers=4, shards=1, run_minutes=1, flake_rate=0, components=9, files=1)
+    approvals = (Approve(at=n, id=f"c{n}", edits=((n, 0, 0),)) for n in range(3))
+    save_workload(Workload.in_order(header, *approvals), path := tmp_path / "three.jsonl")
+    return path
+
+
+def test_every_benchmark_has_a_run():
+    programs = {path.stem for path in BENCHMARKS.glob("*.py") if "__main__" in path.read_text()}
+    assert programs - {"policies"} == {name.removeprefix("test_") for name in globals()} & programs
+
+
+def test_forecast(run):
+    assert "| smoke, mean |" in run("forecast", "smoke", "--seeds=1", "--processes=1")
+
+
+def test_github(run, three_changes):
+    assert json.loads(run("github", three_changes, "--hour=0", "--speed=60"))
+
+
+def test_history(run):
+    output = run("history", "--store=sqlite", "--changes=100", STARTS=1, TIMINGS=1, LOOKUPS=100)
+    assert "100 ended changes: start-up" in output
+
+
+def test_large_approval(run):
+    assert json.loads(run("large_approval", "--megabytes=1", BEFORE=1, AFTER=5))["large"]["verdict"] > 0
+
+
+def test_latency(run):
+    assert "tollgate status" in run("latency", "--queued=2", "--workers=2", RUNS=1)
+
+
+def test_real_suite(run):
+    """One quick file stands in for the suite, so the planted defects go unseen."""
+    quick = "-m pytest -p no:cacheprovider tests/test_utils.py"
+    program = Path(sys.executable).with_name("tollgate")
+    options = (f"--tollgate={program}", "--policy=wide", "--changes=20", "--rate=20", "--workers=2")
+    figures = json.loads(run("real_suite", *options, PYTEST=quick))
+    assert (figures["changes"], figures["unfinished"], figures["audit_passed"]) == (20, 0, True)
+
+
+def test_store_busy(run):
+    assert "records a second" in run("store_busy", "--store=sqlite", "--seconds=1")
+
+
+def test_store_scale(run):
+    assert "restore over it" in run("store_scale", "archive", "--store=sqlite", "--rows=1000")
+
+
+def test_store_torture(run):
+    assert "lost 0 of" in run("store_torture", "random", "--rounds=1")
+
+
+def test_storm(run):
+    sizes = ("--files=400", "--workers=8", "--shards=1", "--depth=5", "--workers-per-machine=4")
+    figures = json.loads(run("storm", "storm", *sizes, "--run-seconds=1", "--traffic", STEADY_SECONDS=1))
+    assert (figures["merged"], figures["failed"], figures["packs"]["machines"]) == (13, 1, 2)
+
+
+def test_tenfold(run, three_changes):
+    figures = json.loads(run("tenfold", f"--workload={three_changes}", "--branches=5", "--speed=60"))
+    assert figures["merged"] == 3 and figures["sim_p50"] > 0
