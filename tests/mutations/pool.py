@@ -127,8 +127,12 @@ LISTED = {
             "(untried := changes)",
         ),
         ("an outage is ruled out", "if _outage_explains(streak, elsewhere, reading):", "if False:"),
-        ("one change is ruled out", "if self._one_change_explains(streak, bad, good):", "if False:"),
-        ("only passes prove a machine bad", " and not self._one_change_explains(streak, bad, passed)", ""),
+        ("one change is ruled out", "if self._one_change_explains(streak, rate, bad, good):", "if False:"),
+        (
+            "only passes prove a machine bad",
+            " and not self._one_change_explains(streak, rate, bad, passed)",
+            "",
+        ),
         ("a server's outage takes no machine out", 'last.failure != "server" and ', ""),
     ),
     "pool/pool.py": (

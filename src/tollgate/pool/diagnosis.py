@@ -93,11 +93,12 @@ class Diagnosis:
         # A change may fail later on other machines than here, so a like failure counts at any age.
         bad = [run for run in elsewhere[:RECENT_BUILDS] if run.failure == last.failure]
         good = [run for run in elsewhere[:RECENT_BUILDS] if run.whole and run.failure != last.failure]
-        if self._one_change_explains(streak, bad, good):
+        rate = max(_rate_around(run, elsewhere, reading) for run in streak)
+        if self._one_change_explains(streak, rate, bad, good):
             return None
         passed = islice((run for run in elsewhere if run.whole and run.passed), RECENT_BUILDS)
         # A server's outage may hit only the machines whose caches are cold.
-        proven = last.failure != "server" and not self._one_change_explains(streak, bad, passed)
+        proven = last.failure != "server" and not self._one_change_explains(streak, rate, bad, passed)
         return Finding(len(streak), proven)
 
     def _streak(self, reading: Reading) -> list[MachineRun]:
@@ -146,13 +147,13 @@ class Diagnosis:
         return surprise
 
     def _one_change_explains(
-        self, streak: list[MachineRun], bad: Iterable[MachineRun], good: Iterable[MachineRun]
+        self, streak: list[MachineRun], rate: float, bad: Iterable[MachineRun], good: Iterable[MachineRun]
     ) -> bool:
-        """Whether the streak is no surprise if the builds of some change may fail on any machine."""
+        """Whether it is no surprise, if some change's builds may fail anywhere, and others at `rate`."""
         failed_here, failed_elsewhere, did_well = map(self._builds_by_change, (streak, bad, good))
         return any(
             _surprise_among_equals(count, failed_elsewhere[change], did_well[change])
-            - (len(streak) - count) * math.log(LEAST_UNTRIED_RATE)
+            - (len(streak) - count) * math.log(rate)
             < RIVAL_THRESHOLD
             for change, count in failed_here.items()
         )
