@@ -1,8 +1,9 @@
-"""Has release 0.1.0 write a store and an origin with a live queue, and keeps them in tests/upgrade/format-1.
+"""Has an old release write a store and an origin with a live queue, and keeps them in tests/upgrade/format-N.
 
-    python -m tests.upgrade.make_fixture PATH/TO/ITS/VENV/bin/tollgate
+    python -m tests.upgrade.make_fixture N PATH/TO/ITS/VENV/bin/tollgate
 
-Install commit 693b42d in that environment first. The gate is killed between a landing's push and its reply.
+Install the release in that environment first: commit 693b42d for format 1, and 332c2bb for format 2.
+The gate is killed between a landing's push and its reply.
 """
 
 import json
@@ -17,26 +18,30 @@ import psutil
 
 from tests.cluster.harness import Api, Project, run, until
 
-FIXTURES = Path(__file__).with_name("format-1")
 METHODS = {"sqlite": "merge", "etcd": "squash"}
 SETTINGS = """[repo]
 merge_method = "{method}"
 
 [[jobs]]
-command = 'while [ -e "$HOME/hold-format-1" ]; do sleep 0.1; done; echo testing; ! [ -e broken ]'
+command = 'while [ -e "$HOME/hold-old-gate" ]; do sleep 0.1; done; echo testing; ! [ -e broken ]'
 timeout_seconds = 600
 failure_pattern = 'FAILED (?P<test>\\S+)'
 """
 
 
+def fixture(stored_format: int, store: str) -> Path:
+    return Path(__file__).with_name(f"format-{stored_format}") / f"{store}.tar.xz"
+
+
 class OldGate:
-    def __init__(self, program: str, folder: Path, store: str) -> None:
+    def __init__(self, stored_format: int, program: str, folder: Path, store: str) -> None:
         self.program, self.folder, self.kept = program, folder, folder / "kept"
         self.kept.mkdir()
         self.project = Project(folder)
         (settings := self.kept / "settings.toml").write_text(SETTINGS.format(method=METHODS[store]))
         options = ("--repo", self.project.origin, "--config", settings, "--store", store, "--workers", 6)
-        self.cli("up", "--dir", folder / "gate", *options)
+        # An isolated job would not see the file that holds it.
+        self.cli("up", "--dir", folder / "gate", *options, *["--no-isolation"] * (stored_format > 1))
         self.manifest = json.loads((folder / "gate/cluster.json").read_text())
         self.api = Api(self.manifest["api"], self.manifest["token"])
 
@@ -54,15 +59,29 @@ class OldGate:
         api.endings(self.approve("merged", {"shared": "one\n"}), self.approve("broken"))
         api.ask("POST", "/v1/pause", {})
         api.ask("DELETE", f"/v1/changes/{self.approve('withdrawn')}")
-        # So many records bring on the archive and a snapshot.
-        while not any(each["type"] == "archived" for each in api.get("/v1/events?limit=10000")["events"]):
-            for path in ("/v1/resume", "/v1/pause") * 100:
-                api.ask("POST", path, {})
+        self.repeat_until_snapshot(("POST", "/v1/resume"), ("POST", "/v1/pause"))
         withdrawn_later = self.approve("withdrawn-later")
         self.back_up("early.backup")
         api.ask("DELETE", f"/v1/changes/{withdrawn_later}")
         api.ask("POST", "/v1/resume")
         api.endings(self.approve("merged-later"), self.approve("broken-later", {"broken": "too\n"}))
+
+    def repeat_until_snapshot(self, *requests: tuple[str, str]) -> None:
+        """So many records bring on the archive, and with it a snapshot."""
+        seen = 0
+        while events := self.api.get(f"/v1/events?after={seen}")["events"]:
+            seen = events[-1]["index"]
+        while not any(each["type"] == "archived" for each in events):
+            for method, path in requests * 100:
+                self.api.ask(method, path, {})
+            events = self.api.get(f"/v1/events?after={seen}")["events"]
+            seen = events[-1]["index"]
+
+    def add_format_2(self) -> None:
+        """What format 3 stores in another way: a second key, and a pause that only a snapshot has."""
+        self.api.approve(self.project.git("rev-parse", "parent"), key="a second key")
+        drain = f"/v1/machines/{self.api.get('/v1/machines')['machines'][0]['name']}/drain"
+        self.repeat_until_snapshot(("PUT", drain), ("DELETE", drain))
 
     def fill_queue(self) -> int:
         """Returns the first of two changes that have passed."""
@@ -70,7 +89,7 @@ class OldGate:
         api.ask("POST", "/v1/pause", {"reason": "for the upgrade"})
         passed = [self.approve("in-doubt"), self.approve("passed")]
         until(lambda: all(api.change(id)["phase"] == "passed" for id in passed))
-        (self.folder / "hold-format-1").touch()
+        (self.folder / "hold-old-gate").touch()
         self.approve("child-of-merged", {"shared": "two\n"}, on=project.git("rev-parse", "merged"))
         self.approve("parent")
         self.approve("child", on=project.git("rev-parse", "parent"))
@@ -110,22 +129,24 @@ class OldGate:
         )
 
 
-def make(program: str, store: str) -> None:
-    with tempfile.TemporaryDirectory(prefix="format-1-") as scratch:
-        gate = OldGate(program, Path(scratch), store)
+def make(stored_format: int, program: str, store: str) -> None:
+    with tempfile.TemporaryDirectory(prefix="old-gate-") as scratch:
+        gate = OldGate(stored_format, program, Path(scratch), store)
         try:
             gate.end_some()
             first = gate.fill_queue()
+            if stored_format == 2:
+                gate.add_format_2()
             gate.keep_answers()
             gate.die_in_a_landing(first)
             gate.keep_data(store)
         finally:
             gate.cli("down", "--dir", gate.folder / "gate")
-        FIXTURES.mkdir(exist_ok=True)
-        with tarfile.open(FIXTURES / f"{store}.tar.xz", "w:xz") as archive:
+        (path := fixture(stored_format, store)).parent.mkdir(exist_ok=True)
+        with tarfile.open(path, "w:xz") as archive:
             archive.add(gate.kept, ".")
 
 
 if __name__ == "__main__":
     for kind in METHODS:
-        make(sys.argv[1], kind)
+        make(int(sys.argv[1]), sys.argv[2], kind)

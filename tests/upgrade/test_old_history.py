@@ -1,10 +1,10 @@
 """What release 0.1.0 archived can be searched."""
 
-from tests.upgrade.test_format_1 import OldData
+from tests.upgrade.old_data import OldData
 
 
 def test_the_archive_of_format_1_answers_the_new_commands(tmp_path, request):
-    old = OldData(tmp_path, "sqlite")
+    old = OldData(tmp_path, 1, "sqlite")
     gate, ids = old.gate, old.ids
     request.addfinalizer(gate.down)
     old.install()

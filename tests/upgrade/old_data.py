@@ -1,0 +1,97 @@
+"""What an old release really wrote, laid out as a gate that this release can start. See make_fixture.py."""
+
+import asyncio
+import json
+import shutil
+import tarfile
+
+from tests.cluster.harness import Gate, Project, tollgate, until
+from tests.upgrade.make_fixture import fixture
+from tollgate.base.config import load_config
+from tollgate.local.cluster import LocalCluster
+from tollgate.local.manifest import Shape
+from tollgate.store import backup
+from tollgate.store.backend import Write, batches
+from tollgate.store.connect import open_backend
+from tollgate.store.interface import StoreUnavailable
+
+# The fields whose values the old release gave, and that must not change.
+OF_A_CHANGE = ("id", "commit", "key", "title", "covers", "state", "build", "reason", "merged_as")
+OF_A_BUILD = ("id", "kind", "base", "ahead", "change", "tree", "state", "job")
+
+
+class OldData:
+    def __init__(self, folder, stored_format, store):
+        self.files, self.store = folder / "kept", store
+        with tarfile.open(fixture(stored_format, store)) as archive:
+            archive.extractall(self.files, filter="data")
+        self.project = project = Project(folder)
+        project.origin_git("fetch", self.files / "origin.bundle", "+refs/*:refs/*")
+        self.gate, self._landed = Gate(folder, project), project.main
+        self.answers = json.loads((self.files / "answers.json").read_text())
+        self.ids = {change["key"]: change["id"] for change in self.answers["changes"]}
+        self.config = load_config(self.files / "settings.toml", {"repo": {"url": str(project.origin)}})
+
+    def install(self, restored_from=None):
+        """Lays out a stopped gate whose store holds the old data."""
+        cluster = LocalCluster.create(self.gate.folder, self.config, Shape(workers=6, store=self.store))
+        asyncio.run(cluster.start(cluster.nodes("store")))
+        if restored_from:
+            self.restore(restored_from)
+        elif self.store == "sqlite":
+            shutil.copy(self.files / "store.sqlite", cluster.config.cluster.sqlite_file)
+        else:
+            until(lambda: asyncio.run(copy_rows(self.files / "store.rows", cluster.config)))
+
+    def check_answers(self):
+        """The started gate answers as the old one did, and has found out that the last push happened."""
+        api = self.gate.api
+        in_doubt = api.change(self.ids["in-doubt"])
+        assert (in_doubt["state"], in_doubt["merged_as"]) == ("merged", self._landed)
+        assert api.status()["paused"] == "for the upgrade"
+        for change in self.answers["changes"]:
+            if change["key"] != "in-doubt":
+                assert _part(api.change(change["id"]), OF_A_CHANGE) == _part(change, OF_A_CHANGE)
+            assert api.approve(change["commit"], key=change["key"]) == change["id"]
+        for build in self.answers["builds"]:
+            assert _part(api.get(f"/v1/builds/{build['id']}"), OF_A_BUILD) == _part(build, OF_A_BUILD)
+
+    def check_that_the_queue_lands(self):
+        gate, api = self.gate, self.gate.api
+        self.project.origin_git("gc", "--prune=now")
+        queued = [change for change in self.answers["changes"] if change["state"] == "queued"]
+        gate.cli("resume")
+        assert set(api.endings(*(change["id"] for change in queued))) == {"merged"}
+        passed = next(change for change in queued if change["key"] == "passed")
+        assert api.change(passed["id"])["build"] == passed["current_build"], "a pass was not kept"
+        assert self.project.origin_git("show", "main:shared") == "two"
+        kinds = [event["type"] for event in events(api)]
+        assert (kinds.count("configured"), kinds.count("main_moved"), kinds.count("restored")) == (1, 1, 0)
+        gate.check_promises()
+
+    def restore(self, name):
+        config = self.gate.folder / "tollgate.toml"
+        tollgate("store", "restore", self.files / name, "--config", config, "--replace")
+
+
+async def copy_rows(path, config):
+    backend = await open_backend(config)
+    try:
+        for batch in batches(row for page in backup._pages(path) for row in page):
+            await backend.commit(Write(put=batch))
+        return True
+    except StoreUnavailable:
+        return False
+    finally:
+        await backend.close()
+
+
+def _part(answer, names):
+    return {name: answer[name] for name in names}
+
+
+def events(api):
+    found = []
+    while page := api.get(f"/v1/events?limit=10000&after={found[-1]['index'] if found else 0}")["events"]:
+        found += page
+    return found

@@ -1,0 +1,73 @@
+"""What release 0.2.0 really wrote, in the store and on the origin, opens whole. See make_fixture.py."""
+
+import msgspec
+import pytest
+
+from tests.cluster.harness import until
+from tests.upgrade.make_fixture import METHODS
+from tests.upgrade.old_data import OldData, events
+from tollgate.coordinator.storage.upgrade import upgrade_snapshot
+from tollgate.core.model import Pause
+from tollgate.core.state import State
+
+
+@pytest.fixture
+def old(request, tmp_path):
+    data = OldData(tmp_path, 2, getattr(request, "param", "sqlite"))
+    yield data
+    data.gate.down()
+
+
+@pytest.mark.parametrize("old", METHODS, indirect=True)
+def test_a_live_queue_opens_whole(old):
+    old.install()
+    old.gate.cli("up")
+    old.check_answers()
+    # This is the record at which 0.2.0 stops reading, and so refuses to lead.
+    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [2, 3]
+    old.check_that_the_queue_lands()
+
+
+@pytest.mark.parametrize("origin", ["as it was", "upgraded since"])
+def test_a_backup_of_format_2_catches_up(old, origin):
+    gate = old.gate
+    if origin == "as it was":
+        old.install(restored_from="early.backup")
+    else:
+        old.install()
+        gate.cli("up")
+        until(lambda: "a second key" in old.project.origin_git("for-each-ref", "--format=%(contents)"))
+        gate.cli("down")
+        old.restore("early.backup")
+    gate.cli("up")
+    api = gate.api
+
+    assert "caught up from the origin" in api.status()["paused"]
+    for change in old.answers["changes"]:
+        state = "merged" if change["key"] == "in-doubt" else change["state"]
+        assert api.change(change["id"])["state"] == state
+    if origin == "upgraded since":
+        parent = api.change(old.ids["parent"])
+        assert api.ask("DELETE", f"/v1/changes/{parent['id']}")[0] == 200
+        assert api.approve(parent["commit"], key="a second key") == parent["id"]
+
+
+ADMIN, DEADLY = Pause("admin", "a freeze", by="ada"), Pause("deadly_builds", "deaths", change=0)
+RESTORED = Pause("restored", "check it")
+OF_AN_ADMIN = {"paused": "a freeze", "paused_by": "ada"}
+
+
+@pytest.mark.parametrize(
+    ("fields", "pauses"),
+    [
+        ({"paused": None, "paused_by": "ada", "shown_pause": "too few workers"}, []),
+        (OF_AN_ADMIN, [ADMIN]),
+        ({"paused": "deaths", "paused_over": 0, "paused_anyway": ["a freeze", "ada"]}, [ADMIN, DEADLY]),
+        (OF_AN_ADMIN | {"restore_pause": "check it"}, [ADMIN, RESTORED]),
+        (OF_AN_ADMIN | {"restore_pause": "check it", "paused_since_restore": True}, [RESTORED, ADMIN]),
+    ],
+)
+def test_an_old_snapshot_keeps_its_pauses_in_their_order(fields, pauses):
+    line = msgspec.json.encode({"format": 2, **fields})
+    upgrade_snapshot(state := msgspec.json.decode(line, type=State), line)
+    assert list(state.pauses.values()) == pauses
