@@ -18,7 +18,11 @@ agree. Where it could, it states a promise in another form than the core does:
 
 The second row is there because the five promises alone allow a merge that undoes earlier work, as long as that tree
 passed. A field report describes just that at a hosted queue. Merging again costs little: one `git merge-tree --stdin`
-takes all one-change commits. Only carried and stacked ones need a process for each step.
+takes all one-change commits.
+
+Carried changes first had about six processes each, and an outside review timed 5,400 of them at 140 s. Now every landing takes its next merge in the same
+process, and one `git hash-object` writes the commits in between. Only a landing that then disagrees, or a squashed stack, is merged again the slow way.
+For 600 landings of 9 changes on 20,000 files, the merges took 232 s before and 13 s after (one run each, on a busy machine with 32 cores).
 
 "Can't tell" is a third answer, counted by reason. Calling it a breach would make every trimmed log fail. Staying
 silent would let an audit of nothing look like a clean one.

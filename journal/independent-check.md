@@ -224,7 +224,7 @@ No good change was failed for its tests. The changes that stayed queued fail `ne
   fail, and 45 passed. That the lost scouts cause the rest is likely, and not shown. The head never waited over 79 s, so `progress` passed: only the drain caught it.
   `0722ce9` then blamed a change that aborts its builds. O does not show that this cures it. About 525 changes ended in its first 240 calm seconds, and then 36 in 105 s,
   just ahead of the change with the missing submodule, which was still queued and no suspect. L's workload was not repeated on that commit, so this is open.
-- **A healthy machine was put out of service** in L, for builds that were lost on that same change. This is open.
+- **A healthy machine was put out of service** in L, for builds that were lost on that same change. [machine-health](machine-health.md#one-change-or-an-outage-could-convict-a-machine) has the cure.
 - **A broken change was said to fail together with an innocent one** (L): the promoted fix for a red main, in its project. The verdict was right. `17b4df0` addresses it.
 - **A killed git stopped the queue for good** (D1). It left `packed-refs.new` in the mirror, and only `*.lock` was cleared. The next leader on that
   mirror failed every fetch, blamed the origin, and kept its place although two standbys were well. Fixed, and `killed_git` plants that file.

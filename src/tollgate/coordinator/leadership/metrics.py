@@ -21,7 +21,7 @@ GAUGES = {
     "workers_live": "Workers in service.",
     "workers_busy": "Workers that hold a shard.",
     "workers_wanted": "Workers that the queue could use now, and at least `min_workers`.",
-    "machines_slow": "Machines that are avoided for being slow.",
+    "machines_slow": "Machines that are avoided for being slow or failing, but are in service.",
     "machines_quarantined": "Machines taken out of service for failing too often.",
     "merges": "Speculative merges made in this term.",
     "slowest_step_seconds": "The longest that planning has held the leader's loop in this term.",

@@ -27,7 +27,7 @@ function trouble(machine) {
   if (machine.quarantined) return `quarantined: ${machine.quarantined}`;
   if (machine.drained) return "drained";
   if (!machine.cell) return "not connected";
-  return machine.slow ? `slow: ${machine.slow}` : "";
+  return machine.slow ? `avoided: ${machine.slow}` : "";
 }
 
 function square(machine) {
