@@ -82,3 +82,21 @@ run once, and none failed.
 | A worker dies | The build is lost after 2.5 s. |
 | A worker freezes or is cut off | The build is lost after about 10 s. |
 | A worker does not accept its shard | The build goes to other workers, and is not lost. |
+
+## Splitting the scheduler
+
+One class placed builds, reconciled workers, adopted the last leader's offers and fed machine health. It called its listener in the middle of a change, and then entered itself again.
+Now `scheduler.py` keeps the queue, `choice.py` picks workers and changes nothing, and `reconciler.py` follows each placement through three named stages. A change only lists
+the workers that it concerns, and they are compared with their placements afterwards.
+
+I did not make the reconciler return its reports as a value, as the core does. The core's answer to `build_started` decides whether results may follow, and the hang limit
+is read back after each result. Both would have needed a second round trip in the leader and in the simulator.
+
+The simulator runs this code, so I profiled `tollgate sim field` (seed 1, 11,003 builds, one run each under cProfile). Every figure of the day was the same before and after.
+
+| | calls inside `pool/` | the pool's share of the time |
+| --- | --- | --- |
+| Before | 3.2 million | 10.4% |
+| After | 2.1 million | 8.7% |
+
+Most of the gain is from recounting a machine only when a worker really becomes free or busy, and from not comparing every worker again when a build starts.
