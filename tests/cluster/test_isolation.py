@@ -8,6 +8,7 @@ from tests.cluster.test_deployment import deploy  # noqa: F401
 from tollgate.local.socket_owner import is_outside_sandboxes
 
 RUN_PROBE = "[ ! -e probe.sh ] || sh probe.sh || exit;"
+CACHE = "$TOLLGATE_WORKER_DIR/../cache"
 # Passes only if every attempt fails.
 PROBE = """
 for file in {files}; do grep -a . $file && exit 1; done
@@ -31,7 +32,7 @@ def test_a_job_under_up_reaches_neither_the_gate_nor_its_origin(gate, project, t
     gate.cli("up", *options, "--workers-per-machine", 2, "--no-isolation")
     files = [gate.folder / name for name in ("cluster.json", "tokens/admin", "tollgate.toml", "store.sqlite")]
     files += [tmp_path / "settings.toml", project.origin / "HEAD"]
-    folders = [gate.folder, project.origin, "../../cache", *(node.dir for node in gate.cluster.nodes())]
+    folders = [gate.folder, project.origin, CACHE, *(node.dir for node in gate.cluster.nodes())]
     probe = PROBE.format(
         files=" ".join(map(str, files)), folders=" ".join(map(str, folders)), origin=project.origin
     )
@@ -64,7 +65,7 @@ def test_a_job_of_the_printed_worker_command_reaches_no_other_role(deploy, proje
     gate = deploy()
     etc = gate.config.parent
     files = [gate.config, *(etc / name for name in ("tokens/worker", "tls/node.key", "store.sqlite"))]
-    folders = [etc, project.origin, "../../cache", gate.folder / "coordinator-1", gate.folder / "cell-1"]
+    folders = [etc, project.origin, CACHE, gate.folder / "coordinator-1", gate.folder / "cell-1"]
     probe = PROBE.format(
         files=" ".join(map(str, files)), folders=" ".join(map(str, folders)), origin=project.origin
     )

@@ -3,37 +3,61 @@
 from tests.mutations.mutation import Mutation
 
 SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
+LIKE_A_SHELL, CREDENTIALS = "tests/worker/test_like_a_shell.py", "tests/worker/test_credentials.py"
 CLUSTER = "tests/cluster/test_isolation.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
     "worker/sandbox/sandbox.py": (
-        (SANDBOX, SHELL),
+        (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
         ("no variable holds a token", "set(_tokens_in(tokens_dir))", "set()"),
         ("no variable holds the password", "[origin_secret(config)]", "[]"),
         ("a job has its own processes", '"--unshare-pid", ', ""),
         ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
-        ("a job can't signal bubblewrap", ', "setsid"]', "]"),
+        ("a job can't signal bubblewrap", '["setsid"]', "[]"),
         ("other checkouts are hidden", "{dir, tokens_dir,", "{tokens_dir,"),
         ("the configuration's files are hidden", "*gate_paths(config_file, config), ", ""),
         ("other gates are hidden", " | private_paths()", ""),
-        ("credentials are hidden", "*self._credentials.paths(), ", ""),
-        ("a job can't plant git settings", "self._credentials.reserve_names()", "pass"),
+        ("credentials are hidden", "*credentials.paths(), ", ""),
         ("a rewritten store stays hidden", "mounts.freeze_entries(store.resolve().parent)", "pass"),
         ("the cache is read-only", "Access.READ, shared", "Access.WRITE, shared"),
-        ("the gate's code is read-only", "own_programs(self._bwrap)", "set()"),
-        ("so are the programs that it runs", "else account_programs()", "else set()"),
-        ("control groups are read-only", ', Path("/sys/fs/cgroup")', ""),
+        ("the gate's code is read-only", ", Path(tollgate.__file__).parent]", "]"),
+        ("a job changes only a copy of its programs", " | account_programs()", ""),
+        ("control groups are read-only", 'Path("/sys/fs/cgroup"), ', ""),
         ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
+        ("other slots are hidden", "mounts.allow(Access.HIDDEN, slot.others)", "pass"),
+        ("changed settings are read again", "credentials.refresh()", "pass"),
+    ),
+    "worker/sandbox/credentials.py": (
+        (SANDBOX, CREDENTIALS),
+        ("a job can't plant git settings", "self.reserve_names()", "pass"),
+        ("what git's settings name is hidden", " | self.git.named", ""),
+        ("what ssh's settings name is hidden", " | self._ssh.named", ""),
+    ),
+    "worker/sandbox/git_settings.py": (
+        (CREDENTIALS,),
+        ("a conditional include counts", "self._include(setting)", "pass"),
     ),
     "worker/sandbox/mounts.py": (
         (SANDBOX,),
-        ("a hidden path's folders can't be renamed", "if not self._emptied(parent):", "if False:"),
+        ("a hidden path's folders can't be renamed", ", *self._pins(access)]", "]"),
+    ),
+    "worker/sandbox/namespaces.py": (
+        (LIKE_A_SHELL,),
+        ("jobs have different process ids", "init * (int(GOLDEN_RATIO * ids) | 1) % ids", "1"),
+    ),
+    "worker/sandbox/slots.py": (
+        (LIKE_A_SHELL,),
+        (
+            "only the checkout itself is moved back",
+            "os.path.samestat(self.checkout.lstat(), self._facts) and not self.checkout.is_symlink()",
+            "True",
+        ),
     ),
     "worker/shell/reaper.py": (
         (SANDBOX,),
-        ("a failed sandbox is no verdict", " or announced.read(1) else NOT_STARTED", " else ending"),
+        ("a failed sandbox is no verdict", " or line.recv(1) else NOT_STARTED", " else ending"),
     ),
     "local/git_server.py": (
         (CLUSTER,),

@@ -1,6 +1,7 @@
-"""Runs the shell runner in a plain directory. From the checkout, `../..` is the test's own folder."""
+"""Runs the shell runner in a plain directory. In a job, $OUTSIDE is the test's own folder."""
 
 import asyncio
+import shlex
 from types import SimpleNamespace
 
 from tollgate.base.config import Job
@@ -16,7 +17,7 @@ ISOLATED = Isolation()
 def shell_runner(folder, command, isolation=ISOLATED, lease=60, **job):
     worker = folder / "worker"
     (worker / "checkout").mkdir(parents=True, exist_ok=True)
-    job = Job(command=command, shards=3, **job)
+    job = Job(command=f"export OUTSIDE={shlex.quote(str(folder))}; {command}", shards=3, **job)
     supply = Supply(Ticket("abc", "abc", "0", 0, base="def"), None)
     assignment = Assignment(
         build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease

@@ -1,5 +1,6 @@
 """What git in a job knows of main."""
 
+import asyncio
 import time
 
 import pytest
@@ -24,6 +25,23 @@ async def test_the_difference_from_the_base_holds_every_change_that_has_not_land
     assert machine.git("rev-list", "--count", "HEAD") == "2"
     assert abs(int(machine.git("log", "-1", "--format=%ct")) - time.time()) < 60
     machine.git("fsck")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "cp README .git/hooks/pre-commit",
+        'echo made >> .git/info/exclude && touch made && test -z "$(git status --porcelain)"',
+        "ls .git/description .git/refs/heads .git/refs/tags .git/objects/pack",
+        "git remote get-url origin && git fetch origin main && git diff --quiet FETCH_HEAD HEAD^",
+        "git fetch && git fetch --depth=1 origin main && git diff --quiet origin/main HEAD^",
+        "git checkout -b work && git reflog work && ! git push origin work",
+    ],
+)
+async def test_a_checkout_has_what_tools_expect_of_a_clone(machine, command):
+    await machine.build(machine.host.change("a"))
+    job = await asyncio.create_subprocess_shell(command, cwd=machine.workdir)
+    assert await job.wait() == 0
 
 
 async def test_every_shard_has_the_same_head(machine, tmp_path):

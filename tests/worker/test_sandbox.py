@@ -1,6 +1,7 @@
 """What an isolated job can and can't reach, with a home, secrets and sockets that each test makes."""
 
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -78,8 +79,8 @@ async def test_the_configuration_beside_the_tokens_says_what_else_to_hide(tmp_pa
 
 async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
     write(tmp_path / "worker/cache/object", "cached\n")
-    command = """set -e; mkdir ~/.tool; echo kept > ~/.tool/cache; ln ~/.tool/cache ../../linked
-        echo made > file; cat ../cache/object; touch ../cache/object 2>&- || id -u"""
+    command = """set -e; mkdir ~/.tool; echo kept > ~/.tool/cache; ln ~/.tool/cache $OUTSIDE/linked
+        echo made > file; cd $OUTSIDE/worker; cat cache/object; touch cache/object 2>&- || id -u"""
     assert await output_of(tmp_path, command) == f"cached\n{os.getuid()}\n"
     assert (tmp_path / "linked").read_text() == (home / ".tool/cache").read_text() == "kept\n"
     assert (tmp_path / "worker/checkout/file").read_text() == "made\n"
@@ -104,7 +105,11 @@ async def test_a_job_cannot_plant_what_the_gate_or_a_login_would_run(tmp_path, h
 
 async def test_not_even_a_job_of_root_can_change_python_git_or_the_systems_settings(tmp_path):
     paths = f"{os.__file__} $(command -v git sh) $(git --exec-path) /etc /usr/local"
-    assert await output_of(tmp_path, f"for path in {paths}; do test -w $path && echo $path; done; true") == ""
+    command = f"for path in {paths}; do test -w $path && findmnt -no OPTIONS -T $path | tail -1; done; true"
+    # What it can write is a copy in its own memory.
+    assert all(
+        re.search(r"upperdir=\d+,", line) for line in (await output_of(tmp_path, command)).splitlines()
+    )
 
 
 def test_the_gates_git_finds_no_program_in_a_checkout(monkeypatch):
@@ -120,8 +125,9 @@ async def test_a_job_can_neither_unmount_what_hides_a_secret_nor_change_control_
 
 async def test_a_job_sees_only_its_own_processes_and_survives_killing_its_parent(tmp_path):
     command = f"""! test -e /proc/{os.getpid()}/cwd/pyproject.toml || exit 1
-        kill -9 $PPID; trap '' TERM; kill 0; sleep 0.1; cd /proc; echo [0-9]*"""
-    assert await output_of(tmp_path, command) == "1 2\n"
+        kill -9 $PPID; trap '' TERM; kill 0; sleep 0.1; cd /proc; echo $$ [0-9]*"""
+    own, *seen = (await output_of(tmp_path, command)).split()
+    assert set(seen) == {"1", own}
 
 
 async def test_an_agents_socket_is_out_of_reach_by_its_path(tmp_path, monkeypatch):
@@ -129,8 +135,8 @@ async def test_an_agents_socket_is_out_of_reach_by_its_path(tmp_path, monkeypatc
     with socket.socket(socket.AF_UNIX) as agent:
         agent.bind("agent")
         monkeypatch.setenv("SSH_AUTH_SOCK", str(tmp_path / "agent"))
-        await output_of(tmp_path, "test -S ../../agent", isolation=Isolation(enabled=False))
-        await output_of(tmp_path, "! test -S ../../agent")
+        await output_of(tmp_path, "test -S $OUTSIDE/agent", isolation=Isolation(enabled=False))
+        await output_of(tmp_path, "! test -S $OUTSIDE/agent")
 
 
 async def test_git_keeps_its_settings_but_none_that_holds_a_credential(tmp_path, home):
@@ -158,7 +164,7 @@ async def test_a_job_cannot_leave_settings_for_the_gates_git_or_ssh(tmp_path, ho
 async def test_gits_store_of_passwords_stays_hidden_when_git_writes_it_anew(tmp_path, home):
     write(home / ".gitconfig", "[credential]\nhelper = store\n")
     write(home / ".git-credentials", f"https://me:{SECRET}@localhost\n")
-    command = """touch ../../began; until [ -e ../../written ]; do sleep 0.02; done
+    command = """touch $OUTSIDE/began; until [ -e $OUTSIDE/written ]; do sleep 0.02; done
         cat ~/.git-credentials; echo kept > ~/.cache/file"""
     job, output = start(tmp_path, command)
     await until((tmp_path / "began").exists)

@@ -22,10 +22,10 @@ from tollgate.worker.shell import reaper
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
 BROOD = f"""
-sh -c 'trap "" TERM; {NAME_SELF} >> ../../pids; exec sleep 600' &
-(setsid sh -c '{NAME_SELF} >> ../../pids; exec sleep 600' &)
-until [ "$(cat ../../pids | wc -l)" = 2 ]; do sleep 0.02; done
-{NAME_SELF} > ../../shell
+sh -c 'trap "" TERM; {NAME_SELF} >> $OUTSIDE/pids; exec sleep 600' &
+(setsid sh -c '{NAME_SELF} >> $OUTSIDE/pids; exec sleep 600' &)
+until [ "$(cat $OUTSIDE/pids | wc -l)" = 2 ]; do sleep 0.02; done
+{NAME_SELF} > $OUTSIDE/shell
 """
 
 
@@ -182,7 +182,7 @@ async def test_a_job_user_cannot_read_the_workers_files(isolation):
         folder.chmod(0o755)
         (folder / "token").touch(mode=0o600)
         job, output = start(
-            folder, "id -un; ! cat ../../token 2>&-", Isolation(enabled=isolation.enabled, user="nobody")
+            folder, "id -un; ! cat $OUTSIDE/token 2>&-", Isolation(enabled=isolation.enabled, user="nobody")
         )
         assert await job == Verdict(True)
         assert output == b"nobody\n"

@@ -43,7 +43,7 @@ def outermost(paths: Iterable[Path]) -> set[Path]:
 def declare_private(paths: Iterable[Path]) -> None:
     """Hides `paths` from the jobs of this account's workers, for as long as this process lives."""
     listing = b"\0".join(sorted(map(bytes, outermost(paths))))
-    path = _folder() / hashlib.sha256(listing).hexdigest()
+    path = private_folder() / hashlib.sha256(listing).hexdigest()
     while True:
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         os.write(descriptor, listing)
@@ -55,7 +55,7 @@ def declare_private(paths: Iterable[Path]) -> None:
 
 
 def private_paths() -> set[Path]:
-    found = {folder := _folder()}
+    found = {folder := private_folder()}
     for path in folder.iterdir():
         with contextlib.suppress(FileNotFoundError), path.open("rb") as listing:
             try:
@@ -66,7 +66,7 @@ def private_paths() -> set[Path]:
     return found
 
 
-def _folder() -> Path:
+def private_folder() -> Path:
     folder = Path(tempfile.gettempdir()).resolve() / f"tollgate-private-{os.getuid()}"
     folder.mkdir(mode=0o700, exist_ok=True)
     if folder.lstat().st_uid != os.getuid():

@@ -6,14 +6,28 @@ from tollgate.git.command import write_loose
 from tollgate.packs.ticket import Ticket
 from tollgate.worker.checkout.leftovers import remove
 
+# Tools expect what `git clone` makes. They install hooks, and append to the list of ignored files.
+FOLDERS = ("", "hooks", "info", "objects", "objects/info", "objects/pack", "refs", "refs/heads", "refs/tags")
+FILES = {
+    "description": "",
+    "info/exclude": "",
+    # As in a recursive clone, every submodule counts as initialised.
+    "config": "[core]\n\trepositoryformatversion = 0\n\tbare = false\n[submodule]\n\tactive = .\n",
+}
+# A job has no login for the origin. It fetches from itself, and so finds main at the build's base.
+REMOTE = """[remote "origin"]
+\turl = .
+\tpushurl = /jobs/may/not/push
+\tfetch = +refs/heads/*:refs/remotes/origin/*
+"""
+
 
 def lay_out(git_dir: Path, borrowed: Path) -> None:
     remove(git_dir)
-    for folder in ("", "objects", "objects/info", "refs"):
+    for folder in FOLDERS:
         (git_dir / folder).mkdir(parents=True)
-    (git_dir / "objects/info/alternates").write_text(f"{borrowed}\n")
-    # As in a recursive clone, every submodule counts as initialised.
-    (git_dir / "config").write_text("[core]\n\tbare = false\n[submodule]\n\tactive = .\n")
+    for name, text in (FILES | {"objects/info/alternates": f"{borrowed}\n"}).items():
+        (git_dir / name).write_text(text)
 
 
 def add_lfs(git_dir: Path, objects: Path, config: str) -> None:
@@ -32,6 +46,8 @@ def write_build(git_dir: Path, ticket: Ticket, base_commit: bytes) -> None:
     commit = f"tree {ticket.tree}\nparent {ticket.base}\nauthor {signature}\ncommitter {signature}\n"
     head = write_loose(git_dir, "commit", f"{commit}\nThe tree under test\n")
     (git_dir / "HEAD").write_text(f"{head}\n")
+    with (git_dir / "config").open("a") as config:
+        config.write(REMOTE)
     (git_dir / "refs/remotes/origin").mkdir(parents=True)
     (git_dir / "refs/remotes/origin/HEAD").write_text(f"ref: refs/remotes/origin/{ticket.branch}\n")
 

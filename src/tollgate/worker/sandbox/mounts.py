@@ -1,34 +1,55 @@
-"""A job's view of the file system: the machine's own, with some paths hidden or read-only."""
+"""A job's view of the file system: the machine's own, with some paths hidden or protected.
 
+A file can't be renamed or hard-linked from one mount to another, so only those paths get a mount.
+"""
+
+import itertools
 import os
 from collections.abc import Iterable, Iterator
-from enum import Enum, auto
+from enum import Enum
 from pathlib import Path
 
-UNMOVABLE = set(map(Path, ["/", "/dev", "/sys", "/sys/fs"]))
+from tollgate.worker.sandbox.namespaces import Step
 
 
 class Access(Enum):
-    # An empty folder that can't be written, or an empty file.
-    HIDDEN = auto()
-    # An empty folder of the job's own, in memory.
-    SCRATCH = auto()
-    READ = auto()
-    WRITE = auto()
+    # An empty folder that can't be written, or an empty file of the job's own.
+    HIDDEN = "hide"
+    # An empty folder or file of the job's own, in memory.
+    SCRATCH = "scratch"
+    # The job may write it, but what it writes ends with it.
+    COPY = "copy"
+    READ = "read"
+    WRITE = "write"
+
+
+EMPTIED = (Access.HIDDEN, Access.SCRATCH)
+UNMOVABLE = ("/sys/", "/proc/")
 
 
 class Mounts:
-    """The deepest path decides. For one path, the last call does."""
+    """The deepest path decides. For one path, the last call does. `stage` is a folder that no job may see."""
 
-    def __init__(self) -> None:
+    def __init__(self, stage: Path, mount_points: set[str]) -> None:
+        self._stage = stage
+        self._mount_points = mount_points
         self._access: dict[Path, Access] = {}
         self._links: dict[Path, Path] = {}
+        self._texts: dict[str, str] = {}
 
     def allow(self, access: Access, paths: Iterable[Path]) -> None:
         for path in paths:
             # Unlike Path.exists, this takes a path that the account can't reach for a missing one.
             if os.path.exists(path):  # noqa: PTH110
-                self._access[path.resolve()] = access
+                self._access[real := Path(os.path.realpath(path))] = access
+                if access in (Access.READ, Access.COPY):
+                    below = (Path(each) for each in self._mount_points if each.startswith(f"{real}/"))
+                    self._access |= dict.fromkeys(filter(os.path.exists, below), Access.READ)
+
+    def substitute(self, file: Path, text: str) -> None:
+        """Shows a file of the job's own in place of `file`. Git can replace it."""
+        self.allow(Access.SCRATCH, [file])
+        self._texts[str(file.resolve())] = text
 
     def freeze_entries(self, folder: Path) -> None:
         """Shows the folder's present entries, and none that the machine adds or replaces later.
@@ -43,45 +64,52 @@ class Mounts:
             elif entry.suffix != ".lock":
                 self._access[entry] = Access.WRITE
 
-    def options(self) -> Iterator[str]:
-        """For bubblewrap."""
-        mounted = {path: access for path, access in self._access.items() if not self._redundant(path)}
-        # A mount point can't be renamed, which would take a path out from under the next job's mounts. Each
-        # of these covers the deeper ones, so that files can still be moved and linked between them.
-        parents = {
-            parent for path, access in mounted.items() if access != Access.WRITE for parent in path.parents
-        }
-        yield from ("--dev-bind", "/", "/")
-        for parent in sorted(parents - UNMOVABLE, reverse=True):
-            if not self._emptied(parent):
-                yield from ("--dev-bind", str(parent), str(parent))
-        sealed = []
-        for path, access in sorted(mounted.items()):
-            name = str(path)
-            # Bubblewrap would make these for their owner alone, and the job may run as another account.
-            for parent in reversed(path.parents):
-                if self._inherited(parent) == Access.HIDDEN and parent not in mounted:
-                    yield from ("--dir", str(parent))
-            if access in (Access.READ, Access.WRITE):
-                yield from ("--ro-bind" if access == Access.READ else "--dev-bind", name, name)
-            elif not path.is_dir():
-                # Bubblewrap would leave a file in the place of a folder that has just been deleted.
-                yield from ("--dev-bind", os.devnull, name) if path.exists() else ()
-            elif access == Access.SCRATCH:
-                yield from ("--perms", "0700", "--tmpfs", name)
-            else:
-                yield from ("--tmpfs", name)
-                sealed.append(name)
-        for link, target in self._links.items():
-            yield from ("--symlink", str(target), str(link))
-        for name in sealed:
-            yield from ("--remount-ro", name)
+    def steps(self) -> list[Step]:
+        """For `namespaces.furnish`."""
+        self._access[self._stage] = Access.HIDDEN
+        # As text, since this is done for every job and `Path` is slow.
+        access = {str(path): self._access[path] for path in sorted(self._access)}
+        around = {path: next((each for each in _parents(path) if each in access), "") for path in access}
+        shown = [f"{self._stage}/0", *(path for path in access if access[path] != Access.HIDDEN)]
+        roomy = {parent for path in shown for parent in _parents(path)}
+        steps: list[Step] = [("stage", str(self._stage), ""), *self._pins(access)]
+        for path, own in access.items():
+            actions = self._actions(path, own, access.get(around[path], Access.WRITE), path in roomy)
+            steps += [(action, path, "") for action in actions]
+        steps += [("link", str(link), str(target)) for link, target in self._links.items()]
+        for number, (file, text) in enumerate(self._texts.items()):
+            if access.get(file) == Access.SCRATCH:
+                own_file = f"{self._stage}/{number}/{Path(file).name}"
+                action = "link" if access.get(around[file]) == Access.SCRATCH else "redirect"
+                steps += [("create", own_file, text), (action, file, own_file)]
+        return steps
 
-    def _inherited(self, path: Path) -> Access | None:
-        return next((self._access[parent] for parent in path.parents if parent in self._access), None)
+    def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
+        if access in EMPTIED and not os.path.isdir(path):  # noqa: PTH112
+            return [] if inherited in EMPTIED or path in self._texts else ["blank"]
+        if access == inherited == Access.READ:
+            return ["seal"] if path in self._mount_points else []
+        if access == inherited != Access.SCRATCH:
+            return []
+        action = "hide_around" if access == Access.HIDDEN and roomy else access.value
+        return ["make", action] if inherited in EMPTIED else [action]
 
-    def _redundant(self, path: Path) -> bool:
-        return self._access[path] == self._inherited(path) != Access.SCRATCH
+    def _pins(self, access: dict[str, Access]) -> Iterator[Step]:
+        """Renaming a parent of a protected path would take it out from under the next job's mounts."""
+        parents = {parent for path in access if access[path] != Access.WRITE for parent in _parents(path)}
+        movable = [
+            each.split("/")[1:] for each in parents - self._mount_points if not each.startswith(UNMOVABLE)
+        ]
+        # Deepest first, since each pin covers what is below it.
+        for top, folders in itertools.groupby(sorted(movable, reverse=True), lambda parts: parts[0]):
+            yield "expose", f"/{top}", ""
+            yield from (
+                ("pin", "/".join(["", *parts]), "/".join(parts[1:])) for parts in folders if parts[1:]
+            )
+            yield "pin", f"/{top}", ""
 
-    def _emptied(self, path: Path) -> bool:
-        return Access.HIDDEN in (self._access.get(path), self._inherited(path))
+
+def _parents(path: str) -> Iterator[str]:
+    """Nearest first, and without the root."""
+    while path := path.rpartition("/")[0]:
+        yield path

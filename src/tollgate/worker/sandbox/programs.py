@@ -12,6 +12,8 @@ import tollgate
 from tollgate.runtime.private_paths import outermost
 
 _SYSTEM = ("/usr", "/etc", "/bin", "/sbin", "/lib", "/lib64", "/var/spool/cron")
+# What a job installs ends with it, and so must the record that it is installed.
+_PACKAGE_RECORDS = ("/var/lib/dpkg", "/var/lib/rpm", "/var/cache/debconf")
 _STARTED_AT_LOGIN = (
     *(".profile", ".bash_profile", ".bash_login", ".bash_logout", ".bashrc", ".bash_aliases"),
     *(".zshenv", ".zprofile", ".zshrc", ".zlogin", ".config/fish", ".config/systemd", ".config/autostart"),
@@ -33,12 +35,19 @@ def account_programs() -> set[Path]:
     searched = [*os.get_exec_path(), *os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep)]
     searched += [site.getusersitepackages()] if site.ENABLE_USER_SITE else []
     folders = [Path(name) for name in searched if name.startswith("/")]
+    folders += [home / ".local/lib"] if home / ".local/bin" in folders else []
     for folder in folders:
         # Only what exists can be protected.
         if folder.is_relative_to(home):
             with contextlib.suppress(OSError):
                 folder.mkdir(parents=True)
-    paths = [*folders, *map(Path, [sys.base_prefix, *sys.path, *_SYSTEM]), _git_installation()]
+    paths = [
+        *folders,
+        *map(Path, [sys.base_prefix, *sys.path, *_SYSTEM, *_PACKAGE_RECORDS]),
+        _git_installation(),
+    ]
+    # Pip and npm put a package there, and only its command on the search path.
+    paths += [folder.with_name("lib") for folder in folders if folder.name == "bin"]
     paths += [home / name for name in _STARTED_AT_LOGIN]
     # Jobs need these, even if a search path names one.
     needed = [home.resolve(), Path(tempfile.gettempdir()).resolve()]

@@ -1,8 +1,8 @@
 """Isolates a job with bubblewrap, in mount and process namespaces of its own.
 
 The gate's files and processes, other checkouts, and the account's credentials are out of the job's reach, and
-the programs that the gate runs are read-only. The rest of the machine, and its network, stay as they are,
-since jobs keep their tools and caches there.
+what it writes over the programs that the gate runs ends with it. The rest of the machine, and its network,
+stay as they are, since jobs keep their tools and caches there.
 """
 
 import contextlib
@@ -13,33 +13,36 @@ import shutil
 import stat
 import subprocess
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import psutil
 from msgspec import Struct
 
+import tollgate
 from tollgate.base.config import CONFIG_FILE, Config, load_config
 from tollgate.base.errors import TollgateError
-from tollgate.runtime.private_paths import declare_private, gate_paths, private_paths
+from tollgate.runtime.private_paths import declare_private, gate_paths, private_folder, private_paths
 from tollgate.runtime.tokens import Tokens
-from tollgate.worker.sandbox.credentials import WITHHELD_VARIABLES, Credentials
+from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.mounts import Access, Mounts
+from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, own_programs
+from tollgate.worker.sandbox.slots import Slot
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
-ROOT_CAPABILITIES = (
-    *("CHOWN", "DAC_OVERRIDE", "FOWNER", "FSETID", "KILL", "SETGID", "SETUID", "SETFCAP"),
-    *("NET_BIND_SERVICE", "AUDIT_WRITE"),
-)
+ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
+ROOT_CAPABILITIES |= {"SETUID": 7, "SETPCAP": 8, "NET_BIND_SERVICE": 10, "IPC_LOCK": 14, "SYS_CHROOT": 18}
+ROOT_CAPABILITIES |= {"SYS_NICE": 23, "SYS_RESOURCE": 24, "AUDIT_WRITE": 29, "SETFCAP": 31}
 WITHOUT_ISOLATION = (
     "To run jobs without isolation, where they can read the gate's tokens, pass --no-isolation to"
     " `tollgate up` or `tollgate worker` (for `up`, that sets security.isolate_jobs = false)"
 )
 # In a URL, a name this long with no password is a token.
 SHORTEST_TOKEN = 16
-# A start fails if a folder that it hides, such as another gate's, is deleted at that moment.
-CHECK_TRIES = 5
+OWN_FOLDER = re.compile(r"XDG_(\w+_HOME|RUNTIME_DIR)")
 
 
 class Isolation(Struct, frozen=True, kw_only=True):
@@ -52,6 +55,17 @@ class Isolation(Struct, frozen=True, kw_only=True):
     show: tuple[Path, ...] = ()
 
 
+class Launch(Struct, frozen=True):
+    """How to start one job."""
+
+    # What to put before its command.
+    launcher: list[str]
+    # Where its checkout is while it runs.
+    checkout: Path
+    # Empty if it is not isolated.
+    steps: list[Step]
+
+
 class Sandbox:
     """For the jobs of the workers that keep their data in `dir`."""
 
@@ -62,38 +76,43 @@ class Sandbox:
         self._hidden = {dir, tokens_dir, tokens_dir.parent / CONFIG_FILE, *isolation.hide}
         self._secrets = set(_tokens_in(tokens_dir))
         # Both `up` and `init` keep the configuration beside the tokens, and the nodes' folders together.
-        config_file = tokens_dir.parent / CONFIG_FILE
+        config_file, origin = tokens_dir.parent / CONFIG_FILE, None
         with contextlib.suppress(TollgateError):
             config = load_config(config_file)
+            origin = config.repo.url
             nodes = config.cluster.coordinators | config.cluster.cells | config.cluster.stores
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
             self._secrets.update(filter(None, [origin_secret(config)]))
         if not isolation.enabled:
             return
         self._bwrap = _find_bubblewrap()
-        self._credentials = Credentials()
-        self._credentials.reserve_names()
-        self._programs = own_programs(self._bwrap) | (set() if self.user else account_programs())
+        self._capabilities = _root_capabilities() if os.geteuid() == 0 else []
+        self._credentials = None if self.user else Credentials(origin)
+        self._own_programs = own_programs(self._bwrap)
+        self._programs = set() if self.user else self._own_programs | account_programs()
         self._disks = list(_open_disks())
-        self._git_settings, self._scratch = dir / ".sandbox/gitconfig", dir / ".sandbox/scratch"
-        self._scratch.mkdir(parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=dir, delete=False) as draft:
-            draft.write(os.fsencode(self._credentials.harmless_git_settings()))
-        Path(draft.name).replace(self._git_settings)
+        self._mount_points = {each.mountpoint for each in psutil.disk_partitions(all=True)}
 
     def declare(self) -> None:
         declare_private(self._hidden)
 
     def check(self) -> None:
         """Raises unless a job can start on this machine."""
-        for _ in range(CHECK_TRIES):
-            done = subprocess.run([*self.launcher(None, ()), "true"], capture_output=True, text=True)
-            if not done.returncode:
+        enabled, root = self._isolation.enabled, Path("/")
+        ours, theirs = line_to_init()
+        with ours, tempfile.TemporaryFile() as errors:
+            with theirs:
+                job = subprocess.Popen([*self._launcher(root), "true"], stdin=theirs.fileno(), stderr=errors)
+            if enabled:
+                furnish(ours, self._mounts(()).steps(), errors.fileno())
+            if not job.wait():
                 return
-        if not self._isolation.enabled:
-            raise TollgateError(f"can't start a job: {done.stderr.strip()}")
+            errors.seek(0)
+            why = " ".join(os.fsdecode(errors.read()).split())
+        if not enabled:
+            raise TollgateError(f"can't start a job: {why}")
         raise TollgateError(
-            f"can't isolate jobs on this machine ({' '.join(done.stderr.split())}). Allow user"
+            f"can't isolate jobs on this machine ({why}). Allow user"
             f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
         )
 
@@ -102,50 +121,65 @@ class Sandbox:
         variables = {
             name: value
             for name, value in os.environ.items()
-            if not name.startswith(WITHHELD_VARIABLES)
-            and self._secrets.isdisjoint([value, *re.split(r"[\s=@:]|//", value)])
+            if not name.startswith(WITHHELD_VARIABLES) or name.startswith(HARMLESS_VARIABLES)
+            if self._secrets.isdisjoint([value, *re.split(r"[\s=@:]|//", value)])
         }
         if self.user:
-            variables |= {"HOME": pwd.getpwnam(self.user).pw_dir, "USER": self.user, "LOGNAME": self.user}
-        elif self._isolation.enabled:
-            variables["GIT_CONFIG_SYSTEM"] = str(self._git_settings)
-            variables["GIT_CONFIG_GLOBAL"] = str(self._scratch / "gitconfig")
+            account = pwd.getpwnam(self.user)
+            # These name the worker's own folders, which that account can't write.
+            variables = {name: value for name, value in variables.items() if not OWN_FOLDER.fullmatch(name)}
+            variables |= {"HOME": account.pw_dir, "USER": self.user, "LOGNAME": self.user}
         return variables
 
-    def launcher(self, checkout: Path | None, shared: Iterable[Path]) -> list[str]:
-        """What to put before a job's command. The job may write `checkout` and read `shared`."""
+    @contextlib.asynccontextmanager
+    async def launch(self, checkout: Path, shared: Iterable[Path]) -> AsyncIterator[Launch]:
+        """The job may write `checkout` and read `shared`. It must be gone before the block ends."""
+        if not self._isolation.enabled:
+            yield Launch(self._launcher(checkout), checkout, [])
+            return
+        slot = Slot(checkout, self.user)
+        try:
+            await to_the_end(slot.enter)
+            mounts = self._mounts(shared)
+            mounts.allow(Access.HIDDEN, slot.others)
+            mounts.allow(Access.WRITE, [slot.folder])
+            yield Launch(self._launcher(slot.checkout), slot.checkout, mounts.steps())
+        finally:
+            await to_the_end(slot.leave)
+
+    def _launcher(self, checkout: Path) -> list[str]:
         command = []
         if self._isolation.enabled:
-            command += [self._bwrap, "--unshare-pid", "--die-with-parent", "--cap-drop", "ALL"]
-            if os.geteuid() == 0:
-                command += [word for name in ROOT_CAPABILITIES for word in ("--cap-add", f"CAP_{name}")]
-            command += [*self._mounts(checkout, shared).options(), "--proc", "/proc"]
+            command += [self._bwrap, "--unshare-pid", "--as-pid-1", "--die-with-parent", "--cap-drop", "ALL"]
+            command += [word for name in self._capabilities for word in ("--cap-add", f"CAP_{name}")]
+            command += ["--dev-bind", "/", "/", "--proc", "/proc", "--chdir", "/", *INIT, str(checkout)]
             # In a session of its own, the job can't signal bubblewrap through their process group.
-            command += ["--chdir", str(checkout.resolve() if checkout else "/"), "setsid"]
+            command += ["setsid"]
         if self.user:
             account = pwd.getpwnam(self.user)
             command += ["setpriv", f"--reuid={account.pw_uid}", f"--regid={account.pw_gid}"]
             command += ["--init-groups", "--inh-caps=-all"]
         return command
 
-    def _mounts(self, checkout: Path | None, shared: Iterable[Path]) -> Mounts:
-        mounts = Mounts()
-        if not self.user:
-            for store in self._credentials.stores:
-                if store.exists() and store.resolve().parent == Path.home().resolve():
+    def _mounts(self, shared: Iterable[Path]) -> Mounts:
+        mounts = Mounts(private_folder(), self._mount_points)
+        if credentials := self._credentials:
+            credentials.refresh()
+            for store in filter(os.path.isfile, credentials.git.stores):
+                if store.resolve().parent == Path.home().resolve():
                     # Jobs can't add to the folder for good, and this is where most would.
                     (Path.home() / ".cache").mkdir(exist_ok=True)
-                if store.exists():
-                    mounts.freeze_entries(store.resolve().parent)
-            mounts.allow(Access.HIDDEN, [*self._credentials.paths(), *self._disks])
+                mounts.freeze_entries(store.resolve().parent)
+            mounts.allow(Access.COPY, self._programs)
+            mounts.allow(Access.SCRATCH, [*credentials.paths(), *self._disks, *_session_folder()])
+            mounts.substitute(credentials.git_file, credentials.git.harmless())
             # Through the control groups, a job could freeze or kill the gate's processes.
-            mounts.allow(Access.READ, [self._git_settings.parent, Path("/sys/fs/cgroup")])
-            mounts.allow(Access.SCRATCH, [self._scratch, *_session_folder()])
-        mounts.allow(Access.READ, self._programs)
+            mounts.allow(Access.READ, [Path("/sys/fs/cgroup"), Path(tollgate.__file__).parent])
+        else:
+            mounts.allow(Access.READ, self._own_programs)
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
         mounts.allow(Access.WRITE, self._isolation.show)
         mounts.allow(Access.READ, shared)
-        mounts.allow(Access.WRITE, filter(None, [checkout]))
         return mounts
 
 
@@ -171,6 +205,12 @@ def _find_bubblewrap() -> str:
         f"can't isolate jobs without bubblewrap: install it, as with `apt-get install bubblewrap`."
         f" {WITHOUT_ISOLATION}"
     )
+
+
+def _root_capabilities() -> list[str]:
+    """Asked for one that the worker lacks, bubblewrap would silently leave the job all of the worker's."""
+    held = int(Path("/proc/self/status").read_text().partition("CapEff:")[2].split()[0], 16)
+    return [name for name, bit in ROOT_CAPABILITIES.items() if held >> bit & 1]
 
 
 def _open_disks() -> Iterator[Path]:

@@ -7,10 +7,10 @@ import os
 import socket
 import subprocess
 import sys
-from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.runtime.pipes import for_transport
+from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell import reaper
 
 
@@ -36,24 +36,30 @@ def _take() -> _Reaper:
 
 
 class JobProcess:
-    """Starts `command` through `launcher`. Whatever follows, the caller must await `end`."""
+    """Starts `command` as `launch` says. Whatever follows, the caller must await `end`."""
 
     def __init__(
         self,
-        launcher: list[str],
+        launch: Launch,
         command: str,
-        cwd: Path,
         env: dict[str, str],
         lease_seconds: float,
         output: int,
     ) -> None:
         self._reaper = _take()
-        order = {"launcher": launcher, "command": command, "cwd": str(cwd.absolute()), "env": env}
+        order = {
+            "launcher": launch.launcher,
+            "steps": launch.steps,
+            "cwd": str(launch.checkout),
+            "command": command,
+            "env": env,
+            "lease_seconds": lease_seconds,
+        }
         # An environment may be larger than one message, and a file would need room on a disk.
         read_end, write_end = os.pipe()
         with os.fdopen(read_end, "rb"):
             socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output])
-        text = json.dumps(order | {"lease_seconds": lease_seconds}).encode()
+        text = json.dumps(order).encode()
         self._answer = asyncio.create_task(self._converse(write_end, text))
 
     async def reassure(self, every_seconds: float) -> None:

@@ -1,6 +1,6 @@
 """Stands between a worker and its job, so that no process of the job outlives either.
 
-It is run as a script, imports nothing but the standard library, and runs one job after another. Its standard
+It is run as a script, imports no library but the standard one, and runs one job after another. Its standard
 input is a socket to the worker, who sends a sign of life now and then. The job is killed on request, when
 that socket closes, as it does however the worker dies, or when it stays silent for a lease. As a subreaper,
 the reaper also inherits the daemons that a job leaves behind.
@@ -14,8 +14,14 @@ import select
 import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
+
+if __name__ == "__main__":
+    sys.path.append(str(Path(__file__).parents[3]))
+
+from tollgate.worker.sandbox.namespaces import furnish, line_to_init
 
 # From the worker. RUN comes with two descriptors: a pipe with the job as JSON, and the job's output.
 RUN, ALIVE, KILL = b"r", b"a", b"k"
@@ -82,26 +88,28 @@ def kill_all(job: int) -> None:
 
 
 def run(worker: socket.socket, signals: int, order: int, output: int) -> bytes:
-    started, announcement = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-    with os.fdopen(order, "rb") as file, os.fdopen(output, "wb"), os.fdopen(announcement, "wb"):
+    line, its_input = line_to_init()
+    with line, os.fdopen(order, "rb") as file, os.fdopen(output, "wb"):
         given = json.load(file)
-        job = subprocess.Popen(
-            [*given["launcher"], *SHELL, given["command"]],
-            stdin=announcement,
-            stdout=output,
-            stderr=output,
-            cwd=given["cwd"],
-            env=given["env"],
-            start_new_session=True,
-        )
-    with os.fdopen(started, "rb", 0) as announced:
+        with its_input:
+            job = subprocess.Popen(
+                [*given["launcher"], *SHELL, given["command"]],
+                stdin=its_input.fileno(),
+                stdout=output,
+                stderr=output,
+                cwd=given["cwd"],
+                env=given["env"],
+                start_new_session=True,
+            )
         try:
+            if given["steps"]:
+                furnish(line, given["steps"], output)
             ending = watch(job.pid, worker, signals, given["lease_seconds"])
         finally:
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-        return ending if ending == INTERRUPTED or announced.read(1) else NOT_STARTED
+        return ending if ending == INTERRUPTED or line.recv(1) else NOT_STARTED
 
 
 def main() -> None:

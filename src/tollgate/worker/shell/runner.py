@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import pwd
 import time
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.runner import LogSink, Runner, Verdict
+from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell import reaper
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
 from tollgate.worker.shell.process import JobProcess
@@ -22,7 +24,7 @@ READ_BYTES = 64 * 1024
 DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
-MARK = "TOLLGATE_CHECKOUT"
+MARK = "TOLLGATE_WORKER_DIR"
 # A job can freeze its worker or kill its reaper, but it has no say in its own start.
 CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
@@ -42,7 +44,7 @@ class ShellRunner(Runner):
 
     async def prepare(self) -> str:
         if self._running_flag.exists():
-            await asyncio.to_thread(kill_strays, self._checkout)
+            await asyncio.to_thread(kill_strays, self.workspace.folder)
         return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
 
     async def run(self, log: LogSink) -> Verdict:
@@ -59,7 +61,7 @@ class ShellRunner(Runner):
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
         watch = FailureWatch(self.assignment.job, self.report_failure)
-        job = asyncio.create_task(self._run_job(log, watch, stop))
+        job = asyncio.create_task(self._launch_job(log, watch, stop))
         try:
             passed = await asyncio.shield(job)
         finally:
@@ -75,10 +77,17 @@ class ShellRunner(Runner):
             False, await asyncio.to_thread(first_junit_failure, self._checkout, reports, watch.preset)
         )
 
-    async def _run_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
-        environment = self.sandbox.environment() | self._variables()
+    async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+        async with self.sandbox.launch(self._checkout, shared=[self.workspace.cache.git_dir]) as launch:
+            return await self._run_job(launch, log, watch, stop)
+
+    async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+        environment = self.sandbox.environment() | self._variables(launch.checkout)
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
+        if self.sandbox.user:
+            # Or the job could not open /dev/stdout and /dev/stderr.
+            os.fchown(write_end, pwd.getpwnam(self.sandbox.user).pw_uid, -1)
         with contextlib.ExitStack() as pipe:
             with os.fdopen(write_end, "wb"):
                 transport, _ = await asyncio.get_running_loop().connect_read_pipe(
@@ -86,9 +95,8 @@ class ShellRunner(Runner):
                 )
                 pipe.callback(transport.close)
                 job = JobProcess(
-                    self.sandbox.launcher(self._checkout, shared=[self.workspace.cache.git_dir]),
+                    launch,
                     given.job.command,
-                    self._checkout,
                     watch.preset.adapt(environment) if watch.preset else environment,
                     given.lease_seconds,
                     write_end,
@@ -99,7 +107,7 @@ class ShellRunner(Runner):
                 await race(job.reassure(given.lease_seconds / BEATS_PER_LEASE), stop.wait())
             finally:
                 if not (ending := await job.end(KILL_SECONDS)):
-                    await asyncio.to_thread(kill_strays, self._checkout)
+                    await asyncio.to_thread(kill_strays, self.workspace.folder)
                 self._running_flag.unlink(missing_ok=True)
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
             if reading.done():
@@ -123,7 +131,7 @@ class ShellRunner(Runner):
             # A job that floods its output must not hold up the heartbeats.
             await asyncio.sleep(0)
 
-    def _variables(self) -> dict[str, str]:
+    def _variables(self, checkout: Path) -> dict[str, str]:
         given = self.assignment
         return {
             "TOLLGATE_BUILD": str(given.build),
@@ -133,14 +141,15 @@ class ShellRunner(Runner):
             "TOLLGATE_JOB": given.job.name,
             "TOLLGATE_SHARD": str(given.shard),
             "TOLLGATE_SHARDS": str(given.job.shards),
-            MARK: str(self._checkout),
+            "TOLLGATE_CHECKOUT": str(checkout),
+            MARK: str(self.workspace.folder),
         }
 
 
-def kill_strays(checkout: Path) -> None:
-    """Kills what is left of a job that ran in `checkout`, and raises if some of it won't die."""
+def kill_strays(folder: Path) -> None:
+    """Kills what is left of a job of the worker in `folder`, and raises if some of it won't die."""
     deadline = time.monotonic() + KILL_SECONDS
-    while strays := [process for process in psutil.process_iter() if _marked(process, checkout)]:
+    while strays := [process for process in psutil.process_iter() if _marked(process, folder)]:
         if time.monotonic() > deadline:
             raise MachineFault(f"process {strays[0].pid} of an earlier job outlived SIGKILL")
         for process in strays:
@@ -149,8 +158,8 @@ def kill_strays(checkout: Path) -> None:
         time.sleep(0.02)
 
 
-def _marked(process: psutil.Process, checkout: Path) -> bool:
+def _marked(process: psutil.Process, folder: Path) -> bool:
     try:
-        return process.environ().get(MARK) == str(checkout)
+        return process.environ().get(MARK) == str(folder)
     except (psutil.Error, OSError):
         return False

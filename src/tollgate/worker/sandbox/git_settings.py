@@ -1,0 +1,98 @@
+"""Asks git for the account's settings, and sorts those that lead to a credential from the rest."""
+
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from tollgate.worker.sandbox.named_files import files_named_in
+
+_SECRET = re.compile(
+    r"^(credential\.|core\.(sshcommand|askpass)\n)|\.(extraheader|cookiefile|sslkey|sslcert)\n"
+    r"|^[^\n]*(token|pass)[^.\n]*\n|https?://[^/\s]*@"
+)
+_INCLUDE = re.compile(r"include(if\..*)?\.path")
+_STORE_HELPER = re.compile(r"^store\b|credential-store\b")
+
+
+class _Setting(NamedTuple):
+    is_system: bool
+    # None if it comes from the environment.
+    file: Path | None
+    key: str
+    value: str
+
+
+class GitSettings:
+    """A conditional include counts whatever its condition, since the gate's repository may meet it."""
+
+    def __init__(self) -> None:
+        # Those that jobs must neither read nor write, and those that the settings in them name.
+        self.files: set[Path] = set()
+        self.named: set[Path] = set()
+        # Git replaces these at every use.
+        self.stores: set[Path] = set()
+        self.ssh_commands: list[str] = []
+        self._included: set[Path] = set()
+        in_force = list(_listed("--includes"))
+        for setting in in_force:
+            self._note(setting)
+        self._harmless = [
+            setting
+            for setting in in_force
+            if not (_is_secret(setting) or _INCLUDE.fullmatch(setting.key))
+            if not setting.is_system or setting.file in self.files
+        ]
+
+    def harmless(self) -> str:
+        """What the hidden files hold but for credentials, such as a name and a proxy, in git's own format."""
+        lines = []
+        for setting in self._harmless:
+            section, *subsection, name = setting.key.split(".")
+            heading = f"{section} {_quoted('.'.join(subsection))}" if subsection else section
+            lines.append(f"[{heading}]\n\t{name} = {_quoted(setting.value)}\n")
+        return "".join(lines)
+
+    def _note(self, setting: _Setting) -> None:
+        if setting.file and (_is_secret(setting) or not setting.is_system):
+            self.files.add(setting.file)
+        if _INCLUDE.fullmatch(setting.key):
+            self._include(setting)
+        elif _is_secret(setting):
+            self.named |= (named := files_named_in(setting.value))
+            if setting.key.endswith(".helper") and _STORE_HELPER.search(setting.value):
+                self.stores |= named or {Path.home() / ".git-credentials"}
+            if setting.key == "core.sshcommand":
+                self.ssh_commands.append(setting.value)
+
+    def _include(self, setting: _Setting) -> None:
+        name = ask_git("-c", f"x.path={setting.value}", "config", "--type=path", "x.path").rstrip("\n")
+        file = Path(os.path.realpath((setting.file or Path("/")).parent / name))
+        if name and file not in self._included:
+            self._included.add(file)
+            if not setting.is_system:
+                self.files.add(file)
+            for included in _listed("--file", str(file)):
+                self._note(included._replace(is_system=setting.is_system))
+
+
+def ask_git(*arguments: str) -> str:
+    return os.fsdecode(subprocess.run(["git", *arguments], cwd="/", capture_output=True).stdout)
+
+
+def _listed(*options: str) -> Iterator[_Setting]:
+    fields = ask_git("config", *options, "--list", "--null", "--show-scope", "--show-origin").split("\0")
+    for scope, origin, setting in zip(fields[0::3], fields[1::3], fields[2::3], strict=False):
+        key, has_value, value = setting.partition("\n")
+        file = origin.partition("file:")[2]
+        yield _Setting(scope == "system", Path(file) if file else None, key, value if has_value else "true")
+
+
+def _is_secret(setting: _Setting) -> bool:
+    return bool(_SECRET.search(f"{setting.key}\n{setting.value}"))
+
+
+def _quoted(text: str) -> str:
+    return '"' + text.replace("\\", "\\\\").replace('"', '\\"').replace("\n", "\\n") + '"'

@@ -1,0 +1,220 @@
+"""Furnishes the namespaces that bubblewrap has made, before the job starts in them.
+
+Bubblewrap can't choose process ids or mount a link, and it reads the whole mount table again for each bind.
+So its first process waits, while a child of the caller joins it and makes the mounts. The reaper imports this
+module, which therefore needs only the standard library.
+"""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import socket
+import stat
+import struct
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+# An action, the path that it applies to, and a file's text or a link's target.
+Step = Sequence[str]
+
+# Process 1 of the sandbox. It is given the job's folder and command, and reaps the job's orphans.
+INIT = ("/bin/sh", "-c", 'echo >&0 && read -r _ && cd "$0" && "$@"; exit')
+MS_RDONLY, MS_NOSUID, MS_NODEV, MS_NOEXEC, MS_REMOUNT = 1, 2, 4, 8, 32
+MS_BIND, MS_REC = 1 << 12, 1 << 14
+NS_GET_USERNS = 0xB701
+GOLDEN_RATIO = 0.618034
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def line_to_init() -> tuple[socket.socket, socket.socket]:
+    """The caller's end, and the sandbox's standard input."""
+    ours, theirs = socket.socketpair()
+    ours.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+    return ours, theirs
+
+
+def furnish(line: socket.socket, steps: Sequence[Step], errors: int) -> None:
+    """Lets `INIT` go on if all went well. Otherwise says why on `errors`, and has it exit."""
+    greeting, senders, _, _ = line.recvmsg(1, socket.CMSG_SPACE(12))
+    if greeting and _in_child(lambda: _join(struct.unpack("3i", senders[0][2])[0], steps, errors), errors):
+        line.send(b"\n")
+    line.shutdown(socket.SHUT_WR)
+
+
+def _in_child(work: Callable[[], bool], errors: int) -> bool:
+    if child := os.fork():
+        return os.waitpid(child, 0)[1] == 0
+    worked = False
+    try:
+        worked = work()
+    except Exception as error:
+        os.write(errors, os.fsencode(f"[tollgate: can't set the sandbox up: {error}]\n"))
+    finally:
+        os._exit(not worked)
+
+
+def _join(init: int, steps: Sequence[Step], errors: int) -> bool:
+    last_pid = os.open("/proc/sys/kernel/ns_last_pid", os.O_WRONLY)
+    mounts, processes = (os.open(f"/proc/{init}/ns/{kind}", os.O_RDONLY) for kind in ("mnt", "pid"))
+    owner = fcntl.ioctl(mounts, NS_GET_USERNS)
+    is_ours = os.path.samestat(os.fstat(owner), Path("/proc/self/ns/user").stat())
+    for namespace in (mounts, processes) if is_ours else (owner, mounts, processes):
+        _check(_libc.setns(namespace, 0), "setns")
+
+    def inside() -> bool:
+        _Mounter(steps).run()
+        # Jobs share folders, and name files after their process ids. So each counts from a different id: one
+        # that follows from the sandbox's id on the machine, and is far from those of its neighbours.
+        ids = int(Path("/proc/sys/kernel/pid_max").read_bytes())
+        os.write(last_pid, b"%d" % (init * (int(GOLDEN_RATIO * ids) | 1) % ids))
+        return True
+
+    # Only a new process is in the process namespace.
+    return _in_child(inside, errors)
+
+
+class _Mounter:
+    """Each action is a method. The first must be `stage`. A path that has been deleted is skipped."""
+
+    def __init__(self, steps: Sequence[Step]) -> None:
+        self._steps = steps
+        self._made = 0
+        self._sealed: list[str] = []
+        # The paths as they are on the machine, before any mount covers them.
+        self._originals: dict[str, str] = {}
+        for _, path, _ in steps:
+            with contextlib.suppress(FileNotFoundError):
+                self._originals[path] = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
+
+    def run(self) -> None:
+        os.umask(0o022)
+        for action, path, text in self._steps:
+            try:
+                getattr(self, action)(path, *filter(None, [text]))
+            except FileNotFoundError:
+                if action == "stage" or self._still_exists(path):
+                    raise
+        for path in self._sealed:
+            with contextlib.suppress(FileNotFoundError):
+                _make_read_only(path)
+
+    def stage(self, folder: str) -> None:
+        """Gives the other actions a place in memory to work in. A later step must cover it."""
+        _mount("tmpfs", folder, "tmpfs")
+        os.chdir(folder)
+        for name in ("pins", "empty"):
+            Path(name).mkdir()
+        _bind("empty", "empty")
+        _make_read_only("empty")
+
+    def expose(self, top: str) -> None:
+        """Shows `top` a second time, for `pin`. Pinning `top` itself covers that view again."""
+        _bind(top, "pins")
+
+    def pin(self, _: str, below_top: str = "") -> None:
+        """A folder can't be renamed while it is a mount point, even in a view that the job never sees."""
+        _bind("empty", f"pins/{below_top}")
+
+    def make(self, path: str) -> None:
+        """A mount point inside a folder that has been emptied."""
+        if not self._still_exists(path):
+            return
+        is_folder = stat.S_ISDIR(self._original(path).stat().st_mode)
+        (Path(path) if is_folder else Path(path).parent).mkdir(parents=True, exist_ok=True)
+        if not is_folder:
+            Path(path).touch()
+
+    def hide(self, folder: str) -> None:
+        _bind("empty", folder)
+
+    def hide_around(self, folder: str) -> None:
+        """Like `hide`, with room for later steps to make mount points."""
+        _mount("tmpfs", folder, "tmpfs", options="mode=755")
+        self._sealed.append(folder)
+
+    def scratch(self, folder: str) -> None:
+        _mount("tmpfs", folder, "tmpfs", options="mode=700")
+
+    def write(self, path: str) -> None:
+        _bind(str(self._original(path)), path)
+
+    def read(self, path: str) -> None:
+        self.write(path)
+        _make_read_only(path)
+
+    def seal(self, mount_point: str) -> None:
+        _make_read_only(mount_point)
+
+    def copy(self, path: str) -> None:
+        original = self._original(path)
+        facts = original.stat()
+        if not stat.S_ISDIR(facts.st_mode):
+            self._cover(path, original.read_bytes()).chmod(facts.st_mode)
+            return
+        upper, work = self._new_name(), self._new_name()
+        upper.mkdir()
+        work.mkdir()
+        upper.chmod(facts.st_mode)
+        options = f"lowerdir={original},upperdir={upper},workdir={work}"
+        try:
+            _mount("overlay", path, "overlay", options=options + (",userxattr" if os.geteuid() else ""))
+        except OSError:
+            # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
+            self.read(path)
+
+    def blank(self, file: str) -> None:
+        self._cover(file, b"").chmod(0o600)
+
+    def create(self, file: str, text: str = "") -> None:
+        """In a new folder of the job's own."""
+        Path(file).parent.mkdir(parents=True)
+        self.scratch(str(Path(file).parent))
+        Path(file).write_bytes(os.fsencode(text))
+
+    def link(self, path: str, target: str) -> None:
+        Path(path).parent.mkdir(parents=True, exist_ok=True)
+        Path(path).symlink_to(target)
+
+    def redirect(self, file: str, target: str) -> None:
+        """A mount point can't be replaced, but a program that follows links can replace their target."""
+        (name := self._new_name()).symlink_to(target)
+        _bind(f"/proc/self/fd/{os.open(name, os.O_PATH | os.O_NOFOLLOW)}", file)
+
+    def _cover(self, file: str, content: bytes) -> Path:
+        (name := self._new_name()).write_bytes(content)
+        _bind(str(name), file)
+        return name
+
+    def _new_name(self) -> Path:
+        self._made += 1
+        return Path(str(self._made))
+
+    def _original(self, path: str) -> Path:
+        if path not in self._originals:
+            raise FileNotFoundError(path)
+        return Path(self._originals[path])
+
+    def _still_exists(self, path: str) -> bool:
+        return path in self._originals and Path(self._originals[path]).stat().st_nlink > 0
+
+
+def _bind(source: str, target: str) -> None:
+    _mount(source, target, flags=MS_BIND | MS_REC)
+
+
+def _make_read_only(path: str) -> None:
+    kept = os.statvfs(path).f_flag & (MS_NOSUID | MS_NODEV | MS_NOEXEC)
+    _mount("", path, flags=MS_REMOUNT | MS_BIND | MS_RDONLY | kept)
+
+
+def _mount(
+    source: str, target: str, kind: str = "", flags: int = MS_NOSUID | MS_NODEV, options: str = ""
+) -> None:
+    names = map(os.fsencode, (source, target, kind))
+    _check(_libc.mount(*names, ctypes.c_ulong(flags), options.encode()), target)
+
+
+def _check(result: int, subject: str) -> None:
+    if result:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number), subject)

@@ -1,0 +1,60 @@
+"""However git's or ssh's settings name a credential, a job can't read it. All of them are made up."""
+
+import os
+import shutil
+
+import pytest
+
+from tests.worker.jobs import shell_runner
+from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
+
+needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
+STORE = "[credential]\nhelper = store --file $HOME/keys/login\n"
+OWN_SSH = "[core]\nsshCommand = ssh -F $HOME/ssh-settings\n"
+GIT = {
+    "a variable": {".gitconfig": STORE},
+    "braces": {".gitconfig": "[credential]\nhelper = store --file=${HOME}/keys/login\n"},
+    "quotes": {".gitconfig": '[core]\nsshCommand = ssh -i \\"$HOME\\"/keys/login\n'},
+    "a function": {".gitconfig": '[credential]\nhelper = "!f() { echo password=$(cat ~/keys/login); }; f"\n'},
+    "a script": {".gitconfig": "[core]\naskPass = ~/ask\n", "ask": "#!/bin/sh\ncat $HOME/keys/login\n"},
+    "an include": {".gitconfig": "[include]\npath = a/b\n", "a/b": "[include]\npath = c\n", "a/c": STORE},
+    "a condition": {".gitconfig": '[includeIf "gitdir:/srv/"]\npath = ~/a/b\n', "a/b": STORE},
+    "a file that holds it": {
+        ".gitconfig": '[includeIf "hasconfig:remote.*.url:**"]\npath = keys/login\n',
+        "keys/login": f"[http]\nextraHeader = Bearer {SECRET}\n",
+    },
+}
+SSH = {
+    "the home token": {".ssh/config": "IdentityFile %d/keys/login\n"},
+    "a variable in braces": {".ssh/config": "Host forge\n  IdentityFile=${HOME}/keys/login\n"},
+    "a public half": {".ssh/config": 'IdentityFile "~/keys/login.pub"\n'},
+    "an include of ssh's": {".ssh/config": "Include HOME/more/*\n", "more/a": "IdentityFile ~/keys/login\n"},
+    "other settings": {".gitconfig": OWN_SSH, "ssh-settings": "Host forge\nIdentityFile HOME/keys/login\n"},
+    "the origin's host": {
+        ".gitconfig": OWN_SSH,
+        "ssh-settings": "Match host forge\nHostName keys\nIdentityFile HOME/%h/%r\n",
+        "../tollgate.toml": '[repo]\nurl = "login@forge:repo"\n[[jobs]]\ncommand = "x"\n',
+    },
+    "an option": {".gitconfig": "[core]\nsshCommand = ssh -oIdentityFile=%d/keys/login\n"},
+}
+
+
+@pytest.mark.parametrize(
+    "files",
+    [*GIT.values(), *(pytest.param(each, marks=needs_ssh) for each in SSH.values())],
+    ids=[*GIT, *SSH],
+)
+async def test_a_credential_that_the_settings_lead_to_is_hidden(tmp_path, home, files):  # noqa: F811
+    write(home / "keys/login")
+    write(home / "keys/unnamed", "shown")
+    for name, text in files.items():
+        write(home / name, text.replace(" HOME/", f" {home}/"))
+    assert await output_of(tmp_path, "cat ~/keys/login 2>&-; cat ~/keys/unnamed") == "shown"
+
+
+async def test_a_key_that_is_named_after_the_worker_started_is_hidden(tmp_path, home):  # noqa: F811
+    runner, output = shell_runner(tmp_path, "cat ~/keys/login; true"), bytearray()
+    write(home / "keys/login")
+    os.utime(write(home / ".gitconfig", STORE), (1, 1))
+    await runner.run(output.extend)
+    assert SECRET.encode() not in output

@@ -1,0 +1,128 @@
+"""Real tools, run with and without isolation. But for what is hidden, both must do the same."""
+
+import asyncio
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.pool.rig import until
+from tests.worker.jobs import start
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.sandbox import Isolation
+
+MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
+NEW_FILE = "$(mktemp -p $OUTSIDE)"
+JOBS = {
+    "a temporary file is renamed into the checkout": f"{MOVE} $(mktemp) made; ls made",
+    "a folder is renamed out of it": f"mkdir out; {MOVE} out $OUTSIDE/out; {MOVE} $OUTSIDE/out $PWD/back",
+    "a cache is linked into it": "mkdir ~/store; echo x > ~/store/file; ln ~/store/file linked; cat linked",
+    "a download is renamed into a cache": f"mkdir ~/.cache; {MOVE} {NEW_FILE} ~/.cache/file",
+    "git links a local clone": "git init -q; git commit -qm x --allow-empty; git clone -ql . $OUTSIDE/clone",
+    "a build folder beside the checkout": "mkdir ../build; cd ../build; touch made; ls",
+    "the checkout's path is real": 'test "$TOLLGATE_CHECKOUT" = "$(pwd -P)"; test "$PWD" = "$(realpath .)"',
+    "ssh learns a host": "mkdir -p ~/.ssh; chmod 700 ~/.ssh; echo host >> ~/.ssh/known_hosts; cat ~/.ssh/k*",
+    "ssh makes a key": "mkdir -p ~/.ssh; ssh-keygen -qN '' -t ed25519 -f ~/.ssh/new; ls ~/.ssh/new* | wc -l",
+    "a login is written": "echo mine > ~/.netrc; chmod 600 ~/.netrc; stat -c %F%a ~/.netrc; cat ~/.netrc",
+    "a forge's client saves settings": "echo x > ~/.config/gh/config.yml; cat ~/.config/gh/config.yml",
+    "git keeps a password": "git config --global credential.helper store; git config --global -l | sort",
+    "git's settings are appended to": "printf '[a]\\nb = c\\n' >> ~/.gitconfig; git config a.b",
+    "a test gives git a home": "HOME=$PWD; git config --global a.b c; cat .gitconfig; git config --global -l",
+    "an installer edits a start-up file": "echo 'TOOL=1' >> ~/.bashrc; cat ~/.bashrc",
+    "a tool is installed on the search path": (
+        "printf '#!/bin/sh\\necho ran' > ~/.local/bin/tool; chmod +x ~/.local/bin/tool; tool"
+    ),
+    "npm installs a package": (
+        """mkdir p; echo '{"name":"p","version":"1.0.0","bin":"p"}' > p/package.json; """
+        "printf '#!/bin/sh\\necho ran' > p/p; npm install -g --offline --silent --prefix ~/.local ./p; p"
+    ),
+    "make builds a program": "echo 'int main(){return 0;}' > a.c; make -s a; ./a",
+    "the output is opened by name": "echo x | tee /dev/stderr /dev/stdout > /dev/fd/1; cat /dev/stdin",
+    "signals and the umask": "grep -E '^(Sig(Blk|Ign)|Umask)' /proc/self/status; yes | head -1",
+    "an orphan is reaped": "(sleep 0.01 & echo $! > pid); while kill -0 $(cat pid) 2>&-; do sleep 0.01; done",
+    "a server is stopped by name": "sleep 600 & pkill -P $$ sleep; wait $! 2>&- || echo $?",
+    "a terminal and shared memory": (
+        f"{sys.executable} -c 'import multiprocessing, os; os.openpty(); multiprocessing.Lock()'"
+    ),
+    "the disks are listed": "df . > /dev/null; df > /dev/null",
+    "the machine's names": "id -u; uname -n; getent hosts localhost; cat /etc/hosts",
+}
+NEEDS = {"npm": "npm", "make": "cc", "ssh-keygen": "ssh-keygen", "pkill": "pkill"}
+
+
+def make_home(folder, monkeypatch):
+    for name in (".config/gh", ".local/bin"):
+        (folder / "home" / name).mkdir(parents=True)
+    (folder / "home/.netrc").write_text("")
+    (folder / "home/.bashrc").write_text("# Mine\n")
+    (folder / "home/.gitconfig").write_text("[user]\n\tname = A\n\temail = a@b\n")
+    monkeypatch.setenv("HOME", str(folder / "home"))
+    monkeypatch.setenv("PATH", f"{folder}/home/.local/bin:{os.environ['PATH']}")
+    for name in ("XDG_CONFIG_HOME", "GIT_CONFIG_GLOBAL"):
+        monkeypatch.delenv(name, raising=False)
+
+
+@pytest.mark.parametrize("command", JOBS.values(), ids=JOBS)
+async def test_a_job_does_the_same_with_and_without_isolation(tmp_path, monkeypatch, command):
+    if missing := [tool for word, tool in NEEDS.items() if f"{word} " in command and not shutil.which(tool)]:
+        pytest.skip(f"needs {missing[0]}")
+    outputs = []
+    for enabled in (False, True):
+        with monkeypatch.context() as patch:
+            make_home(folder := tmp_path / str(enabled), patch)
+            job, output = start(folder, f"set -e; {command}", Isolation(enabled=enabled))
+            assert await job == Verdict(True), output
+            outputs.append(output)
+    assert outputs[0] == outputs[1]
+
+
+async def test_jobs_that_run_together_have_different_process_ids(tmp_path):
+    jobs = [start(tmp_path / str(n), "echo $$; sh -c 'echo $$'") for n in range(8)]
+    await asyncio.gather(*(job for job, _ in jobs))
+    assert len({pid for _, output in jobs for pid in output.decode().split()}) == 16
+
+
+async def test_a_job_cannot_see_the_checkout_of_one_that_starts_later(tmp_path):
+    look = "touch $OUTSIDE/began; until [ -s $OUTSIDE/path ]; do sleep 0.02; done; ! ls $(cat $OUTSIDE/path)"
+    first, output = start(tmp_path, look)
+    await until((tmp_path / "began").exists)
+    second, _ = start(tmp_path / "other", "pwd > $OUTSIDE/../path; sleep 600")
+    assert await first == Verdict(True), output
+    assert Path((tmp_path / "path").read_text().strip()).is_dir()
+    second.cancel()
+    await asyncio.wait([second])
+    assert (tmp_path / "other/worker/checkout").is_dir()
+
+
+async def test_a_worker_keeps_one_path_and_nothing_that_a_job_put_beside_its_checkout(tmp_path):
+    paths = []
+    for _ in range(2):
+        job, output = start(tmp_path, "mkdir ../build && pwd")
+        assert await job == Verdict(True), output
+        paths.append(output)
+    assert paths[0] == paths[1]
+
+
+async def test_a_job_cannot_swap_its_checkout_for_a_link_to_the_gates_files(tmp_path):
+    job, output = start(
+        tmp_path, "cd ..; rmdir $TOLLGATE_CHECKOUT && ln -s $OUTSIDE/tokens $TOLLGATE_CHECKOUT"
+    )
+    assert await job == Verdict(True), output
+    assert not os.path.lexists(tmp_path / "worker/checkout")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+@pytest.mark.parametrize("enabled", [False, True])
+async def test_a_job_of_another_account_opens_its_output_and_gets_its_own_folders(monkeypatch, enabled):
+    monkeypatch.setenv("XDG_CACHE_HOME", "/root/.cache")
+    with tempfile.TemporaryDirectory() as name:
+        (folder := Path(name)).chmod(0o755)
+        (folder / "worker/checkout").mkdir(parents=True)
+        shutil.chown(folder / "worker/checkout", "nobody")
+        command = "echo x$XDG_CACHE_HOME | tee /dev/stderr > /dev/stdout && ln $(mktemp -p /tmp x.XXXXXX) a"
+        command += "; find /tmp -maxdepth 1 -samefile a -delete; test -e a"
+        job, output = start(folder, command, Isolation(enabled=enabled, user="nobody"))
+        assert (await job, output) == (Verdict(True), b"x\nx\n")
