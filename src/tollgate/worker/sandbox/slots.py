@@ -2,7 +2,8 @@
 
 Inside a hidden folder it would have to be a mount of its own, and no file could be renamed or hard-linked
 between it and /tmp or a cache. So it goes to a slot in a shared tree of folders. The tree has a fixed shape,
-so a job hides every other slot, even one that is taken later, with a few mounts on each level.
+so a job hides every other slot, even one that is taken later, with a few mounts on each level. Meanwhile
+the checkout's usual place holds a link to it.
 """
 
 import contextlib
@@ -30,7 +31,7 @@ class Slot:
     """The checkout stays where it is if no tree is on its file system."""
 
     def __init__(self, checkout: Path, user: str | None) -> None:
-        self.checkout = self._home = checkout.resolve()
+        self.checkout = self._home = checkout.parent.resolve() / checkout.name
         self.folder = self.checkout
         # What the job must not see.
         self.others = slot_trees(user)
@@ -50,6 +51,7 @@ class Slot:
         if self._lock is None:
             return
         with contextlib.suppress(OSError):
+            self._home.unlink(missing_ok=True)
             # The job may have put something else in its place, such as a link to the gate's own files.
             if os.path.samestat(self.checkout.lstat(), self._facts) and not self.checkout.is_symlink():
                 self.checkout.rename(self._home)
@@ -77,6 +79,7 @@ class Slot:
                 self.folder, self._lock = folder, lock
                 self.others = [*(other for other in self.others if other != tree), *others]
                 undo.pop_all()
+                self._home.symlink_to(self.checkout)
                 return
 
 
