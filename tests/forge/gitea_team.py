@@ -135,6 +135,10 @@ class GiteaTeam(Team):
         yield
         token.write_text(self._token)
 
+    def lose_webhooks(self) -> None:
+        for hook in self.call(self.owner, "GET", "/hooks"):
+            self.call(self.owner, "PATCH", f"/hooks/{hook['id']}", {"active": False})
+
     def _prepare(self, tokens: Path) -> tuple[str, str]:
         (tokens / "gitea").write_text(self._token)
         return f'url = "{self.bot.git_url(self.repo)}"', f'url = "{self.url}"\nrepo = "{self.repo}"'

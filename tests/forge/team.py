@@ -122,6 +122,9 @@ class Team(ABC):
         """Meanwhile the forge refuses the gate's calls, and git still works."""
 
     @abstractmethod
+    def lose_webhooks(self) -> None: ...
+
+    @abstractmethod
     def _prepare(self, tokens: Path) -> tuple[str, str]:
         """Writes the gate's credential. Returns its own keys under [repo] and under the forge's table."""
 
@@ -133,6 +136,7 @@ class Team(ABC):
         job: str = "",
         repo: str = "",
         settings: str = "",
+        connected: bool = False,
     ) -> None:
         """`job`, `repo` and `settings` are more keys for the job, for [repo] and for the forge's table."""
         (tokens := self.gate.folder / "tokens").mkdir(parents=True)
@@ -142,6 +146,12 @@ class Team(ABC):
             f"[{self.forge}]\nsync_seconds = {sync_seconds}\n{forge}\n{settings}\n[[jobs]]\n{job}\n"
         )
         self.gate.cli("up", "--job", self.gate.job, *options)
+        if connected:
+            self.connect()
+            # Unless it is started again, a gate that seldom syncs would not notice.
+            if sync_seconds > 5:
+                self.gate.kill("coordinator-1")
+                self.gate.cli("up")
 
     def connect(self, *options: object, status: int = 0) -> str:
         config = self.gate.folder / "tollgate.toml"

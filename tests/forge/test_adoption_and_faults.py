@@ -111,7 +111,7 @@ def test_what_happens_while_the_gate_is_down_is_acted_on_once(new_team):
     assert [len(pull.comments()) for pull in (done, kept, moved, raced)] == [each, each, each, 1]
 
 
-def test_a_push_that_is_seen_too_late_does_not_land_or_pass_for_merged(new_team):
+def test_a_commit_that_lands_after_a_later_push_does_not_pass_for_merged(new_team):
     team = new_team
     team.start()
     team.connect()
@@ -122,6 +122,7 @@ def test_a_push_that_is_seen_too_late_does_not_land_or_pass_for_merged(new_team)
     with team.api_refusing():
         until(lambda: "refused" in team.notices())
         pull.push({"unreviewed": "1"}, on=pull.commit)
+        team.gate.cli("promote", change["id"], "--urgent")
         team.gate.release()
         assert team.api.verdict(change["id"])["state"] == "merged"
     pull.is_told("has **not** landed")

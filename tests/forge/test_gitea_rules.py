@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 import pytest
 
 from tollgate.base.config import Gitea
-from tollgate.forge.gitea.rules import beyond_judging, blocker
+from tollgate.forge.gitea.rules import beyond_judging, refusal, unmet_checks
 from tollgate.forge.gitea.wire import Check, End, Protection, PullRequest, Review
 
 HEAD = "b" * 40
@@ -76,7 +76,7 @@ def review(state, *, official=True, stale=False):
     ],
 )
 def test_the_branch_rules_block_what_the_merge_button_would(rule, reviews, checks, expected):
-    found = blocker(PULL, rule, reviews, checks)
+    found = refusal(PULL, rule, reviews) or "".join(unmet_checks(rule, checks))
     assert expected in found if expected else found == ""
 
 
@@ -96,4 +96,10 @@ def test_the_branch_rules_block_what_the_merge_button_would(rule, reviews, check
 )
 def test_a_required_check_is_matched_as_gitea_does(pattern, context, met):
     rule = Protection(enable_status_check=True, status_check_contexts=[pattern])
-    assert (blocker(PULL, rule, [], [Check(context, "success")]) == "") == met
+    assert (unmet_checks(rule, [Check(context, "success")]) == ("", "")) == met
+
+
+def test_a_check_that_has_failed_is_told_from_one_that_has_not_ended():
+    rule = Protection(enable_status_check=True, status_check_contexts=["absent", "ci/*"])
+    failed, pending = unmet_checks(rule, [Check("ci/a", "pending"), Check("ci/b", "warning")])
+    assert "ci/b" in failed and "absent" in pending

@@ -13,7 +13,7 @@ from tollgate.forge.ticker import Ticker
 class World:
     """Both the gate, with one failed change, and the forge, with its pull request."""
 
-    terse, standing = True, Setup("gate", 0, [])
+    terse, standing = True, Setup("gate", 0, [], frozenset({"main"}))
 
     def __init__(self):
         ending = {"state": "failed", "reason": "tests", "build": 9, "note": "", "ended_at": time.time()}
@@ -46,7 +46,7 @@ class World:
         )
         pull = Pull(number=8, state="open", head="head", events=tuple(said))
         facts = {"mergers": set(), "signals": {}, "watched": [], "obstacle": "", "elsewhere": ""}
-        return Outcome(pull=pull, changes=[self.failed], **facts)
+        return Outcome(pull=pull, changes=[self.failed], answers_commands=True, **facts)
 
 
 async def test_a_cause_that_is_found_later_is_added_to_the_comment_once():

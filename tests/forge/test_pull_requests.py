@@ -156,7 +156,7 @@ def test_every_merge_command_gets_an_answer(team):
         pull.is_told(f"**Queued** as [change {pull.queued()['id']}]")
     pull.edit(base="release")
     pull.say("/merge")
-    pull.is_told("this gate lands only on main")
+    pull.is_told("no gate lands on release, only on main")
     pull.edit(state="closed")
     pull.say("/merge")
     pull.is_told("the pull request is closed")

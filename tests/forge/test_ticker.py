@@ -4,6 +4,7 @@ from tollgate.api.schemas import ChangePage
 from tollgate.base.config import ForgeSettings
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
+from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
 
 
@@ -41,7 +42,7 @@ class Queue:
 async def test_a_long_queue_costs_few_statuses_and_none_is_far_off():
     settings = ForgeSettings(url="http://127.0.0.1", repo="a/b")
     queue, messages = Queue(400), Messages("http://gate", settings)
-    ticker = Ticker(queue, queue, messages, Reconciler(queue, queue, None, settings, "main"))
+    ticker = Ticker(queue, queue, messages, Reconciler(queue, queue, None, Terms("forge", settings, "main")))
     while len(queue.statuses) < 400:
         await ticker.show(await ticker.read_queue())
     while queue.ids:

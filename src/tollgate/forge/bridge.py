@@ -1,12 +1,12 @@
 """Decides when to look at which pull request. The leader runs one bridge for its term.
 
-A webhook only says where to look, so one that is late or repeated does no harm. A periodic sync finds what
-a lost one would have said, and what the forge sends none for.
+A webhook only says where to look, so one that is late or repeated does no harm. A periodic sync finds most
+of what a lost one would have said. Whether a pull request lands rests on neither: see `clearance.py`.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 
 import aiohttp
 import structlog
@@ -15,13 +15,16 @@ from aiohttp import web
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
+from tollgate.forge.clearance import Clearance
 from tollgate.forge.interface import Deferred, ForgeError, GateService
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.reporter import Reporter
+from tollgate.forge.terms import Approved, Terms
 from tollgate.forge.ticker import Ticker
 from tollgate.runtime.net import json_response
+from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -46,12 +49,13 @@ class Bridge:
     ) -> None:
         self._forge, settings = open_forge(config, tokens, session), settings_of(config)
         self._service, self._sync_seconds = service, settings.sync_seconds
-        service.vet = self._vet
+        terms = Terms(self._forge.name, settings, config.repo.branch)
+        self._clearance = Clearance(self._forge, service, terms, settings)
         messages = Messages(config.dashboard_url, settings)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
         reporter = Reporter(self._forge, service, messages, silent=self._silent)
-        self._reconciler = Reconciler(self._forge, service, reporter, settings, config.repo.branch)
+        self._reconciler = Reconciler(self._forge, service, reporter, terms)
         self._ticker = Ticker(self._forge, service, messages, self._reconciler)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
@@ -80,7 +84,10 @@ class Bridge:
             self._add(self._due, numbers)
         return json_response({}, 202)
 
-    async def _vet(self, request: ApprovalRequest) -> int:
+    async def may_land(self, changes: Sequence[Approved]) -> bool:
+        return await self._clearance.may_land(changes)
+
+    async def vet(self, request: ApprovalRequest) -> int:
         """For an approval by a token: the commit's pull request. Raises unless that one may merge."""
         if self._since is None:
             raise Unavailable(self._errors.get("sync", "the forge's rules have not been read yet: try again"))
@@ -95,6 +102,14 @@ class Bridge:
         return await self._reconciler.vet(request.commit)
 
     async def run(self) -> None:
+        await race(self._follow_forge(), self._recheck_holds())
+
+    async def _recheck_holds(self) -> None:
+        while True:
+            with self._noting("holds"):
+                await self._clearance.recheck()
+
+    async def _follow_forge(self) -> None:
         while self._since is None:
             with self._noting("sync"):
                 await self._start()

@@ -1,13 +1,12 @@
 """What the bridge needs from a forge, and from the gate."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any, Literal, Protocol
 
 from msgspec import Struct
 
 from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status, Story
 from tollgate.base.errors import Unavailable
-from tollgate.runtime.tokens import Caller
 
 # The name of the gate's own status or check run.
 CONTEXT = "tollgate"
@@ -32,7 +31,10 @@ class Event(Struct, frozen=True, kw_only=True):
     """Something that happened to a pull request."""
 
     id: str
-    kind: Literal["approval", "rejection", "comment", "label", "unlabel", "push", "retarget", "close"]
+    # "hidden" stands for an entry that the forge does not show to the gate.
+    kind: Literal[
+        "approval", "rejection", "comment", "label", "unlabel", "push", "retarget", "close", "hidden"
+    ]
     # By the forge's clock.
     at: float
     by: str = ""
@@ -67,8 +69,8 @@ class Pull(Struct, frozen=True, kw_only=True):
     head: str = ""
     # Oldest first.
     events: tuple[Event, ...] = ()
-    # Another gate looks after its target, and will answer there.
-    has_other_gate: bool = False
+    # OWNER/NAME of the repository that has its branch, if that is another.
+    fork: str = ""
     # All that the forge said of it, for that forge's own use.
     reading: Any = None
 
@@ -80,8 +82,21 @@ class Ruling(Struct, frozen=True, kw_only=True):
     mergers: frozenset[str] = frozenset()
     # Whether the branch lets only some of those who may write merge.
     restricted: bool = False
-    # The first rule that forbids the merge, or that the gate can't judge.
-    blocker: str = ""
+    # The first rule that forbids the merge.
+    refusal: str = ""
+    # The first that may yet be met by waiting, such as a check that is running.
+    pending: str = ""
+    # A rule that the gate can't judge or meet for any pull request, with the remedy.
+    unjudged: str = ""
+
+    @property
+    def blocker(self) -> str:
+        return self.unjudged or self.refusal or self.pending
+
+
+class Judged(Struct, frozen=True):
+    pull: Pull
+    ruling: Ruling
 
 
 class Setup(Struct, frozen=True):
@@ -92,6 +107,8 @@ class Setup(Struct, frozen=True):
     connected_at: float
     # What an admin should put right in the repository's settings.
     problems: list[str]
+    # The branches that have a gate, this one's included.
+    gated: frozenset[str]
 
 
 class Forge(Protocol):
@@ -129,6 +146,9 @@ class Forge(Protocol):
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling: ...
 
+    async def judge(self, numbers: Sequence[int]) -> list[Judged]:
+        """A glance at each and a ruling on it, as quickly as can be. Raises if any can't be read."""
+
     def commits(self, pull: Pull) -> AsyncIterator[str]:
         """The latest first."""
 
@@ -149,12 +169,9 @@ class Forge(Protocol):
 
 
 class GateService(Protocol):
-    # Asked about each approval by a token that is not an admin's.
-    vet: Callable[[ApprovalRequest], Awaitable[int]] | None
+    async def approve_pull_request(self, request: ApprovalRequest, by: str, pull: int, /) -> ChangeView: ...
 
-    async def approve(
-        self, request: ApprovalRequest, by: Caller, pull: int, /
-    ) -> tuple[ChangeView, bool]: ...
+    def hold(self, changes: Mapping[int, str], outage: str, /) -> None: ...
 
     async def withdraw(self, change: int, note: str, /) -> object: ...
 

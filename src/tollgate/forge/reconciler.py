@@ -5,25 +5,20 @@ record tells which signals are spent, and a marker in each comment tells what ha
 """
 
 import asyncio
-import re
 import weakref
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
-from tollgate.base.config import ForgeSettings
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.forge.interface import Forge, GateService, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
-from tollgate.forge.timeline import Signal, Timeline
-from tollgate.runtime.tokens import Caller
+from tollgate.forge.terms import Terms
+from tollgate.forge.timeline import Signal
 
 
 class Reconciler:
-    def __init__(
-        self, forge: Forge, service: GateService, reporter: Reporter, settings: ForgeSettings, branch: str
-    ) -> None:
-        self._forge, self._service, self._reporter = forge, service, reporter
-        self._settings, self._branch = settings, branch
-        self._turns: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
+    def __init__(self, forge: Forge, service: GateService, reporter: Reporter, terms: Terms) -> None:
+        self._forge, self._service, self._reporter, self._terms = forge, service, reporter, terms
+        self._locks: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
         # By change id, the pull requests that have yet to be told of an ending.
         self.watched: dict[int, int] = {}
         # Approved pull requests, each with the one beneath it that must be queued first.
@@ -31,34 +26,30 @@ class Reconciler:
         # The latest change of each pull request. The key of one that a token approved does not lead to it.
         self._latest: dict[int, int] = {}
 
-    def number_of(self, change: ChangeView) -> int | None:
-        """The pull request that the change was queued for. Format 1 has it only in the key."""
-        match = re.fullmatch(rf"{self._forge.name}/([0-9]{{1,18}})/[^/]+", change.key)
-        return change.pull or (int(match[1]) if match else None)
-
     def adopt(self, change: ChangeView) -> int | None:
         """Notes a change that was queued for a pull request, and returns that one's number."""
-        if number := self.number_of(change):
+        if number := self._terms.number_of(change):
             self._latest[number] = max(change.id, self._latest.get(number, 0))
             if change.state == "queued":
                 self.watched.setdefault(change.id, number)
         return number
 
-    def turn(self, number: int) -> asyncio.Lock:
+    def lock(self, number: int) -> asyncio.Lock:
         """Held while a pull request is read and written, so that nothing acts on an older reading."""
-        return self._turns.setdefault(number, asyncio.Lock())
+        return self._locks.setdefault(number, asyncio.Lock())
 
     async def reconcile(self, number: int) -> bool:
         """False if it waits for something that may change without a word from the forge."""
-        async with self.turn(number):
+        async with self.lock(number):
             pull = await self._forge.pull(number)
             self.held.pop(number, None)
-            timeline, watched = Timeline(pull, self._settings), self._watched_for(number)
+            timeline, watched = self._terms.timeline(pull), self._watched_for(number)
             if not (timeline.speakers or watched or number in self._latest):
                 return True
-            ruling = await self._forge.ruling(pull, timeline.speakers) if self._in_play(pull) else Ruling()
+            in_play = self._terms.is_in_play(pull)
+            ruling = await self._forge.ruling(pull, timeline.speakers) if in_play else Ruling()
             signals = timeline.signals(ruling.mergers)
-            spent = {each: await self._service.by_key(self._key(pull, each)) for each in signals}
+            spent = {each: await self._service.by_key(self._terms.key(pull, each)) for each in signals}
             ids = {*watched, self._latest.get(number), *(change.id for change in spent.values() if change)}
             changes = {id: await self._service.change(id) for id in sorted(filter(None, ids))}
             settled = await self._withdraw_outdated(pull, ruling, changes)
@@ -73,6 +64,7 @@ class Reconciler:
                 watched=watched,
                 obstacle=obstacle,
                 elsewhere=self._elsewhere(pull),
+                answers_commands=self._answers_commands(pull),
             )
             told = await self._reporter.report(outcome)
             for change in changes.values():
@@ -86,52 +78,38 @@ class Reconciler:
 
     async def vet(self, commit: str) -> int:
         """The pull request whose head this is. Raises unless the forge's rules would let it merge."""
-        why = f"it is not the head of an open pull request for {self._branch}"
+        why = f"it is not the head of an open pull request for {self._terms.branch}"
         for number in [number for number, head in self._forge.heads.items() if head == commit]:
             pull = await self._forge.pull(number, glance=True)
-            if self._in_play(pull) and pull.head == commit:
-                timeline = Timeline(pull, self._settings)
-                ruling = await self._forge.ruling(pull, timeline.speakers)
-                if not (obstacle := _forbids(timeline, ruling) or await self._beneath(pull)):
+            if self._terms.is_in_play(pull) and pull.head == commit:
+                ruling = await self._forge.ruling(pull, self._terms.timeline(pull).speakers)
+                obstacle = ruling.blocker or self._terms.lacks_merger(pull, ruling)
+                if not (obstacle := obstacle or await self._beneath(pull)):
                     return number
                 why = f"pull request #{number} may not merge yet, as {obstacle}"
         raise Conflict(
             f"{commit[:12]} can't be approved: {why}. Only an admin may approve past the forge's rules"
         )
 
-    def _key(self, pull: Pull, signal: Signal) -> str:
-        return f"{self._forge.name}/{pull.number}/{signal.event.id}"
-
-    def _in_play(self, pull: Pull) -> bool:
-        return not self._elsewhere(pull)
-
     def _elsewhere(self, pull: Pull) -> str:
         if pull.state != "open":
             return f"the pull request is {pull.state}"
-        return "" if pull.target == self._branch else f"this gate lands only on {self._branch}"
+        if pull.target == self._terms.branch:
+            return ""
+        gated = ", ".join(sorted(self._forge.standing.gated))
+        return f"no gate lands on {pull.target}, only on {gated}"
 
-    def _objection(self, pull: Pull, ruling: Ruling, change: ChangeView) -> str:
-        if pull.state != "open":
-            return "the pull request was closed"
-        if pull.target != self._branch:
-            return f"the target changed to {pull.target}"
-        if pull.head != change.commit:
-            return f"{pull.head[:10]} was pushed after the approval"
-        timeline = Timeline(pull, self._settings)
-        signals = timeline.signals(ruling.mergers)
-        if any(not signal.void for signal in signals):
-            return ruling.blocker
-        if not change.key.startswith(f"{self._forge.name}/"):
-            return timeline.reset_since(change.approved_at, ruling.mergers) or _forbids(timeline, ruling)
-        own = [signal for signal in signals if self._key(pull, signal) == change.key] or signals
-        return own[-1].void if own else "the approval was edited or deleted"
+    def _answers_commands(self, pull: Pull) -> bool:
+        """Each gate answers for its own branch, and the first of them for a branch that has none."""
+        gated = self._forge.standing.gated
+        return self._terms.branch == (pull.target if pull.target in gated else min(gated))
 
     async def _withdraw_outdated(self, pull: Pull, ruling: Ruling, changes: dict[int, ChangeView]) -> bool:
         """False if one is being pushed just now. A change that an admin queued is left alone."""
         settled = True
         for change in changes.values():
-            own = change.state == "queued" and self.number_of(change) == pull.number
-            if own and (objection := self._objection(pull, ruling, change)):
+            own = change.state == "queued" and self._terms.number_of(change) == pull.number
+            if own and (objection := self._terms.objection(pull, ruling, change)):
                 try:
                     await self._service.withdraw(change.id, objection)
                 except Conflict:
@@ -155,15 +133,13 @@ class Reconciler:
         for signal in fresh:
             request = ApprovalRequest(
                 commit=pull.head,
-                key=self._key(pull, signal),
+                key=self._terms.key(pull, signal),
                 author=pull.author,
                 title=f"{pull.title} (#{pull.number})",
                 ref=pull.branch,
             )
             try:
-                change, _ = await self._service.approve(
-                    request, Caller(signal.event.by, "admin"), pull.number
-                )
+                change = await self._service.approve_pull_request(request, signal.event.by, pull.number)
             except Unavailable:
                 raise
             except TollgateError as refusal:
@@ -192,10 +168,3 @@ class Reconciler:
 
     def _watched_for(self, number: int) -> list[int]:
         return [id for id, watcher in self.watched.items() if watcher == number]
-
-
-def _forbids(timeline: Timeline, ruling: Ruling) -> str:
-    """For an approval by a token, which is nobody on the forge."""
-    if ruling.restricted and not timeline.is_vouched_for(ruling.mergers):
-        return ruling.blocker or "none of those who may merge into the branch has approved it"
-    return ruling.blocker

@@ -29,6 +29,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     obstacle: str
     # Why it is not this gate's to land at all.
     elsewhere: str
+    # False where that is left to another branch's gate.
+    answers_commands: bool
 
 
 class Reporter:
@@ -65,7 +67,7 @@ class Reporter:
 
     async def _answer(self, outcome: Outcome, signal: Signal) -> None:
         pull, event, change = outcome.pull, signal.event, outcome.signals[signal]
-        if not is_command(event) or pull.has_other_gate or time.time() - event.at > ANSWER_SECONDS:
+        if not (is_command(event) and outcome.answers_commands) or time.time() - event.at > ANSWER_SECONDS:
             return
         if self._said(pull, answer_marker(event)) or (change and change.state != "queued"):
             return

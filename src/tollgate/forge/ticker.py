@@ -28,6 +28,8 @@ class Ticker:
         # By change id: the change and the pause as they were when its status was last set.
         self._shown: dict[int, tuple[ChangeView, str | None]] = {}
         self._warned: set[int] = set()
+        # Changes that a token queued. An admin's retry has not been compared with its pull request yet.
+        self._adopted: set[int] = set()
         # By change id, the pull requests of the latest changes to end, while a cause may yet be found.
         self._ended: dict[int, int] = {}
 
@@ -37,18 +39,21 @@ class Ticker:
         while page := (await self._service.changes(None, len(queue), PAGE, False)).changes:
             queue += page
         for change in queue:
+            if change.id not in watched:
+                self._adopted.add(change.id)
             self._reconciler.adopt(change)
         return [change for change in queue if change.id in watched]
 
     def news(self, queue: list[ChangeView]) -> list[int]:
-        """The pull requests whose change has left the queue, or has come under suspicion."""
+        """The pull requests whose change was just adopted, has left the queue, or has come under suspicion."""
         queued = {change.id for change in queue}
         suspects = {change.id for change in queue if change.suspect} - self._warned
         self._warned = (self._warned & queued) | suspects
         self._shown = {id: shown for id, shown in self._shown.items() if id in queued}
         watched = self._reconciler.watched
         self._ended |= {id: number for id, number in watched.items() if id not in queued}
-        return [number for id, number in watched.items() if id not in queued or id in suspects]
+        changed, self._adopted = suspects | self._adopted, set()
+        return [number for id, number in watched.items() if id not in queued or id in changed]
 
     def follow(self, change: int, number: int) -> None:
         self._ended[change] = number
@@ -73,9 +78,9 @@ class Ticker:
         stale.sort(key=self._is_minor)
         for id in [change.id for change in stale[:MOST_STATUSES_A_ROUND]]:
             # One that is being looked at may be waiting for its pin. It has its turn in the next round.
-            if (turn := self._reconciler.turn(self._reconciler.watched.get(id, 0))).locked():
+            if (lock := self._reconciler.lock(self._reconciler.watched.get(id, 0))).locked():
                 continue
-            async with turn:
+            async with lock:
                 # Read again, or this could overwrite the status of its ending.
                 change = await self._service.change(id)
                 if change.state == "queued":

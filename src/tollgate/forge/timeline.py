@@ -1,7 +1,7 @@
 """Which requests to merge a pull request still stand, from what has happened to it."""
 
 import re
-from collections.abc import Set
+from collections.abc import Sequence, Set
 
 from msgspec import Struct
 
@@ -32,6 +32,11 @@ def is_the_label(settings: ForgeSettings, name: str) -> bool:
 
 def addresses_the_gate(comment: str) -> bool:
     return bool(_MERGE_ATTEMPT.match(comment) or _CANCEL.match(comment))
+
+
+def hidden_after(earlier: Sequence[Event]) -> Event:
+    """For a null in the forge's list, which says only where it is."""
+    return Event(id="", kind="hidden", at=earlier[-1].at if earlier else 0)
 
 
 class Timeline:
@@ -80,6 +85,8 @@ class Timeline:
             return f"{event.by} removed the label"
         if event.kind == "retarget":
             return f"the target changed to {event.text}"
+        if event.kind == "hidden":
+            return "the forge hides a later event from the gate, which may be a /cancel: comment /merge"
         return "the pull request was closed" if event.kind == "close" else ""
 
     def _flaw(self, event: Event, mergers: Set[str], *, pushed: bool) -> str:

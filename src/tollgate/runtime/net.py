@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ipaddress
 import ssl
+import urllib.request
 from collections.abc import AsyncIterator
 
 import aiohttp
@@ -109,6 +110,13 @@ def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=client_context(tls_ca), limit=0),
         timeout=aiohttp.ClientTimeout(total=None, sock_connect=3),
+    )
+
+
+def proxy_for(url: URL) -> str | None:
+    """From the environment. aiohttp's `trust_env` would also send the account's `.netrc` to any host."""
+    return (
+        None if urllib.request.proxy_bypass(url.host or "") else urllib.request.getproxies().get(url.scheme)
     )
 
 

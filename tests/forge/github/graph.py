@@ -2,16 +2,21 @@
 
 import re
 from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
 from typing import Any
 
 import graphql
 
 from tests.forge.github import schemas
-from tests.forge.github.model import REPO, PullRequest, Repository, actor
+from tests.forge.github.model import PRIVATE_APPS, REPO, PullRequest, Repository, actor
 
 
 class Failure(Exception):
     """Its argument is the error's `type`."""
+
+
+def _forbidden(_: object) -> None:
+    raise Failure("FORBIDDEN")
 
 
 class Query:
@@ -21,7 +26,10 @@ class Query:
     def answer(self, text: str, variables: dict) -> tuple[dict, int]:
         """The reply, and its cost in points."""
         root = {"repository": lambda _, owner, name, **defaults: self._repository(f"{owner}/{name}")}
-        result = graphql.execute_sync(schemas.graph(), schemas.query(text), root, variable_values=variables)
+        self._variables = variables
+        result = graphql.execute_sync(
+            schemas.graph(), schemas.query(text), root, variable_values=variables, middleware=[self]
+        )
         reply: dict[str, Any] = {"data": result.data}
         for error in result.errors or ():
             if not isinstance(error.original_error, Failure):
@@ -29,6 +37,14 @@ class Query:
             kind = str(error.original_error)
             reply.setdefault("errors", []).append({"type": kind, "path": error.path, "message": kind})
         return reply, max(1, round(self._lists / 100))
+
+    def resolve(self, resolve: Callable, parent: Any, info: Any, **arguments: Any) -> Any:
+        """Called for every field. As on GitHub, the null spreads up to the nearest field that may be null."""
+        _, name, *path = [*info.path.as_list(), None]
+        if kind := self._repo.faults.get(self._variables.get(name), {}).get(tuple(path[:-1])):
+            self._repo.faults_met.add(tuple(path[:-1]))
+            raise Failure(kind)
+        return resolve(parent, info, **arguments)
 
     def _list(
         self, items: Iterable, first: int = 0, last: int = 0, after: str | None = None, show: Callable = dict
@@ -40,17 +56,21 @@ class Query:
         page = items[start : start + (last or min(first, self._page_size))]
         end = start + len(page)
         info = {"hasNextPage": end < len(items), "endCursor": str(end) if page else None}
-        return {"nodes": list(map(show, page)), "pageInfo": info}
+        return {"nodes": list(map(show, page)), "pageInfo": info, "totalCount": len(items)}
 
     def _lister(self, items: Callable[[], Iterable]) -> Callable:
-        return lambda _, excludeUserLinked=None, userLinkedOnly=None, **paging: self._list(items(), **paging)  # noqa: N803
+        paging = {"first", "last", "after"}
+        return lambda _, **asked: self._list(items(), **{name: asked[name] for name in paging & asked.keys()})
 
     def _repository(self, name: str) -> dict:
         if name != REPO:
             raise Failure("NOT_FOUND")
         repo = self._repo
         return {
-            "label": lambda _, name: repo.labels.get(name) and {"createdAt": repo.labels[name]},
+            "labels": self._lister(
+                lambda: [{"name": name, "createdAt": at} for name, at in repo.labels.items()]
+            ),
+            "mergeQueue": {"id": "queue"} if repo.has_merge_queue else None,
             "ref": lambda _, **asked: (
                 {"branchProtectionRule": self._classic}
                 if asked["qualifiedName"] in repo.git.references
@@ -67,8 +87,9 @@ class Query:
             return None
         fields = schemas.graph().type_map["BranchProtectionRule"].fields
         unset = {name: False for name, each in fields.items() if str(each.type) == "Boolean!"}
-        assert rule.keys() <= fields.keys()
-        allowances = self._lister(lambda: [{"actor": each} for each in rule.get("pushAllowances", ())])
+        assert rule.keys() <= {*fields, "checks", "pushers", "bypassers"}
+        # Nothing may be concluded from who they are: a private App's `actor` is null.
+        allowances = self._lister(lambda: [{"actor": None} for _ in rule.get("pushers", ())])
         return unset | rule | {"pushAllowances": allowances}
 
     def _one_pull(self, _: object, number: int) -> dict:
@@ -118,9 +139,25 @@ class Query:
             "timelineItems": timeline,
             "statusCheckRollup": lambda _: self._rollup(pull.head),
             "reviewThreads": self._lister(lambda: pull.threads),
-            "commits": self._lister(lambda: [{"commit": {"oid": each}} for each in reversed(pull.commits)]),
+            "commits": self._lister(
+                lambda: [{"commit": self._commit(each)} for each in reversed(pull.commits)]
+            ),
+            "latestOpinionatedReviews": self._lister(
+                lambda: [{"state": each} for each in repo.opinions(pull).values()]
+            ),
+            "baseRepository": {"nameWithOwner": REPO},
+            "isMergeQueueEnabled": repo.has_merge_queue,
             "closingIssuesReferences": self._lister(fixes),
         }
+
+    def _commit(self, oid: str) -> dict:
+        made = datetime.fromtimestamp(self._repo.git[oid].commit_time, UTC)
+        sharers = self._lister(
+            lambda: [
+                self._pull(each) for each in self._repo.pulls if each.state == "open" and oid in each.commits
+            ]
+        )
+        return {"oid": oid, "committedDate": made.isoformat(), "associatedPullRequests": sharers}
 
     def _rollup(self, commit: str) -> dict | None:
         checks = [
@@ -131,12 +168,24 @@ class Query:
                 "conclusion": run["conclusion"] and run["conclusion"].upper(),
                 "title": run.get("output", {}).get("title"),
                 "detailsUrl": run.get("details_url"),
-                "checkSuite": {"app": {"databaseId": run["app"]["id"]}},
+                "checkSuite": {
+                    "databaseId": run["check_suite"]["id"],
+                    "app": _forbidden
+                    if run["app"]["id"] in PRIVATE_APPS
+                    else {"databaseId": run["app"]["id"]},
+                },
             }
             for run in self._repo.runs.values()
             if run["head_sha"] == commit
         ] + [
-            {"__typename": "StatusContext", "context": context, "state": state.upper()}
-            for context, state in self._repo.statuses.get(commit, {}).items()
+            {
+                "__typename": "StatusContext",
+                "context": context,
+                "state": status["state"].upper(),
+                "creator": actor(status["creator"]["login"]),
+            }
+            for context, status in {
+                each["context"]: each for each in self._repo.statuses.get(commit, ())
+            }.items()
         ]
         return {"commit": {"oid": commit}, "contexts": self._lister(lambda: checks)} if checks else None

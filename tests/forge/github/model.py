@@ -19,6 +19,10 @@ from tests.cluster.harness import run
 from tollgate.forge.github.settings import EVENTS, PERMISSIONS
 
 REPO, APP_ID, APP = "acme/shop", 7, "gate[bot]"
+# By id. GitHub shows a private App to no other App.
+PUBLIC_APPS = {APP_ID: "gate", 15: "actions", 16: "linter"}
+PRIVATE_APPS = {90: "jenkins", 91: "deployer"}
+APPS = PUBLIC_APPS | PRIVATE_APPS
 NOTHING = "0" * 40
 
 
@@ -75,12 +79,18 @@ class Repository:
         self._numbers = itertools.count(1)
         self.labels: dict[str, str] = {}
         self.runs: dict[int, dict] = {}
-        self.statuses: dict[str, dict[str, str]] = {}
+        # By commit, oldest first.
+        self.statuses: dict[str, list[dict]] = {}
         self.activity: dict[str, dict] = {}
-        # Main's rules, as REST has them; when the App may bypass each ruleset; and the classic protection.
+        # Main's rules, as REST has them, and when the App may bypass each ruleset.
         self.rules: list[dict] = []
         self.bypass = {1: "always"}
+        # The classic rule's flags, as GraphQL has them, with `checks`, `pushers` and `bypassers` as lists.
         self.classic: dict | None = None
+        self.has_merge_queue = self.is_on_free_plan = False
+        # GraphQL gives an error of this type for these fields: by pull request, then by path.
+        self.faults: dict[int, dict[tuple, str]] = {}
+        self.faults_met: set[tuple] = set()
         # One of these must approve, if a rule asks for a code owner.
         self.code_owners: set[str] = set()
         # Things that GitHub is only believed to do.
@@ -167,15 +177,37 @@ class Repository:
                 pull.draft = draft
                 self._changed(pull, by, "converted_to_draft" if draft else "ready_for_review")
 
-    def set_status(self, commit: str, context: str, state: str) -> None:
+    def update_branch(self, pull: PullRequest, *, rebase: bool) -> str:
+        """Its button. The diff stays the same, so GitHub moves the reviews to the new head."""
         with self.lock:
-            self.statuses.setdefault(commit, {})[context] = state
-            self._tell("status", "ci", {"sha": commit, "context": context, "state": state})
+            old, base = self.git[pull.head], self._tips[pull.base]
+            tree = self.git.merge_commits(old, self.git[base]).write_tree(self.git)
+            github = pygit2.Signature("GitHub", "noreply@example.com", int(self.clock.now()))
+            parents = [base] if rebase else [pull.head, base]
+            new = str(self.git.create_commit(None, github, github, "Update", tree, parents))
+            for entry in pull.timeline:
+                if entry.get("commit") == {"oid": pull.head}:
+                    entry["commit"] = {"oid": new}
+            if pull.fork:
+                self._new_head(pull, pull.author, new)
+            else:
+                self.git.references.create(f"refs/heads/{pull.branch}", new, force=True)
+                self.pushed(pull.author)
+            return new
 
-    def save_run(self, facts: dict, id: int | None = None, app: int = APP_ID) -> dict:
+    def set_status(self, commit: str, context: str, state: str, app: int | None = None) -> None:
+        with self.lock:
+            by = f"{APPS[app]}[bot]" if app else "ci"
+            facts = {"id": next(self.ids), "context": context, "state": state, "creator": {"login": by}}
+            self.statuses.setdefault(commit, []).append(facts)
+            self._tell("status", by, {"sha": commit, "context": context, "state": state})
+
+    def save_run(self, facts: dict, id: int | None = None, app: int = APP_ID, suite: int = 0) -> dict:
+        """An App has one suite on a commit, except that Actions has one for each run of a workflow."""
         with self.lock:
             id = id or next(self.ids)
-            check = self.runs.setdefault(id, {"id": id, "app": {"id": app}, "conclusion": None})
+            new = {"id": id, "app": {"id": app}, "check_suite": {"id": suite or app}, "conclusion": None}
+            check = self.runs.setdefault(id, new)
             # A conclusion stays, whatever the status is set to afterwards.
             check |= facts
             news = {key: check[key] for key in ("id", "name", "head_sha", "conclusion")}
@@ -185,6 +217,14 @@ class Repository:
                 {"action": "completed" if check["conclusion"] else "created", "check_run": news},
             )
             return check
+
+    def opinions(self, pull: PullRequest) -> dict[str, str]:
+        """The latest of each reviewer who may write."""
+        reviews = [each for each in pull.timeline if each.get("state") not in (None, "COMMENTED")]
+        latest = {each["author"]["login"]: each["state"] for each in reviews}
+        return {
+            login: state for login, state in latest.items() if self.rights.get(login) in ("write", "admin")
+        }
 
     def fixed_by(self, pull: PullRequest) -> list[Issue]:
         numbers = re.findall(r"(?i)\b(?:close[sd]?|fix(?:e[sd])?|resolve[sd]?):? #(\d+)", pull.body)
@@ -197,11 +237,7 @@ class Repository:
         owners = any(each["require_code_owner_review"] for each in asked) and self.code_owners
         if not (self.decides_reviews and (needed or owners)):
             return None
-        reviews = [each for each in pull.timeline if each.get("state") not in (None, "COMMENTED")]
-        latest = {each["author"]["login"]: each["state"] for each in reviews}
-        latest = {
-            login: state for login, state in latest.items() if self.rights.get(login) in ("write", "admin")
-        }
+        latest = self.opinions(pull)
         approvers = {login for login, state in latest.items() if state == "APPROVED"}
         if "CHANGES_REQUESTED" in latest.values():
             return "CHANGES_REQUESTED"
@@ -211,15 +247,25 @@ class Repository:
             else "REVIEW_REQUIRED"
         )
 
-    def may_push_to_main(self, login: str) -> bool:
+    def refusal_of_push(self, login: str) -> str:
+        """To main. Empty if it is taken."""
         guards = {
             rule["ruleset_id"]
             for rule in self.rules
             if rule["type"] in ("pull_request", "required_status_checks")
         }
-        if login == APP:
-            return all(self.bypass[each] in ("always", "exempt") for each in guards)
-        return login == "owner" or not (guards or self.classic)
+        ruleset = "GH013: Repository rule violations found for refs/heads/main."
+        protected, classic = "GH006: Protected branch update failed for refs/heads/main.", self.classic or {}
+        if login != APP:
+            return "" if login == "owner" else ruleset if guards else protected * bool(classic)
+        if not all(self.bypass[each] in ("always", "exempt") for each in guards):
+            return ruleset
+        # Nothing lets an App bypass a classic rule's required checks.
+        return protected * bool(
+            classic.get("checks")
+            or (classic.get("requiresApprovingReviews") and APP_ID not in classic.get("bypassers", ()))
+            or (classic.get("restrictsPushes") and APP_ID not in classic["pushers"])
+        )
 
     def pushed(self, by: str) -> None:
         """Brings the pull requests up to date with the branches."""
@@ -238,12 +284,15 @@ class Repository:
             if not new and branch in (pull.branch, pull.base):
                 self.edit(pull, by, state="closed")
             elif new and pull.branch == branch:
-                if not self.git.descendant_of(new, pull.head):
-                    self._record(pull, "HeadRefForcePushedEvent", by, afterCommit={"oid": new})
-                self._set_head(pull, new)
-                self._changed(pull, by, "synchronize")
+                self._new_head(pull, by, new)
             elif pull.base == branch and pull.head in arrived:
                 self.edit(pull, by, state="merged")
+
+    def _new_head(self, pull: PullRequest, by: str, head: str) -> None:
+        if not self.git.descendant_of(head, pull.head):
+            self._record(pull, "HeadRefForcePushedEvent", by, afterCommit={"oid": head})
+        self._set_head(pull, head)
+        self._changed(pull, by, "synchronize")
 
     def _branches(self) -> dict[str, str]:
         return {name: str(self.git.branches.local[name].target) for name in self.git.branches.local}

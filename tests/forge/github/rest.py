@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from tests.forge.github.model import APP, APP_ID, PullRequest, Repository
+from tests.forge.github.model import APP, APP_ID, PUBLIC_APPS, PullRequest, Repository
 
 REPO_PATH = "/repos/{owner}/{repo}"
 
@@ -50,7 +50,45 @@ def installation(repo: Repository, _: None) -> dict:
 
 @endpoint("GET ~/rules/branches/{branch}")
 def rules(repo: Repository, _: None, branch: str) -> list:
+    if repo.is_on_free_plan:
+        raise Refusal(403, "Upgrade to GitHub Pro or make this repository public to enable this feature.")
     return repo.rules if branch == "main" else []
+
+
+def _accounts(listed: list[int | str]) -> dict:
+    """An App is its id, and a team is ORGANIZATION/TEAM."""
+    names = [each for each in listed if isinstance(each, str)]
+    return {
+        "apps": [{"id": each} for each in listed if isinstance(each, int)],
+        "teams": [{"slug": each.partition("/")[2]} for each in names if "/" in each],
+        "users": [{"login": each} for each in names if "/" not in each],
+    }
+
+
+@endpoint("GET ~/branches/{branch}/protection", "administration:read")
+def protection(repo: Repository, _: None, branch: str) -> dict:
+    rule, reply = _found(repo.classic), {}
+    if rule.get("requiresStatusChecks"):
+        reply["required_status_checks"] = {"checks": [{"app_id": None} | each for each in rule["checks"]]}
+    if rule.get("requiresApprovingReviews"):
+        bypassers = _accounts(rule.get("bypassers", []))
+        reply["required_pull_request_reviews"] = {"bypass_pull_request_allowances": bypassers}
+    if rule.get("restrictsPushes"):
+        reply["restrictions"] = _accounts(rule["pushers"])
+    return reply
+
+
+@endpoint("GET /apps/{app_slug}")
+def app(repo: Repository, _: None, app_slug: str) -> dict:
+    for id, slug in PUBLIC_APPS.items():
+        if slug == app_slug:
+            return {"id": id}
+    raise Refusal(403, "Resource not accessible by integration")
+
+
+@endpoint("GET ~/commits/{ref}/statuses", "statuses:read")
+def statuses(repo: Repository, _: None, ref: str) -> list:
+    return repo.statuses.get(ref, [])[::-1]
 
 
 @endpoint("GET ~/rulesets/{ruleset_id}")
@@ -75,10 +113,16 @@ def activity(repo: Repository, _: None, ref: str) -> list:
 
 
 @endpoint("GET ~/commits/{ref}/check-runs", "checks:read")
-def check_runs(repo: Repository, _: None, ref: str, check_name: str, app_id: str) -> dict:
-    wanted = (ref, check_name, int(app_id))
-    runs = [run for run in repo.runs.values() if (run["head_sha"], run["name"], run["app"]["id"]) == wanted]
-    return {"total_count": len(runs), "check_runs": runs[-1:]}
+def check_runs(repo: Repository, _: None, ref: str, check_name: str = "", app_id: str = "") -> dict:
+    """The latest of each name in each suite."""
+    latest = {
+        (run["name"], run["check_suite"]["id"]): run
+        for run in repo.runs.values()
+        if run["head_sha"] == ref
+        and check_name in ("", run["name"])
+        and app_id in ("", str(run["app"]["id"]))
+    }
+    return {"total_count": len(latest), "check_runs": [*latest.values()]}
 
 
 @endpoint("POST ~/check-runs", "checks:write")

@@ -23,6 +23,10 @@ _BLANKS = {"string": "x", "integer": 1, "number": 1, "boolean": False, "array": 
 _FORMATS = {"date-time": "2030-01-01T00:00:00Z", "uri": "https://example.com/"}
 
 
+# GitHub sends these, and the pinned schemas lack them.
+UNDOCUMENTED = {"require_extra_approval_for_unattributed_changes"}
+
+
 class Violation(AssertionError):
     pass
 
@@ -78,7 +82,7 @@ class Shape:
     def _check_names(self, schema: dict, value: Any) -> None:
         known = _properties(schema)
         if isinstance(value, dict) and known and not schema.get("additionalProperties"):
-            if unknown := value.keys() - known.keys() - set(schema.get("required", ())):
+            if unknown := value.keys() - known.keys() - {*schema.get("required", ()), *UNDOCUMENTED}:
                 raise Violation(f"{self._what}: no such field: {unknown}")
             for key in value.keys() & known.keys():
                 self._check_names(known[key], value[key])

@@ -35,8 +35,8 @@ from tollgate.runtime.net import is_loopback
 
 RESOURCE = web.RequestKey("resource", str)
 PROTECTION = """#!/bin/sh
-if [ -z "$MAY_PUSH_TO_MAIN" ] && grep -q ' refs/heads/main$'; then
-    echo "error: GH013: Repository rule violations found for refs/heads/main." >&2
+if [ -n "$REFUSAL" ] && grep -q ' refs/heads/main$'; then
+    echo "error: $REFUSAL" >&2
     exit 1
 fi
 """
@@ -59,7 +59,11 @@ class GitHubServer:
         self.hook: dict[str, str] = {}
         self.calls: Counter[str] = Counter()
         # The numbers of the pull requests that were asked for.
-        self.read: set[int | None] = set()
+        self.read: set[int] = set()
+        # The most of them in one query.
+        self.largest_batch = 0
+        # How long a REST call and a query take.
+        self.rest_seconds = self.query_seconds = 0.0
         self.violations: list[str] = []
         (bare_repo / "hooks").mkdir(exist_ok=True)
         (bare_repo / "hooks" / "pre-receive").write_text(PROTECTION)
@@ -157,6 +161,7 @@ class GitHubServer:
         for document in (schemas.CLOUD, schemas.SERVER):
             schemas.operation(document, method, template).check_request(asked, body)
         self.calls[f"{method} {template}"] += 1
+        await asyncio.sleep(self.rest_seconds)
         self._admit(request, "core", template, needs)
         page, size = int(asked.pop("page", 1)), min(int(asked.pop("per_page", 30)), self._page_size)
         status, headers = 201 if method == "POST" else 200, {}
@@ -165,10 +170,11 @@ class GitHubServer:
                 raise Refusal(404, "Not Found")
             with self.repo.lock:
                 reply = answer(self.repo, body, **asked)
-                if isinstance(reply, list):
-                    if len(reply) > page * size:
+                if isinstance(items := reply if isinstance(reply, list) else reply.get("check_runs"), list):
+                    if len(items) > page * size:
                         headers["Link"] = f'<{request.url.update_query(page=page + 1)}>; rel="next"'
-                    reply = reply[(page - 1) * size : page * size]
+                    items = items[(page - 1) * size : page * size]
+                    reply = items if isinstance(reply, list) else reply | {"check_runs": items}
                 text = json.dumps(
                     schemas.operation(schemas.CLOUD, method, template).reply(status, reply), sort_keys=True
                 )
@@ -186,7 +192,10 @@ class GitHubServer:
     async def _graphql(self, request: web.Request) -> web.Response:
         body = await request.json()
         self.calls["GraphQL"] += 1
-        self.read.add(body["variables"].get("number"))
+        numbers = [value for name, value in body["variables"].items() if name.startswith("pull")]
+        self.read.update(numbers)
+        self.largest_batch = max(self.largest_batch, len(numbers))
+        await asyncio.sleep(self.query_seconds)
         self._admit(request, "graphql", "/graphql")
         with self.repo.lock:
             reply, points = Query(self.repo, self._page_size).answer(body["query"], body["variables"])
@@ -225,7 +234,7 @@ class GitHubServer:
                 "REQUEST_METHOD": request.method,
                 "CONTENT_TYPE": request.content_type,
                 "REMOTE_USER": login,
-                "MAY_PUSH_TO_MAIN": "1" * self.repo.may_push_to_main(login),
+                "REFUSAL": self.repo.refusal_of_push(login),
             },
         )
         head, _, reply = (await process.communicate(body))[0].partition(b"\r\n\r\n")

@@ -22,7 +22,8 @@ def rule(kind: str, ruleset: int = 1, **parameters: Any) -> dict:
 def reviews_rule(approvals: int, **more: Any) -> dict:
     names = ("dismiss_stale_reviews_on_push", "require_code_owner_review", "require_last_push_approval")
     unset = dict.fromkeys((*names, "required_review_thread_resolution"), False)
-    return rule("pull_request", required_approving_review_count=approvals, **unset | more)
+    defaults = unset | {"require_extra_approval_for_unattributed_changes": True}
+    return rule("pull_request", required_approving_review_count=approvals, **defaults | more)
 
 
 def checks_rule(*checks: dict) -> dict:
@@ -124,8 +125,9 @@ class GitHubTeam(Team):
         self, approvals: int = 0, checks: tuple[str, ...] = (), mergers: tuple[str, ...] = ()
     ) -> None:
         self.repo.rules = [reviews_rule(approvals), checks_rule(*({"context": each} for each in checks))]
-        pushers = [{"__typename": "App"}, *map(model.actor, mergers)]
-        self.repo.classic = {"restrictsPushes": True, "pushAllowances": pushers} if mergers else None
+        self.repo.classic = (
+            {"restrictsPushes": True, "pushers": [model.APP_ID, *mergers]} if mergers else None
+        )
 
     def report(self, commit: str, check: str, state: str) -> None:
         self.repo.set_status(commit, check, state)
@@ -144,6 +146,9 @@ class GitHubTeam(Team):
         self.server.api_is_down = True
         yield
         self.server.api_is_down = False
+
+    def lose_webhooks(self) -> None:
+        self.server.hook = {}
 
     def close(self) -> None:
         super().close()

@@ -84,11 +84,11 @@ def test_a_review_decision_that_is_not_a_yes_queues_nothing(team):
     repo.rules = [reviews_rule(1, require_code_owner_review=True, required_review_thread_resolution=True)]
     repo.code_owners, repo.decides_reviews = {"owner"}, False
     pull = team.open("owned")
-    pull.model.threads = [{"isResolved": number < 7} for number in range(8)]
     pull.review()
     pull.shows("Not queued: GitHub does not say whether")
     repo.decides_reviews = True
     pull.shows("Not queued: it lacks a required review")
+    pull.model.threads = [{"isResolved": number < 7} for number in range(8)]
     pull.review(team.owner)
     pull.shows("Not queued: a conversation is unresolved")
     assert pull.changes() == []
@@ -101,7 +101,7 @@ def test_a_required_check_counts_only_from_its_app_and_in_its_latest_run(team):
     repo = team.repo
     repo.rules = [*(rule(kind) for kind in ["deletion", "non_fast_forward"] * 3)]
     repo.rules.append(checks_rule({"context": "unit", "integration_id": 15}))
-    repo.classic = {"requiresStatusChecks": True, "requiredStatusChecks": [{"context": "lint"}]}
+    repo.classic = {"requiresStatusChecks": True, "checks": [{"context": "lint"}]}
     pull = team.open("checked")
 
     def run(name, conclusion, app=15):
@@ -119,6 +119,7 @@ def test_a_required_check_counts_only_from_its_app_and_in_its_latest_run(team):
     run("unit", "success")
     pull.queued()
     run("unit", None)
+    run("unit", "failure")
     assert "the required check unit" in pull.is_told("**Withdrawn.**")
 
 
@@ -150,8 +151,7 @@ def test_a_rule_that_the_gate_cannot_judge_is_not_landed_past(team):
 
 def test_only_those_whom_a_classic_rule_lets_push_may_merge(team):
     team.repo.permissions["members"], team.repo.teams["release"] = "read", {"rob"}
-    pushers = [{"__typename": "App"}, {"__typename": "Team", "combinedSlug": "acme/release"}]
-    team.repo.classic = {"restrictsPushes": True, "pushAllowances": pushers}
+    team.repo.classic = {"restrictsPushes": True, "pushers": [model.APP_ID, "acme/release"]}
     pull = team.open("restricted")
     pull.say("/merge", team.author)
     pull.is_told("ann may not merge into main")

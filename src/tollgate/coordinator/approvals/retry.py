@@ -11,7 +11,8 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
 from tollgate.core.state import State
 
-Approve = Callable[[ApprovalRequest], Awaitable[tuple[ChangeView, bool]]]
+# Takes the approval, and the pull request that the commit's last change was held to.
+Approve = Callable[[ApprovalRequest, int | None], Awaitable[tuple[ChangeView, bool]]]
 
 
 class Retry:
@@ -162,7 +163,8 @@ class Retry:
         )
 
     async def _send(self, wave: dict[str, ApprovalRequest], approve: Approve) -> None:
-        answers = await asyncio.gather(*map(approve, wave.values()), return_exceptions=True)
+        asking = (approve(approval, self._chosen[commit].pull) for commit, approval in wave.items())
+        answers = await asyncio.gather(*asking, return_exceptions=True)
         for commit, answer in zip(wave, answers, strict=True):
             if not isinstance(answer, BaseException):
                 self._made[commit] = answer[0]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable, Callable, Sequence
 
 import structlog
 
@@ -12,7 +13,7 @@ from tollgate.coordinator.landing.queue_pins import PACED_TURNS, QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Landing, Pause
+from tollgate.core.model import Change, Landing, Pause
 from tollgate.git.mirror.inspection import Span
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, FenceLost, LandingStep, MainMoved, Origin, PushRefused
@@ -23,6 +24,9 @@ RETRY_SECONDS = 0.5
 REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
+
+# Asked just before each push to main. After a no, it holds the changes back until it would say yes.
+LandingCheck = Callable[[Sequence[Change]], Awaitable[bool]]
 
 
 class Lander:
@@ -35,10 +39,11 @@ class Lander:
         assembler: Assembler,
         takeover: Takeover,
         pins: QueuePins,
+        may_land: LandingCheck | None,
     ) -> None:
         self._repo, self._engine, self._gate, self._state = repo, engine, engine.gate, engine.state
         self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
-        self._pins = pins
+        self._pins, self._may_land = pins, may_land
         # Held while approvals are compared with main, so that none slips past a move of it.
         self.main_turn = asyncio.Lock()
         # Pulses when the outcome of a push becomes known.
@@ -50,6 +55,7 @@ class Lander:
         # The latest landing whose intent is stored, and whether its push has begun.
         self._to_push: Landing | None = None
         self._is_landing = False
+        self._is_asking_forge = False
         self._intended_index = 0
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
@@ -60,7 +66,7 @@ class Lander:
     def is_stuck(self) -> bool:
         """A cut that drops packets gives no error until git's long timeout."""
         usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.gap_seconds
-        return time.monotonic() - self._turn_began > usual + STUCK_SECONDS
+        return not self._is_asking_forge and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     def push(self, landing: Landing) -> None:
         self._to_push, self._intended_index = landing, self._state.index
@@ -71,7 +77,8 @@ class Lander:
 
     def call_off_landing(self, why: str = "a request came before its push") -> bool:
         """A landing that only waits for its turn must not hold up a request. It is proposed again."""
-        if not (self._state.landing and self._holds_branch) or self._is_landing:
+        is_pushing = self._is_landing and not self._is_asking_forge
+        if not (self._state.landing and self._holds_branch) or is_pushing:
             return False
         self._gate.not_landed(self._engine.now(), why)
         self._settled(reread=False)
@@ -194,6 +201,8 @@ class Lander:
             return
         try:
             cleanup = await self._pins.cleanup(landing)
+            if not await self._is_cleared(landing):
+                return
             self._reads += 1
             commits, main = await self._origin.land(
                 self._engine.mark, landing.id, landing.base, steps, *cleanup
@@ -212,6 +221,21 @@ class Lander:
             self._pins.cleaned(cleanup)
             self._heed(main)
             self._settled(reread=main.commit != state.main)
+
+    async def _is_cleared(self, landing: Landing) -> bool:
+        """Nothing has been pushed yet, so a request may call the landing off while the forge is asked."""
+        if not self._may_land:
+            return True
+        changes = [self._state.changes[id] for step in landing.steps for id in step.changes]
+        self._is_asking_forge = True
+        try:
+            may_land = await self._may_land(changes)
+        finally:
+            self._is_asking_forge, self._turn_began = False, time.monotonic()
+        if landing == self._state.landing and not may_land:
+            self._gate.not_landed(self._engine.now(), "the forge did not clear every pull request in it")
+            self._settled(reread=False)
+        return landing == self._state.landing
 
     async def _steps(self, landing: Landing) -> list[LandingStep]:
         state, steps = self._state, []

@@ -13,6 +13,7 @@ from typing import assert_never
 import aiohttp
 import structlog
 
+from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.approvals.admission import Admission
@@ -32,7 +33,7 @@ from tollgate.coordinator.storage.snapshots import Snapshots
 from tollgate.core import effects
 from tollgate.core.gate import Gate
 from tollgate.core.hangs import HangLimit
-from tollgate.core.model import Seat, ShardResult, Symptom
+from tollgate.core.model import Change, Seat, ShardResult, Symptom
 from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
@@ -123,7 +124,16 @@ class Leader:
         archive = Archive(store, state)
         self._pins = pins = QueuePins(engine, archive, mirror, origin)
         self._takeover = Takeover(store, term, engine, mirror, origin, pins, last_epoch)
-        self._lander = Lander(config.repo, engine, mirror, origin, self._assembler, self._takeover, pins)
+        self._lander = Lander(
+            config.repo,
+            engine,
+            mirror,
+            origin,
+            self._assembler,
+            self._takeover,
+            pins,
+            self._may_land if config.forge else None,
+        )
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._indexer = Indexer(config, context.folder, store, state)
@@ -144,6 +154,7 @@ class Leader:
             pins=pins,
             notices=self._notices,
             stall=self._stall,
+            vet=self._vet if config.forge else None,
         )
         self.bridge = Bridge(config, context.tokens, context.session, self.service) if config.forge else None
 
@@ -163,6 +174,14 @@ class Leader:
             self._standbys.run(),
             *([self.bridge.run()] if self.bridge else []),
         )
+
+    async def _vet(self, request: ApprovalRequest) -> int:
+        assert self.bridge
+        return await self.bridge.vet(request)
+
+    async def _may_land(self, changes: Sequence[Change]) -> bool:
+        assert self.bridge
+        return await self.bridge.may_land(changes)
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import copy
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 from tollgate.api.schemas import (
     ApprovalRequest,
@@ -51,6 +51,9 @@ STORY_BUILDS = 100
 # For what the gate does of its own accord.
 THE_GATE = Caller("", "admin")
 
+# With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
+ApprovalCheck = Callable[[ApprovalRequest], Awaitable[int]]
+
 
 class GateService:
     def __init__(
@@ -69,6 +72,7 @@ class GateService:
         pins: QueuePins,
         notices: Callable[[], list[str]],
         stall: Callable[[], str | None],
+        vet: ApprovalCheck | None,
     ) -> None:
         self._config, self._term, self._archive, self._admission, self._pool = (
             config,
@@ -83,8 +87,7 @@ class GateService:
         self._stall = stall
         self.forecast = Forecast(engine.gate)
         self._may_answer, self._outcome_known = takeover.may_answer, lander.outcome_known
-        # With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
-        self.vet: Callable[[ApprovalRequest], Awaitable[int]] | None = None
+        self._vet = vet
 
     @contextlib.asynccontextmanager
     async def _confirmed(self, *, caught_up: bool = True) -> AsyncIterator[None]:
@@ -158,10 +161,22 @@ class GateService:
     async def approve(
         self, request: ApprovalRequest, by: Caller = THE_GATE, pull: int | None = None
     ) -> tuple[ChangeView, bool]:
-        if self.vet and by.right != "admin" and not await self.by_key(request.key):
-            pull = await self.vet(request)
+        """An admin's approval is not vetted. It is held to a pull request only if it names one."""
+        if self._vet and by.right != "admin" and not await self.by_key(request.key):
+            pull = await self._vet(request)
+        return await self._admit(request, by.name, pull)
+
+    async def approve_pull_request(self, request: ApprovalRequest, by: str, pull: int) -> ChangeView:
+        """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
+        return (await self._admit(request, by, pull))[0]
+
+    def hold(self, changes: Mapping[int, str], outage: str) -> None:
+        self._gate.pauses.forge_answered(changes, outage)
+        self._engine.wake()
+
+    async def _admit(self, request: ApprovalRequest, by: str, pull: int | None) -> tuple[ChangeView, bool]:
         async with self._confirmed():
-            change, created = await self._admission.submit(request, by.name, pull)
+            change, created = await self._admission.submit(request, by, pull)
             await self._until_saved(change)
             return self._view(change), created
 
@@ -169,10 +184,10 @@ class GateService:
         retry = Retry(request, self._state, self._archive, self._history)
         async with self._confirmed():
             await retry.choose()
-            return await retry.approve(lambda approval: self.approve(approval, by))
+            return await retry.approve(lambda approval, pull: self.approve(approval, by, pull))
 
     async def revert(self, id: int, by: Caller) -> tuple[ChangeView, bool]:
-        if self.vet and by.right != "admin":
+        if self._vet and by.right != "admin":
             raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
         async with self._reverts.turn:
             async with self._confirmed():

@@ -14,6 +14,7 @@ from tollgate.base.config import Gitea, Security
 from tollgate.base.errors import TollgateError
 from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
+from tollgate.runtime.net import proxy_for
 from tollgate.runtime.tokens import Tokens
 
 T = TypeVar("T")
@@ -55,7 +56,14 @@ class GiteaApi:
         url = URL(f"{self._url}/api/v1{path}", encoded=True)
         try:
             async with self._session.request(
-                method, url, json=body, headers=headers, ssl=self._tls, timeout=TIMEOUT, allow_redirects=False
+                method,
+                url,
+                json=body,
+                headers=headers,
+                ssl=self._tls,
+                proxy=proxy_for(url),
+                timeout=TIMEOUT,
+                allow_redirects=False,
             ) as response:
                 reply = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:

@@ -1,7 +1,9 @@
 """The forge interface over Gitea's API."""
 
+import asyncio
 import functools
-from collections.abc import AsyncIterator, Mapping
+import itertools
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import aiohttp
@@ -11,14 +13,17 @@ from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi
-from tollgate.forge.interface import CONTEXT, CommitStatus, Event, ForgeRefused, Pull, Ruling, Setup
+from tollgate.forge.interface import CONTEXT, CommitStatus, Event, ForgeRefused, Judged, Pull, Ruling, Setup
+from tollgate.forge.timeline import Timeline, hidden_after
 from tollgate.forge.webhooks import require_signature
+from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Tokens
 
 # Gitea's times are whole seconds, and one is taken before its transaction commits.
 OVERLAP_SECONDS = 3
 # Each pull request in a list costs Gitea some git calls, and few change between two syncs.
 RECENT_PAGE = 10
+JUDGED_AT_ONCE = 8
 
 
 class _Reading(NamedTuple):
@@ -38,7 +43,7 @@ class GiteaForge:
         self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
         self.heads: dict[int, str] = {}
-        self._gated: set[str] = set()
+        self._judging = asyncio.Semaphore(JUDGED_AT_ONCE)
 
     async def require_access(self) -> None:
         await settings.require_admin(self._api)
@@ -48,7 +53,7 @@ class GiteaForge:
         await settings.connect(self._api, self._branch, gate_url, secret)
 
     async def check(self) -> Setup:
-        self.standing, self._gated = await settings.read_standing(self._api, self._settings, self._branch)
+        self.standing = await settings.read_standing(self._api, self._settings, self._branch)
         return self.standing
 
     def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
@@ -74,12 +79,11 @@ class GiteaForge:
         pull = await self._read(number)
         if pull is None:
             return Pull(number=number, state="closed")
-        events = await self._api.filtered(f"{self._repo}/issues/{number}/timeline", list[wire.Event])
+        entries = await self._api.filtered(f"{self._repo}/issues/{number}/timeline", list[wire.Event | None])
         reviews = []
-        if any(event.type.startswith("review") for event in events):
+        if any(each and each.type.startswith("review") for each in entries):
             reviews = await self._api.filtered(f"{self._repo}/pulls/{number}/reviews", list[wire.Review])
         state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
-        by_id = {review.id: review for review in reviews}
         return Pull(
             number=number,
             state="merged" if pull.merged else state,
@@ -88,23 +92,45 @@ class GiteaForge:
             branch=pull.head.label,
             target=pull.base.label,
             head=pull.head.sha,
-            events=tuple(filter(None, (_event(each, by_id) for each in sorted(events, key=lambda e: e.id)))),
-            has_other_gate=pull.base.label in self._gated - {self._branch},
+            fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
+            events=_events(entries, reviews),
             reading=_Reading(pull, reviews),
         )
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
-        reading: _Reading = pull.reading
+        return await self._ruling(pull, people, await rights.read_protection(self._api, self._branch))
+
+    async def judge(self, numbers: Sequence[int]) -> list[Judged]:
+        if not self._api.version:
+            await self.check()
         rule = await rights.read_protection(self._api, self._branch)
+
+        async def judge_one(number: int) -> Judged:
+            async with self._judging:
+                pull = await self.pull(number)
+                if (pull.state, pull.target) != ("open", self._branch):
+                    return Judged(pull, Ruling())
+                return Judged(pull, await self._ruling(pull, Timeline(pull, self._settings).speakers, rule))
+
+        return await all_of(map(judge_one, numbers))
+
+    async def _ruling(self, pull: Pull, people: set[str], rule: wire.Protection) -> Ruling:
+        reading: _Reading = pull.reading
         workflows = self._settings.required_workflows or ()
-        blocker = (
-            rules.beyond_judging(self._api.version, rule, self._settings)
-            or rules.blocker(reading.pull, rule, reading.reviews, await self._checks(pull.head), workflows)
+        failed, pending = rules.unmet_checks(rule, await self._checks(pull.head), workflows)
+        refusal = (
+            rules.refusal(reading.pull, rule, reading.reviews)
+            or failed
             or await self._open_dependency(pull.number)
             or await self._guarded_file(pull, rule)
         )
-        mergers = [each for each in people if await rights.may_merge(self._api, each, rule)]
-        return Ruling(mergers=frozenset(mergers), restricted=rule.enable_merge_whitelist, blocker=blocker)
+        return Ruling(
+            mergers=frozenset([each for each in people if await rights.may_merge(self._api, each, rule)]),
+            restricted=rule.enable_merge_whitelist,
+            refusal=refusal,
+            pending=pending,
+            unjudged=rules.beyond_judging(self._api.version, rule, self._settings),
+        )
 
     async def commits(self, pull: Pull) -> AsyncIterator[str]:
         path = f"{self._repo}/pulls/{pull.number}/commits?verification=false&files=false"
@@ -179,6 +205,16 @@ class GiteaForge:
             if error.code != 404:
                 raise
         return ""
+
+
+def _events(entries: Sequence[wire.Event | None], reviews: Sequence[wire.Review]) -> tuple[Event, ...]:
+    """Gitea lists null for an entry that it fails to load. That keeps its place behind the one before it."""
+    ids = itertools.accumulate(entries, lambda last, each: each.id if each else last, initial=0)
+    by_id, events = {review.id: review for review in reviews}, list[Event]()
+    for _, entry in sorted(zip([*ids][1:], entries, strict=True), key=lambda pair: pair[0]):
+        if event := _event(entry, by_id) if entry else hidden_after(events):
+            events.append(event)
+    return tuple(events)
 
 
 def _event(entry: wire.Event, reviews: Mapping[int, wire.Review]) -> Event | None:

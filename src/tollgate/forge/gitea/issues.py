@@ -25,10 +25,10 @@ async def close_fixed(api: GiteaApi, pull: wire.PullRequest, text: str) -> None:
 
 
 async def _is_fixed(api: GiteaApi, path: str, pull: wire.PullRequest) -> bool:
-    events = await api.filtered(f"{path}/timeline", list[wire.Event])
+    events = await api.filtered(f"{path}/timeline", list[wire.Event | None])
     actions = [
         each.ref_action
-        for each in sorted(events, key=lambda each: each.id)
+        for each in sorted(filter(None, events), key=lambda each: each.id)
         if each.ref_issue
         and each.ref_issue.html_url == pull.html_url
         and each.ref_action in ("closes", "reopens")

@@ -34,14 +34,8 @@ def beyond_judging(version: str, rule: Protection, settings: Gitea) -> str:
     return ""
 
 
-def blocker(
-    pull: PullRequest,
-    rule: Protection,
-    reviews: Sequence[Review],
-    checks: Sequence[Check],
-    workflows: Sequence[str] = (),
-) -> str:
-    """Why Gitea's own merge button would refuse, but for being behind main, which the gate makes up for."""
+def refusal(pull: PullRequest, rule: Protection, reviews: Sequence[Review]) -> str:
+    """Why Gitea's own merge button would refuse, but for its checks, and for being behind main."""
     if pull.draft:
         return "it is marked as work in progress"
     counted = [review for review in reviews if review.official and not review.dismissed]
@@ -56,8 +50,7 @@ def blocker(
         return "a reviewer has requested changes"
     if rule.block_on_official_review_requests and "REQUEST_REVIEW" in states:
         return "a requested review is outstanding"
-    patterns = (rule.status_check_contexts or ["*"]) if rule.enable_status_check else []
-    return _unmet_check([*patterns, *workflows], checks)
+    return ""
 
 
 def protects(rule: Protection, path: str) -> bool:
@@ -65,12 +58,19 @@ def protects(rule: Protection, path: str) -> bool:
     return any(matches(pattern.strip(), path.lower(), separators="./") for pattern in patterns)
 
 
-def _unmet_check(patterns: Sequence[str], checks: Sequence[Check]) -> str:
-    """The gate's own check passes only after the landing, so it counts as passed."""
+def unmet_checks(rule: Protection, checks: Sequence[Check], workflows: Sequence[str] = ()) -> tuple[str, str]:
+    """Why one that has failed blocks the merge, and why one that has yet to end does."""
+    patterns = (rule.status_check_contexts or ["*"]) if rule.enable_status_check else []
+    # The gate's own check passes only after the landing, so it counts as passed.
     states = {check.context: check.state for check in checks} | {CONTEXT: "success"}
-    for pattern in patterns:
-        matching = [context for context in states if matches(pattern, context)]
-        unmet = [context for context in matching if states[context] not in ("success", "skipped")]
-        if unmet or not matching:
-            return f"the required check {unmet[0] if unmet else pattern} has not passed"
-    return ""
+    required: dict[str, str] = {}
+    for pattern in (*patterns, *workflows):
+        matching = {context: state for context, state in states.items() if matches(pattern, context)}
+        required |= matching or {pattern: "pending"}
+    unmet = {
+        f"the required check {name} has not passed": state
+        for name, state in required.items()
+        if state not in ("success", "skipped")
+    }
+    failed = next((why for why, state in unmet.items() if state != "pending"), "")
+    return failed, next((why for why, state in unmet.items() if state == "pending"), "")

@@ -12,8 +12,7 @@ from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 
 
-async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> tuple[Setup, set[str]]:
-    """Also gives the branches that have a gate."""
+async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
     account, repository = await require_admin(api)
     every = await _hooks(api)
     hooks = every.get(branch) or every.get("")
@@ -37,7 +36,8 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> tuple[Se
         )
     if why := rules.beyond_judging(api.version, rule, settings):
         problems.append(f"No pull request is queued, as {why}.")
-    return Setup(account, min(hook.created_at for hook in hooks).timestamp(), problems), set(every)
+    connected_at = min(hook.created_at for hook in hooks).timestamp()
+    return Setup(account, connected_at, problems, frozenset({branch, *filter(None, every)}))
 
 
 async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> None:

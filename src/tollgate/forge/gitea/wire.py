@@ -66,10 +66,16 @@ class Protection(Struct):
     unknown: list[str] = []
 
 
+class Named(Struct):
+    full_name: str
+
+
 class End(Struct):
     # The branch's name. `ref` turns into refs/pull/N/head once the branch is gone.
     label: str
     sha: str
+    # None once a fork is deleted.
+    repo: Named | None = None
 
 
 class Issue(Struct):

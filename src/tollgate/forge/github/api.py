@@ -2,13 +2,14 @@
 
 import contextlib
 from collections.abc import AsyncIterator, Iterator
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import aiohttp
 import gidgethub
 import msgspec
 
 from tollgate.base.config import GitHub, Security
+from tollgate.forge.github import wire
 from tollgate.forge.github.app import App
 from tollgate.forge.github.client import Client
 from tollgate.forge.github.limits import Need, Resource
@@ -20,28 +21,59 @@ MOST_PAGES = 200
 MOST_KEPT_REPLIES = 5000
 
 
+class Reply(NamedTuple):
+    """What a query gives under `repository`, and the errors that have left nulls in it."""
+
+    data: dict[str, Any]
+    faults: list[wire.Fault]
+
+    def part(self, name: str, kind: type[T]) -> T | None:
+        try:
+            return None if self.data[name] is None else msgspec.convert(self.data[name], kind)
+        except msgspec.ValidationError as error:
+            raise ForgeError(f"the reply to a query is not one that the gate knows: {error}") from None
+
+    def faults_in(self, name: str) -> list[wire.Fault]:
+        return [each for each in self.faults if each.path[1] == name]
+
+    def require_whole(self, what: str) -> None:
+        for fault in self.faults:
+            raise ForgeError(f"GitHub does not show {what}: {fault.message}")
+
+
 class GitHubApi:
     def __init__(self, settings: GitHub, security: Security, session: aiohttp.ClientSession) -> None:
         self.client, self.app = Client(settings, security, session), App(settings, security)
         self.limits = self.client.limits
         self.repo = f"/repos/{settings.repo}"
-        self._owner, self._name = settings.repo.split("/")
+        self.owner, self._name = settings.repo.split("/")
+
+    def is_own(self, repository: str) -> bool:
+        return repository.casefold() == f"{self.owner}/{self._name}".casefold()
+
+    async def permissions(self) -> dict[str, str]:
+        return (await self.app.grant(self.client)).permissions
+
+    async def get(self, path: str, kind: type[T]) -> T:
+        if len(self.client.replies) > MOST_KEPT_REPLIES:
+            self.client.replies.clear()
+        async with self._calling(f"GET {path}", "core"):
+            return msgspec.convert(await self.client.getitem(path), kind)
 
     async def find(self, path: str, kind: type[T], *, or_forbidden: bool = False) -> T | None:
         """None if there is no such thing."""
-        if len(self.client.replies) > MOST_KEPT_REPLIES:
-            self.client.replies.clear()
         try:
-            async with self._calling(f"GET {path}", "core"):
-                return msgspec.convert(await self.client.getitem(path), kind)
+            return await self.get(path, kind)
         except ForgeRefused as error:
             if error.code != 404 and not (error.code == 403 and or_forbidden):
                 raise
         return None
 
-    async def all(self, path: str, kind: type[list[T]]) -> list[T]:
+    async def all(self, path: str, kind: type[list[T]], under: str | None = None) -> list[T]:
+        """`under` names the list, where the reply is an object."""
         async with self._calling(f"GET {path}", "core"):
-            return msgspec.convert([each async for each in self.client.getiter(f"{path}?per_page=100")], kind)
+            items = self.client.getiter(f"{path}?per_page=100", iterable_key=under)
+            return msgspec.convert([each async for each in items], kind)
 
     async def send(
         self, method: Literal["POST", "PATCH"], path: str, body: object, need: Need = Need.VITAL
@@ -60,38 +92,37 @@ class GitHubApi:
             )
             return msgspec.convert(await call, kind)
 
-    async def query(self, text: str, kind: type[T], **variables: object) -> T:
-        """What the query gives under `repository`, with every page of its lists.
-
-        A list is read to its end if it asks for `pageInfo`. Its cursor goes in the variable of its own name.
-        """
-        whole = page = await self._page(text, variables)
+    async def all_pages(self, text: str, **variables: object) -> Reply:
+        """A list is read to its end if it asks for `pageInfo`. Its cursor is the variable of its own name."""
+        whole = page = await self.first_page(text, **variables)
         for _ in range(MOST_PAGES):
-            lists = {name: each["pageInfo"] for name, each in _lists(page)}
-            if not any(info["hasNextPage"] for info in lists.values()):
-                with self.client.explaining("a query"):
-                    return msgspec.convert(whole, kind)
-            variables |= {name: info["endCursor"] for name, info in lists.items() if info["endCursor"]}
-            page = await self._page(text, variables)
-            if _without_lists(page) != _without_lists(whole):
+            cursors = {name: each["pageInfo"] for name, each in _lists(page.data)}
+            if not has_more_pages(page.data):
+                return whole
+            variables |= {name: info["endCursor"] for name, info in cursors.items() if info["endCursor"]}
+            page = await self.first_page(text, **variables)
+            if _without_lists(page.data) != _without_lists(whole.data):
                 raise ForgeError("a pull request changed while the gate was reading it")
-            for (_, first), (_, more) in zip(_lists(whole), _lists(page), strict=True):
+            whole.faults.extend(each for each in page.faults if each not in whole.faults)
+            for (_, first), (_, more) in zip(_lists(whole.data), _lists(page.data), strict=True):
                 first["nodes"] += more["nodes"]
+                first["pageInfo"] = more["pageInfo"]
         raise ForgeError("one of GitHub's lists does not end")
 
-    async def _page(self, text: str, variables: dict[str, Any]) -> Any:
+    async def first_page(self, text: str, **variables: Any) -> Reply:
+        """Raises only if the whole query has failed."""
         async with self._calling("a query", "graphql"):
             try:
                 data = await self.client.graphql(
-                    text, endpoint=self.client.graphql_url, owner=self._owner, name=self._name, **variables
+                    text, endpoint=self.client.graphql_url, owner=self.owner, name=self._name, **variables
                 )
+                faults = []
             except gidgethub.QueryError as error:
-                # Any other error leaves a null, which must not pass for "no rule" or "deleted".
-                gone = {"type": "NOT_FOUND", "path": ["repository", "pullRequest"]}
-                if not all(gone.items() <= each.items() for each in error.response["errors"]):
+                data = error.response.get("data")
+                faults = msgspec.convert(error.response["errors"], list[wire.Fault])
+                if not (data and data["repository"] and all(len(each.path) > 1 for each in faults)):
                     raise
-                data = error.response["data"]
-        return data["repository"]
+            return Reply(msgspec.convert(data["repository"], dict[str, Any]), faults)
 
     @contextlib.asynccontextmanager
     async def _calling(
@@ -115,16 +146,24 @@ class GitHubApi:
             raise
 
 
+def has_more_pages(value: Any) -> bool:
+    return any(each["pageInfo"]["hasNextPage"] for _, each in _lists(value))
+
+
 def _lists(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:
-    if isinstance(value, dict):
-        if "pageInfo" in value:
-            yield name, value
-        else:
-            for key, inner in value.items():
-                yield from _lists(inner, key)
+    if isinstance(value, list):
+        for inner in value:
+            yield from _lists(inner)
+    elif isinstance(value, dict) and "pageInfo" in value:
+        yield name, value
+    elif isinstance(value, dict):
+        for key, inner in value.items():
+            yield from _lists(inner, key)
 
 
 def _without_lists(value: Any) -> Any:
+    if isinstance(value, list):
+        return [*map(_without_lists, value)]
     if not isinstance(value, dict):
         return value
-    return None if "pageInfo" in value else {key: _without_lists(inner) for key, inner in value.items()}
+    return ... if "pageInfo" in value else {key: _without_lists(inner) for key, inner in value.items()}

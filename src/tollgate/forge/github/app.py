@@ -22,7 +22,7 @@ RENEW_AT = 0.5
 class App:
     def __init__(self, settings: GitHub, security: Security) -> None:
         self._settings, self._security = settings, security
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._grant: wire.Grant | None = None
         self._renew_at = 0.0
 
@@ -51,7 +51,7 @@ class App:
             raise (ForgeError(f"{error}: {advice}") if advice else error) from None
 
     async def grant(self, client: Client) -> wire.Grant:
-        async with self._turn:
+        async with self._lock:
             if not (self._grant and self._is_fresh()):
                 path = f"/app/installations/{(await self.installation(client)).id}/access_tokens"
                 with client.explaining("the App's sign-in"):

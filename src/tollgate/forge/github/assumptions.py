@@ -12,22 +12,24 @@ from pathlib import Path
 
 from tollgate.base.config import Config, GitHub
 from tollgate.base.errors import TollgateError
-from tollgate.forge.github import events, queries, rules, settings, wire
+from tollgate.forge.github import events, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.forge import GitHubForge
+from tollgate.forge.github.news import list_pulls
 from tollgate.forge.interface import CommitStatus
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.pins import FEW, MOST_EDITED
 from tollgate.runtime.tokens import Tokens
 
-# More than any push of the gate's holds.
-REFS = 40
+# The most that a landing holds: the pins that it drops, those that it gathers, and a few more.
+REFS = 2 * MOST_EDITED + FEW
 POLL_SECONDS = 2
 TITLE = "Tollgate's check of this repository"
 
 
 class Trial:
     def __init__(self, config: Config, github: GitHub, api: GitHubApi) -> None:
-        self._config, self._api, self._patience = config, api, 4 * github.sync_seconds
+        self._config, self._api, self._timeout_seconds = config, api, 4 * github.sync_seconds
         self._forge = GitHubForge(config, github, Tokens(config.security.tokens_dir), api)
         self._name = f"tollgate-check/{secrets.token_hex(4)}"
         self._commits: dict[str, str] = {}
@@ -55,11 +57,11 @@ class Trial:
 
     async def _review_decision(self) -> str:
         repo = self._config.repo
-        branch = (await settings.read_branch(self._api, repo.branch)).ref
-        if not (await rules.read_rules(self._api, repo, branch)).reviewed:
+        protection = (await settings.read_branch(self._api, repo.branch)).protection
+        if not (await rules.read_rules(self._api, repo, protection)).reviewed:
             return f"not needed, as {repo.branch} requires no review"
-        listing = await self._api.query(queries.UPDATED, wire.Listing, states=["OPEN"], size=100)
-        pulls = [each for each in listing.pull_requests.nodes if each.base_ref_name == repo.branch]
+        listing = await list_pulls(self._api, states=["OPEN"], size=100)
+        pulls = [each for each in listing.shown if each.base_ref_name == repo.branch]
         if silent := [each.number for each in pulls if not (each.review_decision or each.is_draft)]:
             raise TollgateError(
                 f"GitHub does not say whether #{silent[0]} has its required reviews, so it can't be queued:"
@@ -110,7 +112,7 @@ class Trial:
         return "the App may read all that the gate asks of one"
 
     async def _push_times(self) -> str:
-        pull = (await self._forge.pull(self._first)).reading.pull_request
+        pull = (await self._forge.pull(self._first)).reading
         if not await self._comes_true(lambda: events.pushed_at(self._api, pull)):
             raise TollgateError(
                 "GitHub does not say when a commit was pushed: /merge needs a review or its id"
@@ -166,7 +168,7 @@ class Trial:
 
     async def _comes_true(self, condition: Callable[[], Awaitable[object]]) -> bool:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._patience):
+            async with asyncio.timeout(self._timeout_seconds):
                 while not await condition():
                     await asyncio.sleep(POLL_SECONDS)
                 return True

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
 from typing import Any
 
 import aiohttp
@@ -14,9 +15,23 @@ from tollgate.base.config import GitHub, Security
 from tollgate.forge.github.limits import Limits, Resource
 from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
+from tollgate.runtime.net import proxy_for
 
 TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
+# GitHub allows 100 calls at once.
 MOST_AT_ONCE = 4
+MOST_AT_ONCE_FOR_LANDING = 20
+_is_for_landing = ContextVar("is_for_landing", default=False)
+
+
+@contextlib.contextmanager
+def for_landing() -> Iterator[None]:
+    """The calls made inside do not queue behind the others, of which a new leader has hundreds."""
+    token = _is_for_landing.set(True)
+    try:
+        yield
+    finally:
+        _is_for_landing.reset(token)
 
 
 def addresses(url: str) -> tuple[str, str]:
@@ -35,16 +50,24 @@ class Client(gidgethub.abc.GitHubAPI):
         self.replies: dict[str, Any] = {}
         super().__init__("tollgate", base_url=rest, cache=self.replies)
         self._session, self._tls = session, forge_context(security)
-        self._turns = asyncio.Semaphore(MOST_AT_ONCE)
+        self._slots = asyncio.Semaphore(MOST_AT_ONCE)
+        self._landing_slots = asyncio.Semaphore(MOST_AT_ONCE_FOR_LANDING)
         self.limits = Limits()
 
     async def _request(
         self, method: str, url: str, headers: Mapping[str, str], body: bytes = b""
     ) -> tuple[int, Mapping[str, str], bytes]:
         async with (
-            self._turns,
+            self._landing_slots if _is_for_landing.get() else self._slots,
             self._session.request(
-                method, url, headers=headers, data=body, ssl=self._tls, timeout=TIMEOUT, allow_redirects=False
+                method,
+                url,
+                headers=headers,
+                data=body,
+                ssl=self._tls,
+                proxy=proxy_for(URL(url)),
+                timeout=TIMEOUT,
+                allow_redirects=False,
             ) as response,
         ):
             reply = await response.read()

@@ -4,32 +4,36 @@ import functools
 from collections.abc import Mapping
 from urllib.parse import quote
 
+from msgspec.structs import replace
+
 from tollgate.base.config import GitHub
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import Event
-from tollgate.forge.timeline import is_command, is_the_label
+from tollgate.forge.timeline import hidden_after, is_command, is_the_label
 
 
 async def read_events(api: GitHubApi, pull: wire.PullRequest, settings: GitHub) -> list[Event]:
     """GitHub's timeline leaves out a plain push, and its place decides which commit a `/merge` was for."""
-    dismissals = {each.review.id: each.previous_review_state for each in pull.events.nodes if each.review}
-    found = (_event(entry, dismissals) for entry in pull.events.nodes)
-    events, head = sorted(filter(None, found), key=lambda event: event.at), pull.head_ref_oid
+    events, head = _events(pull), pull.head_ref_oid
     asks = [
         each
         for each in events
         if is_command(each) or (each.kind == "label" and is_the_label(settings, each.text))
     ]
-    if pull.state != "OPEN" or not asks:
+    if pull.state != "OPEN" or not (asks or any(each.kind == "approval" for each in events)):
         return events
-    # Only a force push takes a commit off the branch. So a review of the head shows that it was there.
+    pushed = await pushed_at(api, pull)
     forced = max((index for index, each in enumerate(events) if each.kind == "push"), default=0)
-    sightings = (index + 1 for index in range(forced, len(events)) if events[index].commit == head)
-    place = next(sightings, None)
-    if (place is None or any(each in asks for each in events[forced:place])) and (
-        pushed := await pushed_at(api, pull)
-    ):
+    # After "Update branch" or an identical rebase, GitHub moves a review to the new head. One from before
+    # the head was pushed, or else before it was made, was not of the head.
+    arrived = pushed or (pull.head.committed_date.timestamp() if pull.head else 0)
+    for index, event in enumerate(events):
+        if event.kind != "push" and event.commit == head and (index < forced or event.at < arrived):
+            events[index] = replace(event, commit="")
+    # Only a force push takes a commit off the branch. So a review of the head shows that it was there.
+    place = next((index + 1 for index in range(forced, len(events)) if events[index].commit == head), None)
+    if pushed:
         # Within one second the order is not known, so the push is taken to be the later.
         by_time = sum(each.at <= pushed for each in events)
         place = min(by_time, place or by_time)
@@ -38,6 +42,15 @@ async def read_events(api: GitHubApi, pull: wire.PullRequest, settings: GitHub) 
             place, Event(id=head, kind="push", at=events[place - 1].at if place else 0, commit=head)
         )
     return events
+
+
+def _events(pull: wire.PullRequest) -> list[Event]:
+    dismissals = {each.review.id: each.previous_review_state for each in pull.events.shown if each.review}
+    events: list[Event] = []
+    for entry in pull.events.nodes:
+        if event := _event(entry, dismissals) if entry else hidden_after(events):
+            events.append(event)
+    return sorted(events, key=lambda event: event.at)
 
 
 async def pushed_at(api: GitHubApi, pull: wire.PullRequest) -> float | None:

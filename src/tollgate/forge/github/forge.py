@@ -1,18 +1,22 @@
 """The forge interface over GitHub's APIs. It reads by GraphQL and writes by REST: each has a quota."""
 
+import contextlib
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, GitHub
-from tollgate.forge.github import queries, rules, settings, wire
+from tollgate.forge.github import checks, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.client import for_landing
 from tollgate.forge.github.events import read_events
 from tollgate.forge.github.limits import Need
-from tollgate.forge.github.news import MOST_REMEMBERED, News
+from tollgate.forge.github.news import MOST_REMEMBERED, News, list_pulls
+from tollgate.forge.github.pulls import read_pulls
+from tollgate.forge.github.ruling import rule_on
 from tollgate.forge.interface import (
     CONTEXT,
     CommitStatus,
@@ -20,15 +24,20 @@ from tollgate.forge.interface import (
     Event,
     ForgeError,
     ForgeRefused,
+    Judged,
     Pull,
     Ruling,
     Setup,
 )
+from tollgate.forge.timeline import Timeline
 from tollgate.forge.webhooks import require_signature
+from tollgate.runtime.tasks import all_of, both
 from tollgate.runtime.tokens import Tokens
 
 # How long GitHub is given to notice that a pull request's head is in main.
 NOTICE_SECONDS = 120
+# The checks of this many recent pull requests show at the start whether their Apps can be told.
+SAMPLED_PULLS = 5
 _STATES: dict[str, Literal["open", "closed", "merged"]] = {
     "OPEN": "open",
     "CLOSED": "closed",
@@ -49,6 +58,8 @@ class GitHubForge:
         self.heads = self._news.heads
         # By commit, the gate's check run, or None if it is known to have none.
         self._runs: dict[str, wire.Run | None] = {}
+        # The required checks that are tied to an App which the gate can't tell. None until it has looked.
+        self._unprovable: set[str] | None = None
 
     @property
     def has_spare_quota(self) -> bool:
@@ -61,8 +72,25 @@ class GitHubForge:
         await settings.connect(self._api, self._repo.branch, gate_url, secret)
 
     async def check(self) -> Setup:
-        self.standing = await settings.read_standing(self._api, self._repo)
-        return self.standing
+        standing, found = await settings.read_standing(self._api, self._settings, self._repo)
+        tied = {each.name for each in found.checks if each.app} - {CONTEXT}
+        if self._unprovable is None:
+            self._unprovable = await self._sample_unprovable(found) if tied else set()
+        self._unprovable &= tied
+        standing.problems.extend(
+            f"Pull requests wait, as {checks.unprovable(name)}." for name in sorted(self._unprovable)
+        )
+        self.standing = standing
+        return standing
+
+    async def _sample_unprovable(self, found: rules.Rules) -> set[str]:
+        names: set[str] = set()
+        for recent in (await list_pulls(self._api, size=SAMPLED_PULLS)).shown:
+            # One that can't be read has its own notice, once it is approved.
+            with contextlib.suppress(ForgeError):
+                for pull in filter(None, await read_pulls(self._api, self._repo.branch, [recent.number])):
+                    names.update((await checks.unmet_checks(self._api, pull, found.checks)).unprovable)
+        return names
 
     def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
         signature = headers.get("X-Hub-Signature-256", "").removeprefix("sha256=")
@@ -73,9 +101,11 @@ class GitHubForge:
         return await self._news.since(since)
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
-        branch = f"refs/heads/{self._repo.branch}"
-        reading = await self._api.query(queries.PULL, wire.Reading, number=number, branch=branch)
-        if not (pull := reading.pull_request):
+        (pull,) = await read_pulls(self._api, self._repo.branch, [number])
+        return await self._describe(number, pull, glance=glance)
+
+    async def _describe(self, number: int, pull: wire.PullRequest | None, *, glance: bool) -> Pull:
+        if not pull:
             self.heads.pop(number, None)
             return Pull(number=number, state="closed")
         events = await read_events(self._api, pull, self._settings)
@@ -87,6 +117,7 @@ class GitHubForge:
         )
         while len(self._runs) > MOST_REMEMBERED:
             del self._runs[next(iter(self._runs))]
+        source = pull.head_repository.name_with_owner if pull.head_repository else ""
         return Pull(
             number=number,
             state=_STATES[pull.state],
@@ -95,28 +126,43 @@ class GitHubForge:
             branch=pull.head_ref_name,
             target=pull.base_ref_name,
             head=pull.head_ref_oid,
+            fork="" if self._api.is_own(source) else source,
             events=tuple(events),
-            reading=reading,
+            reading=pull,
         )
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
-        found = await rules.read_rules(self._api, self._repo, pull.reading.ref)
-        rights = {login: await rules.may_merge(self._api, login, found) for login in people}
-        writers = {login for login, (writes, _) in rights.items() if writes}
-        blocker = rules.beyond_judging(found) or rules.blocker(
-            pull, pull.reading.pull_request, found, writers
-        )
-        self._news.required = {name for name, _ in found.checks} - {CONTEXT}
-        self._news.blocked[pull.number] = bool(blocker)
-        mergers = frozenset(login for login, (_, merges) in rights.items() if merges)
-        return Ruling(mergers=mergers, restricted=bool(found.mergers), blocker=blocker)
+        found = await rules.read_rules(self._api, self._repo, pull.reading.protection)
+        return await self._ruling(pull, people, found)
+
+    async def judge(self, numbers: Sequence[int]) -> list[Judged]:
+        with for_landing():
+            read = await read_pulls(self._api, self._repo.branch, numbers)
+            protection = next((each.protection for each in read if each), None)
+            describing = (self._describe(*each, glance=True) for each in zip(numbers, read, strict=True))
+            found, pulls = await both(rules.read_rules(self._api, self._repo, protection), all_of(describing))
+
+            async def judge_one(pull: Pull) -> Judged:
+                if (pull.state, pull.target) != ("open", self._repo.branch):
+                    return Judged(pull, Ruling())
+                return Judged(pull, await self._ruling(pull, Timeline(pull, self._settings).speakers, found))
+
+            return await all_of(map(judge_one, pulls))
+
+    async def _ruling(self, pull: Pull, people: set[str], found: rules.Rules) -> Ruling:
+        unmet = await checks.unmet_checks(self._api, pull.reading, found.checks)
+        if self._unprovable is not None:
+            self._unprovable.update(unmet.unprovable)
+        self._news.required = {each.name for each in found.checks} - {CONTEXT}
+        self._news.rulings[pull.number] = ruling = await rule_on(self._api, pull, people, found, unmet)
+        return ruling
 
     async def commits(self, pull: Pull) -> AsyncIterator[str]:
-        for each in reversed(pull.reading.pull_request.commits.nodes):
+        for each in reversed(pull.reading.commits.shown):
             yield each.commit.oid
 
     async def status(self, pull: Pull) -> CommitStatus | None:
-        if not (run := self._own_run(pull.reading.pull_request)):
+        if not (run := self._own_run(pull.reading)):
             return None
         return CommitStatus((run.conclusion or "pending").lower(), run.title or "", run.details_url or "")
 
@@ -159,9 +205,9 @@ class GitHubForge:
         await self._api.send("PATCH", f"{self._api.repo}/pulls/{pull.number}", {"state": "closed"})
 
     async def close_issues(self, pull: Pull) -> None:
-        fixes = pull.reading.pull_request.fixes
-        for issue in fixes.nodes if fixes else ():
-            if issue and issue.state == "OPEN":
+        fixes = pull.reading.fixes
+        for issue in fixes.shown if fixes else ():
+            if issue.state == "OPEN":
                 path = f"/repos/{issue.repository.name_with_owner}/issues/{issue.number}"
                 try:
                     await self._api.send("PATCH", path, {"state": "closed", "state_reason": "completed"})

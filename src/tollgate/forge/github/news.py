@@ -1,8 +1,10 @@
 """Picks the pull requests that are worth a call, from webhooks and from lists. Most events are only talk."""
 
 from tollgate.base.config import GitHub
-from tollgate.forge.github import queries, rules, wire
+from tollgate.forge.github import queries, wire
 from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.checks import PASSED, UNDECIDED
+from tollgate.forge.interface import ForgeError, Ruling
 from tollgate.forge.timeline import addresses_the_gate, is_the_label
 
 # GitHub's lists may lag behind its writes.
@@ -16,19 +18,26 @@ _ACTIONS = (
 )
 
 
+async def list_pulls(api: GitHubApi, **variables: object) -> wire.Page:
+    """The most recently updated come first."""
+    if not (page := (await api.first_page(queries.UPDATED, **variables)).part("pullRequests", wire.Page)):
+        raise ForgeError("GitHub does not list the pull requests")
+    return page
+
+
 class News:
     def __init__(self, api: GitHubApi, settings: GitHub, branch: str) -> None:
         self._api, self._settings, self._branch = api, settings, branch
         self.heads: dict[int, str] = {}
         # Each pull request as it was last acted on, so that a sync need not repeat what a webhook has done.
         self._read: dict[int, tuple[object, ...]] = {}
-        # The names of the required checks, and by pull request whether the rules forbade its merge.
+        # The names of the required checks, and the last ruling on each pull request.
         self.required: set[str] = set()
-        self.blocked: dict[int, bool] = {}
+        self.rulings: dict[int, Ruling] = {}
 
     def in_webhook(self, news: wire.Delivery) -> list[int]:
         # An App hears of every repository that it is installed on.
-        if not news.repository or news.repository.full_name.casefold() != self._settings.repo.casefold():
+        if not news.repository or not self._api.is_own(news.repository.full_name):
             return []
         if pull := news.pull_request:
             if pull.head and pull.base and pull.base.ref == self._branch and pull.state == "open":
@@ -43,25 +52,30 @@ class News:
         check = news.check_run or wire.Subject(name=news.context, head_sha=news.sha, conclusion=news.state)
         if check.name not in self.required:
             return []
-        # A pass matters only to one that is blocked, and anything else only to one that is not.
-        passed = (check.conclusion or "").upper() in rules.PASSED
-        on_commit = (number for number, head in self.heads.items() if head == check.head_sha)
-        return [number for number in on_commit if self.blocked.get(number) == passed]
+        if (state := (check.conclusion or "").upper()) in UNDECIDED:
+            return []
+        # A pass matters only to one that is blocked, and a failure only to one that is not yet refused.
+        return [
+            number
+            for number, ruling in self.rulings.items()
+            if self.heads.get(number) == check.head_sha
+            and (ruling.blocker if state in PASSED else not ruling.refusal)
+        ]
 
     async def since(self, since: float | None) -> tuple[list[int], float]:
         found, began, after = [], None, None
         variables = {"size": PAGE, "states": ["OPEN"] if since is None else None}
         while True:
-            listing = await self._api.query(queries.UPDATED, wire.Listing, after=after, **variables)
-            page, began = listing.pull_requests, began or self._api.limits.now
-            recent = [each for each in page.nodes if each.updated_at.timestamp() >= (since or 0)]
+            page = await list_pulls(self._api, after=after, **variables)
+            began = began or self._api.limits.now
+            recent = [each for each in page.shown if each.updated_at.timestamp() >= (since or 0)]
             for pull in recent:
                 self._note_head(pull)
                 if pull.number not in self._read:
                     found += [pull.number] * bool(self._requests(pull))
                 elif since is None or self._read[pull.number] != self._fingerprint(pull):
                     found.append(pull.number)
-            if len(recent) < len(page.nodes) or not page.next.has_next_page:
+            if len(recent) < len(page.shown) or not page.next.has_next_page:
                 return found[::-1], began - OVERLAP_SECONDS
             after = page.next.end_cursor
 
@@ -77,7 +91,7 @@ class News:
             self.heads[pull.number] = pull.head_ref_oid
         else:
             self.heads.pop(pull.number, None)
-            self.blocked.pop(pull.number, None)
+            self.rulings.pop(pull.number, None)
 
     def _is_request(self, review: str, comment: str, label: wire.Label | None) -> bool:
         """Whether it asks for a merge, or objects to one."""
@@ -86,11 +100,11 @@ class News:
 
     def _requests(self, pull: wire.Summary) -> list[object]:
         """Among the latest events. If talk has crowded all of them out, any update may have been one."""
-        latest = pull.latest.nodes
+        latest = pull.latest.shown
         found: list[object] = [each for each in latest if self._is_request(each.state, each.body, each.label)]
-        return [pull.updated_at] if len(latest) == queries.LATEST_EVENTS and not found else found
+        return [pull.updated_at] if len(pull.latest.nodes) == queries.LATEST_EVENTS and not found else found
 
     def _fingerprint(self, pull: wire.Summary) -> tuple[object, ...]:
-        resets = [each.id for each in pull.latest.nodes if each.kind.endswith("Event") and not each.label]
+        resets = [each.id for each in pull.latest.shown if each.kind.endswith("Event") and not each.label]
         facts = (pull.state, pull.is_draft, pull.head_ref_oid, pull.base_ref_name, pull.review_decision)
         return (*facts, resets, self._requests(pull))

@@ -1,8 +1,9 @@
-"""The GraphQL that the gate sends. Each query costs one point. `wire.py` has the replies' types."""
+"""The GraphQL that the gate sends. A query costs one point, a full batch two. `wire.py` has the types."""
 
 LATEST_EVENTS = 10
 
 _MORE = "pageInfo { hasNextPage endCursor }"
+_WHO = "{ __typename login }"
 _EVENTS = """itemTypes: [PULL_REQUEST_REVIEW, ISSUE_COMMENT, LABELED_EVENT, UNLABELED_EVENT, CLOSED_EVENT,
   HEAD_REF_FORCE_PUSHED_EVENT, BASE_REF_CHANGED_EVENT, REVIEW_DISMISSED_EVENT]"""
 
@@ -17,19 +18,56 @@ fragment Summary on PullRequest {{
   }} }}
 }}"""
 
-_PROTECTION = f"""
-ref(qualifiedName: $branch) {{ protection: branchProtectionRule {{
-  requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
-  requiresConversationResolution requiresStatusChecks requiredStatusChecks {{ context app {{ databaseId }} }}
-  requiresCommitSignatures requiresLinearHistory requiresDeployments lockBranch restrictsPushes
-  pushers: pushAllowances(first: 100, after: $pushers) {{ {_MORE} nodes {{ actor {{
-    __typename ... on User {{ login }} ... on Team {{ login: combinedSlug }}
+_WHOLE = f"""
+fragment Whole on PullRequest {{
+  ...Summary title headRefName isMergeQueueEnabled author {_WHO} headRepository {{ nameWithOwner }}
+  events: timelineItems(first: 100, after: $events, {_EVENTS}) {{ {_MORE} nodes {{
+    __typename ... on Node {{ id }}
+    ... on PullRequestReview {{ submittedAt state actor: author {_WHO} commit {{ oid }} }}
+    ... on IssueComment {{ createdAt fullDatabaseId body lastEditedAt actor: author {_WHO} }}
+    ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
+    ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
+    ... on ClosedEvent {{ createdAt }}
+    ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} }}
+    ... on BaseRefChangedEvent {{ createdAt currentRefName }}
+    ... on ReviewDismissedEvent {{ previousReviewState review {{ id }} }}
+  }} }}
+  statusCheckRollup {{ commit {{ oid }} checks: contexts(first: 100, after: $checks) {{ {_MORE} nodes {{
+    __typename
+    ... on CheckRun {{
+      databaseId name conclusion title detailsUrl checkSuite {{ databaseId app {{ databaseId }} }}
+    }}
+    ... on StatusContext {{ name: context state creator {_WHO} }}
   }} }} }}
-}} }}"""
+  threads: reviewThreads(first: 100, after: $threads) {{ {_MORE} nodes {{ isResolved }} }}
+  commits(first: 100, after: $commits) {{ {_MORE} nodes {{ commit {{ oid }} }} }}
+  tip: commits(last: 1) {{ nodes {{ commit {{
+    oid committedDate
+    sharers: associatedPullRequests(first: 100, after: $sharers) {{ {_MORE} nodes {{
+      number state headRefOid baseRepository {{ nameWithOwner }}
+    }} }}
+  }} }} }}
+  fixes: closingIssuesReferences(first: 100, after: $fixes) {{ {_MORE} nodes {{
+    number state repository {{ nameWithOwner }}
+  }} }}
+}}"""
+
+# The rule's lists of Apps and people are read by REST, since here another's private App is null.
+_PROTECTION = """
+ref(qualifiedName: $branch) { protection: branchProtectionRule {
+  requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
+  requiresConversationResolution requiresStatusChecks requiresCommitSignatures requiresLinearHistory
+  requiresDeployments lockBranch restrictsPushes pushAllowances(first: 1) { totalCount }
+} }"""
 
 STANDING = f"""
-query ($owner: String!, $name: String!, $branch: String!, $label: String!, $pushers: String) {{
-  repository(owner: $owner, name: $name) {{ label(name: $label) {{ createdAt }} {_PROTECTION} }}
+query ($owner: String!, $name: String!, $branch: String!, $short: String!, $prefix: String!,
+       $labels: String) {{
+  repository(owner: $owner, name: $name) {{
+    {_PROTECTION}
+    mergeQueue(branch: $short) {{ id }}
+    labels(first: 100, after: $labels, query: $prefix) {{ {_MORE} nodes {{ name createdAt }} }}
+  }}
 }}"""
 
 UPDATED = f"""
@@ -42,38 +80,26 @@ query ($owner: String!, $name: String!, $states: [PullRequestState!], $size: Int
   }}
 }}{_SUMMARY}"""
 
-PULL = f"""
-query ($owner: String!, $name: String!, $branch: String!, $number: Int!, $pushers: String,
-       $events: String, $checks: String, $threads: String, $commits: String, $fixes: String) {{
-  repository(owner: $owner, name: $name) {{
-    {_PROTECTION}
-    pullRequest(number: $number) {{
-      ...Summary title headRefName author {{ __typename login }} headRepository {{ nameWithOwner }}
-      events: timelineItems(first: 100, after: $events, {_EVENTS}) {{ {_MORE} nodes {{
-        __typename ... on Node {{ id }}
-        ... on PullRequestReview {{ submittedAt state actor: author {{ __typename login }} commit {{ oid }} }}
-        ... on IssueComment {{
-          createdAt fullDatabaseId body lastEditedAt actor: author {{ __typename login }}
-        }}
-        ... on LabeledEvent {{ createdAt label {{ name }} actor {{ __typename login }} }}
-        ... on UnlabeledEvent {{ createdAt label {{ name }} actor {{ __typename login }} }}
-        ... on ClosedEvent {{ createdAt }}
-        ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} }}
-        ... on BaseRefChangedEvent {{ createdAt currentRefName }}
-        ... on ReviewDismissedEvent {{ previousReviewState review {{ id }} }}
-      }} }}
-      statusCheckRollup {{ commit {{ oid }} checks: contexts(first: 100, after: $checks) {{ {_MORE} nodes {{
-        __typename
-        ... on CheckRun {{
-          databaseId name conclusion title detailsUrl checkSuite {{ app {{ databaseId }} }}
-        }}
-        ... on StatusContext {{ name: context state creator {{ __typename login }} }}
-      }} }} }}
-      threads: reviewThreads(first: 100, after: $threads) {{ {_MORE} nodes {{ isResolved }} }}
-      commits(first: 100, after: $commits) {{ {_MORE} nodes {{ commit {{ oid }} }} }}
-      fixes: closingIssuesReferences(first: 100, after: $fixes) {{ {_MORE} nodes {{
-        number state repository {{ nameWithOwner }}
-      }} }}
+OPINIONS = f"""
+query ($owner: String!, $name: String!, $number: Int!, $opinions: String) {{
+  repository(owner: $owner, name: $name) {{ pullRequest(number: $number) {{
+    opinions: latestOpinionatedReviews(first: 100, after: $opinions, writersOnly: true) {{
+      {_MORE} nodes {{ state }}
     }}
-  }}
-}}{_SUMMARY}"""
+  }} }}
+}}"""
+
+
+def pull_names(count: int) -> list[str]:
+    return [f"pull{index}" for index in range(count)]
+
+
+def pulls(count: int) -> str:
+    """Each of `pull_names` is the variable for a number, and the field that has that pull request."""
+    numbers = ", ".join(f"${name}: Int!" for name in pull_names(count))
+    fields = " ".join(f"{name}: pullRequest(number: ${name}) {{ ...Whole }}" for name in pull_names(count))
+    return f"""
+query ($owner: String!, $name: String!, $branch: String!, {numbers}, $events: String, $checks: String,
+       $threads: String, $commits: String, $sharers: String, $fixes: String) {{
+  repository(owner: $owner, name: $name) {{ {_PROTECTION} {fields} }}
+}}{_WHOLE}{_SUMMARY}"""

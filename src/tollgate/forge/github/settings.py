@@ -1,10 +1,11 @@
 """What the gate needs of the App's and the repository's settings: how to check it, and how to set it."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
-from tollgate.base.config import Repo
+from tollgate.base.config import GitHub, Repo
 from tollgate.forge.github import queries, rules, wire
 from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.pulls import classic_rule
 from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, Setup
 
 PERMISSIONS = {
@@ -24,17 +25,32 @@ EVENTS = (
     "pull_request_review_thread",
     "status",
 )
+LABEL_PREFIX = "tollgate/"
+
+
+class BranchSettings(NamedTuple):
+    protection: wire.Protection | None
+    has_merge_queue: bool
+    # The gates' labels by name, each with the time of its making.
+    labels: dict[str, float]
 
 
 def connection_label(branch: str) -> str:
     """A label that only records, by its age, when the gate was connected. GitHub keeps no other such date."""
-    return f"tollgate/{branch}"[:50]
+    return f"{LABEL_PREFIX}{branch}"[:50]
 
 
-async def read_branch(api: GitHubApi, branch: str) -> wire.Reading:
-    return await api.query(
-        queries.STANDING, wire.Reading, branch=f"refs/heads/{branch}", label=connection_label(branch)
-    )
+async def read_branch(api: GitHubApi, branch: str) -> BranchSettings:
+    asked = {"branch": f"refs/heads/{branch}", "short": branch, "prefix": LABEL_PREFIX}
+    reply = await api.all_pages(queries.STANDING, **asked)
+    if not (listed := reply.part("labels", wire.Nodes[wire.Label])):
+        raise ForgeError("GitHub does not list the repository's labels")
+    labels = {
+        each.name: each.created_at.timestamp()
+        for each in listed.shown
+        if each.created_at and each.name.startswith(LABEL_PREFIX)
+    }
+    return BranchSettings(classic_rule(reply, branch), bool(reply.data["mergeQueue"]), labels)
 
 
 def lacking(installation: wire.Installation) -> list[str]:
@@ -54,33 +70,59 @@ async def require_access(api: GitHubApi) -> wire.Installation:
     return installation
 
 
-async def read_standing(api: GitHubApi, repo: Repo) -> Setup:
-    installation, branch = await require_access(api), repo.branch
-    reading = await read_branch(api, branch)
-    if not (reading.label and reading.label.created_at):
-        raise ForgeError(
-            f"the GitHub repository has no label {connection_label(branch)}: run `tollgate github connect`"
-        )
-    found, problems = await rules.read_rules(api, repo, reading.ref), []
+async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Setup, rules.Rules]:
+    installation, branch, label = await require_access(api), repo.branch, connection_label(repo.branch)
+    protection, has_merge_queue, labels = await read_branch(api, branch)
+    if label not in labels:
+        raise ForgeError(f"the GitHub repository has no label {label}: run `tollgate github connect`")
+    found, problems = await rules.read_rules(api, repo, protection), []
     if unheard := [event for event in EVENTS if event not in installation.events]:
         problems.append(f"Subscribe the GitHub App to these events: {', '.join(unheard)}.")
-    if all(name != CONTEXT for name, _ in found.checks):
+    if found.are_offered and all(each.name != CONTEXT for each in found.checks):
         problems.append(
-            f"Require the status check `{CONTEXT}` on {branch}, to keep people off the merge button."
+            f"In a ruleset, require the status check `{CONTEXT}` on {branch}, to keep people off the merge"
+            " button."
         )
     for ruleset in sorted(found.bypassed):
         if await rules.bypass(api, ruleset) not in ("always", "exempt"):
             problems.append(
                 f"Add the GitHub App to the bypass list of ruleset {ruleset}, with 'Always allow'."
             )
-    if why := rules.beyond_judging(found):
-        problems.append(f"No pull request is queued, as {why}: see the guide to GitHub.")
-    return Setup(f"{installation.app_slug}[bot]", reading.label.created_at.timestamp(), problems)
+    problems += [
+        f"In the classic protection rule for {branch}, {need}."
+        for need in _classic_needs(found, github.app_id)
+    ]
+    if found.merging_teams and "members" not in installation.permissions:
+        problems.append(
+            "Give the GitHub App the organization permission Members: read, to see who may merge."
+        )
+    if why := rules.beyond_judging(found, has_merge_queue=has_merge_queue):
+        problems.append(f"No pull request is queued or landed, as {why}.")
+    gated = {branch, *(each.removeprefix(LABEL_PREFIX) for each in labels if each != label)}
+    return Setup(f"{installation.app_slug}[bot]", labels[label], problems, frozenset(gated)), found
+
+
+def _classic_needs(found: rules.Rules, app: int) -> list[str]:
+    """All but the last make GitHub refuse the gate's push."""
+    reviews, pushers = found.classic.required_pull_request_reviews, found.classic.restrictions
+    needs = {
+        "remove the required status checks and put them in a ruleset: an App can't bypass them here": (
+            found.classic.checks
+        ),
+        "allow the GitHub App to bypass required pull requests": (
+            reviews and not reviews.bypass_pull_request_allowances.has_app(app)
+        ),
+        "add the GitHub App to those who may push": pushers and not pushers.has_app(app),
+        "name the people who may push: GitHub hides some of that list, so only admins may merge": (
+            found.restricted and not (found.merging_users or found.merging_teams)
+        ),
+    }
+    return [need for need, is_unmet in needs.items() if is_unmet]
 
 
 async def connect(api: GitHubApi, branch: str, gate_url: str, secret: str) -> None:
     hook = {"url": f"{gate_url.rstrip('/')}{WEBHOOKS}/github", "content_type": "json", "secret": secret}
     await api.as_app("/app/hook/config", dict[str, Any], hook)
-    if not (await read_branch(api, branch)).label:
+    if connection_label(branch) not in (await read_branch(api, branch)).labels:
         about = "Do not delete. Tollgate counts the approvals given since this label was made."
         await api.send("POST", f"{api.repo}/labels", {"name": connection_label(branch), "description": about})

@@ -7,6 +7,9 @@ from msgspec import Struct, field
 
 T = TypeVar("T")
 
+# As the `app_id` of a classic rule's check.
+ANY_APP = -1
+
 
 class Installation(Struct):
     id: int
@@ -32,7 +35,53 @@ class Membership(Struct):
 class Rule(Struct):
     type: str
     ruleset_id: int = 0
-    parameters: dict[str, Any] = {}
+    parameters: dict[str, Any] | None = None
+
+
+class Numbered(Struct):
+    id: int
+
+
+class Account(Struct):
+    """A person, a team or an App."""
+
+    id: int = 0
+    login: str = ""
+    slug: str = ""
+
+
+class Allowed(Struct):
+    users: list[Account | None] = []
+    teams: list[Account | None] = []
+    apps: list[Account | None] = []
+
+    def has_app(self, id: int) -> bool:
+        return any(each and each.id == id for each in self.apps)
+
+
+class TiedCheck(Struct):
+    context: str
+    app_id: int | None
+
+
+class RequiredChecks(Struct):
+    checks: list[TiedCheck]
+
+
+class RequiredReviews(Struct):
+    bypass_pull_request_allowances: Allowed = field(default_factory=Allowed)
+
+
+class ClassicLists(Struct):
+    """Of a classic branch protection rule."""
+
+    required_status_checks: RequiredChecks | None = None
+    required_pull_request_reviews: RequiredReviews | None = None
+    restrictions: Allowed | None = None
+
+    @property
+    def checks(self) -> list[TiedCheck]:
+        return self.required_status_checks.checks if self.required_status_checks else []
 
 
 class Ruleset(Struct):
@@ -48,6 +97,22 @@ class Activity(Struct):
 class Run(Struct):
     id: int
     conclusion: str | None
+    name: str = ""
+    app: Numbered | None = None
+    check_suite: Numbered | None = None
+
+
+class Status(Struct):
+    id: int
+    context: str
+    state: str
+    creator: Account | None = None
+
+    @property
+    def bot(self) -> str:
+        """The name of the App that made it, if one did."""
+        login = self.creator.login if self.creator else ""
+        return login.removesuffix("[bot]") if login.endswith("[bot]") else ""
 
 
 class Runs(Struct):
@@ -99,7 +164,24 @@ class Node(Struct, rename="camel", kw_only=True):
 
 
 class Nodes(Struct, Generic[T]):
-    nodes: list[T]
+    # GitHub lists null for what the App may not see.
+    nodes: list[T | None]
+
+    @property
+    def shown(self) -> list[T]:
+        return [each for each in self.nodes if each is not None]
+
+
+class Fault(Struct):
+    """An error beside the data of a reply. It has left a null at its path, or above that."""
+
+    message: str = ""
+    type: str = ""
+    path: list[str | int] = []
+
+    @property
+    def is_withheld(self) -> bool:
+        return self.type in ("FORBIDDEN", "NOT_FOUND")
 
 
 class Identified(Node):
@@ -151,6 +233,7 @@ class Entry(Node):
 
 
 class Suite(Node):
+    database_id: int | None
     app: Identified | None
 
 
@@ -185,6 +268,32 @@ class PullCommit(Node):
     commit: Commit
 
 
+class Sharer(Node):
+    """A pull request that has a commit."""
+
+    number: int
+    state: str
+    head_ref_oid: str
+    base_repository: Repository | None
+
+
+class Head(Commit):
+    committed_date: datetime
+    sharers: Nodes[Sharer] | None
+
+
+class Tip(Node):
+    commit: Head
+
+
+class Opinion(Node):
+    state: str
+
+
+class Reviewed(Node):
+    opinions: Nodes[Opinion]
+
+
 class Issue(Node):
     number: int
     state: str
@@ -211,22 +320,25 @@ class PullRequest(Summary):
     status_check_rollup: Rollup | None
     threads: Nodes[Thread]
     commits: Nodes[PullCommit]
-    # An issue that the App may not see is null.
-    fixes: Nodes[Issue | None] | None
+    tip: Nodes[Tip]
+    fixes: Nodes[Issue] | None
+    is_merge_queue_enabled: bool
+    # The gate adds these: the fields of which GitHub withheld a part, and the gated branch's classic rule.
+    withheld: set[str] = set()
+    protection: "Protection | None" = None
 
     @property
     def checks(self) -> list[Check]:
         rollup = self.status_check_rollup
-        return rollup.checks.nodes if rollup and rollup.commit == Commit(oid=self.head_ref_oid) else []
+        return rollup.checks.shown if rollup and rollup.commit == Commit(oid=self.head_ref_oid) else []
+
+    @property
+    def head(self) -> Head | None:
+        return next((each.commit for each in self.tip.shown if each.commit.oid == self.head_ref_oid), None)
 
 
-class RequiredCheck(Node):
-    context: str
-    app: Identified | None
-
-
-class Allowance(Node):
-    actor: Actor | None
+class Counted(Node):
+    total_count: int
 
 
 class Protection(Node):
@@ -238,23 +350,16 @@ class Protection(Node):
     require_last_push_approval: bool
     requires_conversation_resolution: bool
     requires_status_checks: bool
-    required_status_checks: list[RequiredCheck] | None
     requires_commit_signatures: bool
     requires_linear_history: bool
     requires_deployments: bool
     lock_branch: bool
     restricts_pushes: bool
-    pushers: Nodes[Allowance]
+    push_allowances: Counted
 
 
 class Branch(Node):
     protection: Protection | None
-
-
-class Reading(Node):
-    ref: Branch | None
-    label: Label | None = None
-    pull_request: PullRequest | None = None
 
 
 class Cursor(Node):
@@ -264,7 +369,3 @@ class Cursor(Node):
 
 class Page(Nodes[Summary]):
     next: Cursor
-
-
-class Listing(Node):
-    pull_requests: Page

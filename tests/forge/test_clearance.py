@@ -1,0 +1,157 @@
+"""The forge is asked just before each push. Here no webhook and no sync tells the gate anything."""
+
+import pytest
+
+from tests.cluster.harness import until
+from tests.forge.github.team import checks_rule, reviews_rule, rule
+
+NEVER = 3600
+
+
+def queue(team, *names, settings=""):
+    """Each is approved and has a green `lint`, which main requires. Their builds are held."""
+    team.require(approvals=1, checks=("lint",))
+    team.start(sync_seconds=NEVER, settings=settings, connected=True)
+    team.gate.hold()
+    pulls = [team.open(name) for name in names]
+    for pull in pulls:
+        team.report(pull.commit, "lint", "success")
+        pull.approval = pull.review()
+        pull.id = pull.queued()["id"]
+        pull.shows("position")
+    team.lose_webhooks()
+    return pulls
+
+
+def paused(team, text):
+    return until(lambda: text in (reason := team.api.status()["paused"] or "") and reason)
+
+
+def test_what_is_closed_moved_or_refused_is_withdrawn_and_the_rest_lands(new_team):
+    team = new_team
+    undoings = {
+        "was closed": lambda pull: pull.edit(state="closed"),
+        "was pushed after": lambda pull: pull.push({"more": "1"}, on=pull.commit),
+        "target changed": lambda pull: pull.edit(base="release"),
+        "dismissed": lambda pull: pull.dismiss(pull.approval),
+        "cancelled it": lambda pull: pull.say("/cancel"),
+        "lint has not passed": lambda pull: team.report(pull.commit, "lint", "failure"),
+    }
+    first, *undone, last = queue(team, "first", *(f"undone-{each}" for each in range(len(undoings))), "last")
+    for pull, undo in zip(undone, undoings.values(), strict=True):
+        undo(pull)
+    team.gate.release()
+    for pull, why in zip(undone, undoings, strict=True):
+        change = team.api.verdict(pull.id)
+        assert change["state"] == "withdrawn" and why in change["note"]
+    assert team.api.endings(first.id, last.id) == ["merged", "merged"]
+    assert team.main().keys() == {"README", "first", "last"}
+
+
+def test_a_pending_check_holds_the_landing_until_it_passes_and_a_new_leader_asks_again(new_team):
+    team = new_team
+    ahead, pending, behind = queue(team, "ahead", "pending", "behind")
+    team.report(pending.commit, "lint", "pending")
+    team.gate.release()
+    assert f"change {pending.id}" in paused(team, "the required check lint has not passed")
+    pending.shows("Merging is paused")
+    assert team.api.endings(ahead.id) == ["merged"]
+    team.gate.kill("coordinator-1")
+    team.gate.cli("up")
+    paused(team, "the required check lint has not passed")
+    assert team.main().keys() == {"README", "ahead"}
+    team.report(pending.commit, "lint", "success")
+    assert team.api.endings(pending.id, behind.id) == ["merged", "merged"]
+    assert team.api.status()["paused"] is None
+
+
+def test_a_check_that_was_added_and_never_comes_ends_in_a_withdrawal(new_team):
+    team = new_team
+    waiting, ready = queue(team, "waiting", "ready", settings="hold_seconds = 1")
+    team.require(approvals=1, checks=("lint", "scan"))
+    team.report(ready.commit, "scan", "success")
+    team.gate.release()
+    assert team.api.endings(waiting.id, ready.id) == ["withdrawn", "merged"]
+    assert "after 1s of waiting, the required check scan" in team.api.change(waiting.id)["note"]
+
+
+def test_a_forge_that_is_down_is_a_pause_which_an_urgent_change_passes(new_team):
+    team = new_team
+    routine, urgent = queue(team, "routine", "urgent", settings="hold_seconds = 0.1")
+    with team.api_refusing():
+        team.gate.release()
+        paused(team, "the forge can't clear pull requests")
+        team.gate.cli("promote", urgent.id, "--urgent")
+        assert team.api.endings(urgent.id) == ["merged"]
+        until(lambda: team.api.change(routine.id)["phase"] == "passed")
+        assert team.main().keys() == {"README", "urgent"}
+    assert team.api.endings(routine.id) == ["merged"]
+
+
+def test_an_admins_retry_stays_tied_to_the_pull_request(new_team):
+    team = new_team
+    team.start(connected=True)
+    pulls = [team.open(name, {"broken": name}) for name in ("rejected", "cancelled", "closed")]
+    for pull in pulls:
+        pull.review()
+        pull.is_told("**Failed.**")
+    rejected, cancelled, closed = pulls
+    team.gate.hold()
+    closed.edit(state="closed")
+    team.gate.cli("retry", *(pull.changes()[0]["id"] for pull in pulls))
+    rejected.review(event="REQUEST_CHANGES")
+    cancelled.say("/cancel")
+    for pull in pulls:
+        until(lambda pull=pull: [each["state"] for each in pull.changes()] == ["failed", "withdrawn"])
+
+
+def test_on_github_one_query_asks_about_all_and_finds_a_new_conversation(github_team):
+    team = github_team
+    *fine, disputed = pulls = queue(team, "one", "two", "three")
+    team.repo.rules = [reviews_rule(1, required_review_thread_resolution=True), checks_rule()]
+    disputed.model.threads.append({"isResolved": False})
+    land_together(team, pulls)
+    assert "a conversation is unresolved" in team.api.verdict(disputed.id)["note"]
+    assert team.api.endings(*(pull.id for pull in fine)) == ["merged", "merged"]
+    assert team.server.largest_batch == 3
+
+
+@pytest.mark.parametrize("fault", ["FORBIDDEN", "INTERNAL"])
+def test_one_that_alone_is_unreadable_is_not_taken_for_deleted_and_holds_up_no_other(github_team, fault):
+    team = github_team
+    ahead, unreadable, behind = pulls = queue(team, "ahead", "odd", "behind", settings="hold_seconds = 1")
+    team.repo.faults[unreadable.number] = {("title",): fault}
+    land_together(team, pulls)
+    assert team.api.endings(ahead.id, unreadable.id, behind.id) == ["merged", "withdrawn", "merged"]
+    assert "of waiting, the pull request can't be read" in team.api.change(unreadable.id)["note"]
+
+
+def test_a_new_rule_that_the_gate_cannot_judge_pauses_it_and_empties_no_queue(github_team):
+    team = github_team
+    (pull,) = queue(team, "ruled", settings="hold_seconds = 0.1")
+    team.repo.rules.append(rule("required_signatures"))
+    team.gate.release()
+    assert "switch it off" in paused(team, "`required_signatures`")
+    team.repo.rules.pop()
+    assert team.api.endings(pull.id) == ["merged"]
+
+
+def test_a_withdrawal_is_taken_while_the_forge_is_being_asked(github_team):
+    team = github_team
+    (pull,) = queue(team, "slow")
+    team.server.query_seconds, team.server.largest_batch = 7, 0
+    team.gate.release()
+    until(lambda: team.server.largest_batch)
+    assert team.api.ask("DELETE", f"/v1/changes/{pull.id}")[1]["state"] == "withdrawn"
+    team.server.query_seconds = 0
+    # It lands only once the gate is done with the first landing.
+    after = team.api.approve(team.project.branch("after"))
+    assert team.api.endings(after) == ["merged"]
+    assert team.main().keys() == {"README", "after"}
+
+
+def land_together(team, pulls):
+    team.gate.cli("pause")
+    team.gate.release()
+    until(lambda: all(team.api.change(pull.id)["phase"] == "passed" for pull in pulls))
+    team.gate.cli("resume")
