@@ -152,11 +152,18 @@ class GiteaTeam(Team):
     def open(self, branch: str, files: dict[str, str] | None = None, on: str | None = None, **details: Any):
         return GiteaPullRequest(self, branch, self.project.branch(branch, files, on), self.author, **details)
 
-    def open_from_fork(self, branch: str) -> GiteaPullRequest:
+    def open_from_fork(
+        self, branch: str, files: dict[str, str] | None = None, on: str | None = None
+    ) -> GiteaPullRequest:
         fork = self.reader.call("POST", f"/repos/{self.repo}/forks", {})["full_name"]
-        commit = self.project.branch(branch, push=False)
+        commit = self.project.branch(branch, files, on, push=False)
         self.project.git("push", self.reader.git_url(fork), branch)
         return GiteaPullRequest(self, branch, commit, self.reader, head=f"eve:{branch}")
+
+    def share_fork(self) -> None:
+        self.reader.call(
+            "PUT", f"/repos/eve/{self.repo.partition('/')[2]}/collaborators/gate", {"permission": "read"}
+        )
 
     def require(
         self, approvals: int = 0, checks: tuple[str, ...] = (), mergers: tuple[str, ...] = ()

@@ -97,7 +97,12 @@ class Team(ABC):
         """Takes `title` and `body`."""
 
     @abstractmethod
-    def open_from_fork(self, branch: str) -> Any: ...
+    def open_from_fork(self, branch: str, files: dict[str, str] | None = None, on: str | None = None) -> Any:
+        """The fork is eve's, and private."""
+
+    @abstractmethod
+    def share_fork(self) -> None:
+        """Lets the gate read it."""
 
     @abstractmethod
     def require(

@@ -1,10 +1,11 @@
 """Setting up on a real Gitea, the rules that only it has, and where it does what one would not expect."""
 
+import copy
 import time
 
 import pytest
 
-from tests.cluster.harness import tollgate, until
+from tests.cluster.harness import Gate, tollgate, until
 from tests.forge.gitea_team import GiteaTeam
 from tollgate.base.config import Gitea, Security
 from tollgate.forge.gitea import wire
@@ -262,3 +263,25 @@ def test_the_webhook_that_the_first_release_made_still_counts(gitea_team):
     pull.merged()
     team.connect()
     assert len(team.call(team.owner, "GET", "/hooks")) == 1
+
+
+def test_a_command_for_a_branch_with_no_gate_gets_one_answer_that_names_every_gate(gitea_team, tmp_path):
+    team, other = gitea_team, copy.copy(gitea_team)
+    team.project.git("push", "origin", "HEAD:refs/heads/stable/1.0")
+    (folder := tmp_path / "other").mkdir()
+    other.gate = Gate(folder, team.project)
+    team.start()
+    team.connect()
+    try:
+        other.start(repo='branch = "stable/1.0"', connected=True)
+        # A gate learns of another within a few syncs, or when it starts.
+        team.gate.kill("coordinator-1")
+        team.gate.cli("up")
+        stray, theirs = team.open("stray", base="release"), team.open("theirs", base="stable/1.0")
+        stray.say("/merge")
+        theirs.say("/merge")
+        stray.is_told("no gate lands on release, only on main, stable/1.0")
+        theirs.is_told("**Merged.**")
+        assert len(stray.comments()) == 1 and not any("Not queued" in each for each in theirs.comments())
+    finally:
+        other.gate.down()

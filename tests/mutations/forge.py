@@ -27,8 +27,8 @@ LISTED = (
     (
         "forge/reconciler.py",
         "a token takes no unqueued parent along",
-        "obstacle := obstacle or await self._beneath(pull)",
-        "obstacle := obstacle",
+        "obstacle or await self._beneath(pull)",
+        "obstacle",
         f"{APPROVERS}::test_only_an_admin_lands_what_no_pull_request_allows[github]",
     ),
     (
@@ -90,7 +90,7 @@ LISTED = (
     ),
     (
         "coordinator/landing/lander.py",
-        "a landing that was called off is not pushed",
+        "a landing that was called off while the forge was asked is not pushed",
         "        return landing == self._state.landing\n",
         "        return may_land\n",
         f"{CLEARANCE}a_withdrawal_is_taken_while_the_forge_is_being_asked",
@@ -192,6 +192,13 @@ LISTED = (
         "(index < forced or event.at < arrived)",
         "False",
         f"{RULES}a_review_that_github_moves_to_a_later_head_does_not_queue_that",
+    ),
+    (
+        "forge/reconciler.py",
+        "a fork's LFS content is copied",
+        "if pull.fork:",
+        "if False:",
+        "tests/forge/test_forks.py",
     ),
 )
 

@@ -27,6 +27,8 @@ PauseKind = Literal[
     "rereading_main",
     "counting_workers",
     "too_few_workers",
+    "forge",
+    "pull_request",
     "push_refused",
     "red_main",
     "dry_run",

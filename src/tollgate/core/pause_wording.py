@@ -11,6 +11,8 @@ SENTENCES: dict[PauseKind, str] = {
     "rereading_main": "main is being read from the origin",
     "counting_workers": "the new leader is counting the workers",
     "too_few_workers": "too few workers: {detail}",
+    "forge": "the forge can't clear pull requests for landing: {detail}",
+    "pull_request": "change {change} waits for its pull request: {detail}",
     "push_refused": "the origin refused to take change {change}: {detail}",
     "red_main": "main itself fails its tests: promote a fix, or push one",
     "dry_run": "dry run: changes are built, and none is landed or failed",

@@ -3,6 +3,7 @@
 A pause that waits for an admin is stored, in `State.pauses`. A new leader works out the others again.
 """
 
+from collections.abc import Mapping
 from enum import IntEnum, auto
 
 from tollgate.base.config import Config
@@ -34,6 +35,9 @@ STOPS: dict[PauseKind, Stops] = {
     "rereading_main": Stops.DECISIONS,
     "counting_workers": Stops.BUILDS,
     "too_few_workers": Stops.BUILDS,
+    "forge": Stops.ROUTINE_DECISIONS,
+    # It holds back only the changes in `held`, and so those behind them.
+    "pull_request": Stops.NOTHING,
     "push_refused": Stops.NOTHING,
     "red_main": Stops.NOTHING,
     "dry_run": Stops.DECISIONS,
@@ -52,6 +56,8 @@ class Pauses:
         # When a refused push may be tried again.
         self.retry_at = 0.0
         self._refusals = 0
+        # By change id, why its pull request may not merge just now.
+        self.held: dict[int, str] = {}
         self._of_this_term: dict[PauseKind, Pause] = {}
         self.begin(Pause("main_unread"))
         self.begin(Pause("counting_workers"))
@@ -71,6 +77,13 @@ class Pauses:
         self.end("counting_workers", "too_few_workers")
         if workers < self.min_workers:
             self.begin(Pause("too_few_workers", f"{workers} live, {self.min_workers} needed"))
+
+    def forge_answered(self, held: Mapping[int, str], outage: str) -> None:
+        """It replaces the last answer."""
+        self.held = dict(held)
+        self.end("forge")
+        if outage:
+            self.begin(Pause("forge", outage))
 
     def push_refused(self, now: float, message: str) -> None:
         self.begin(Pause("push_refused", message, change=self._state.queue[0]))
@@ -93,6 +106,8 @@ class Pauses:
         holding = self._of_this_term | self._state.pauses
         if self._state.health == "red":
             holding["red_main"] = Pause("red_main")
+        if self.held and (id := next(filter(self.held.__contains__, self._state.queue), None)):
+            holding["pull_request"] = Pause("pull_request", self.held[id], change=id)
         return holding
 
     def find(self, *kinds: PauseKind) -> Pause | None:

@@ -15,6 +15,8 @@ from tollgate.core.state_view import StateView
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
 MAX_STEPS_PER_PUSH = 500
+# The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
+MAX_PULL_REQUESTS_PER_PUSH = 20
 
 
 class Planner:
@@ -148,10 +150,13 @@ class Planner:
             return False
         # After a refusal, go one by one to find the commit that the host objects to.
         builds = builds[: 1 if pauses.find("push_refused") else MAX_STEPS_PER_PUSH]
-        steps = []
+        steps, pull_requests = [], 0
         for step in rules.landing_steps(state, builds, self.max_carry):
             if not pauses.may_decide(urgent=all(state.changes[id].urgent for id in step.changes)):
                 break
+            if pull_requests >= MAX_PULL_REQUESTS_PER_PUSH or not pauses.held.keys().isdisjoint(step.changes):
+                break
+            pull_requests += sum(bool(state.changes[id].pull) for id in step.changes)
             steps.append(step)
         if steps:
             landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, tuple(steps))

@@ -16,7 +16,7 @@ from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.forge.clearance import Clearance
-from tollgate.forge.interface import Deferred, ForgeError, GateService
+from tollgate.forge.interface import CopyLfs, Deferred, ForgeError, GateService
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
@@ -45,7 +45,12 @@ MOST_ERRORS_SHOWN = 3
 
 class Bridge:
     def __init__(
-        self, config: Config, tokens: Tokens, session: aiohttp.ClientSession, service: GateService
+        self,
+        config: Config,
+        tokens: Tokens,
+        session: aiohttp.ClientSession,
+        service: GateService,
+        copy_lfs: CopyLfs,
     ) -> None:
         self._forge, settings = open_forge(config, tokens, session), settings_of(config)
         self._service, self._sync_seconds = service, settings.sync_seconds
@@ -55,7 +60,7 @@ class Bridge:
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
         reporter = Reporter(self._forge, service, messages, silent=self._silent)
-        self._reconciler = Reconciler(self._forge, service, reporter, terms)
+        self._reconciler = Reconciler(self._forge, service, reporter, terms, copy_lfs)
         self._ticker = Ticker(self._forge, service, messages, self._reconciler)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}

@@ -1,6 +1,6 @@
 """What the bridge needs from a forge, and from the gate."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import Any, Literal, Protocol
 
 from msgspec import Struct
@@ -11,6 +11,9 @@ from tollgate.base.errors import Unavailable
 # The name of the gate's own status or check run.
 CONTEXT = "tollgate"
 WEBHOOKS = "/v1/webhooks"
+
+# Takes a fork and a commit of it, and brings the LFS content that the commit adds to the origin.
+CopyLfs = Callable[[str, str], Awaitable[None]]
 
 
 class ForgeError(Unavailable):

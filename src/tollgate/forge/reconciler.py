@@ -9,15 +9,18 @@ import weakref
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.forge.interface import Forge, GateService, Pull, Ruling
+from tollgate.forge.interface import CopyLfs, Forge, GateService, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.terms import Terms
 from tollgate.forge.timeline import Signal
 
 
 class Reconciler:
-    def __init__(self, forge: Forge, service: GateService, reporter: Reporter, terms: Terms) -> None:
+    def __init__(
+        self, forge: Forge, service: GateService, reporter: Reporter, terms: Terms, copy_lfs: CopyLfs
+    ) -> None:
         self._forge, self._service, self._reporter, self._terms = forge, service, reporter, terms
+        self._copy_lfs = copy_lfs
         self._locks: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
         # By change id, the pull requests that have yet to be told of an ending.
         self.watched: dict[int, int] = {}
@@ -84,7 +87,7 @@ class Reconciler:
             if self._terms.is_in_play(pull) and pull.head == commit:
                 ruling = await self._forge.ruling(pull, self._terms.timeline(pull).speakers)
                 obstacle = ruling.blocker or self._terms.lacks_merger(pull, ruling)
-                if not (obstacle := obstacle or await self._beneath(pull)):
+                if not (obstacle := obstacle or await self._beneath(pull) or await self._stranded_lfs(pull)):
                     return number
                 why = f"pull request #{number} may not merge yet, as {obstacle}"
         raise Conflict(
@@ -128,7 +131,7 @@ class Reconciler:
         fresh = [signal for signal, change in signals.items() if not (signal.void or change)]
         if not fresh or any(each.state == "merged" and each.commit == pull.head for each in changes.values()):
             return ""
-        if obstacle := ruling.blocker or await self._beneath(pull):
+        if obstacle := ruling.blocker or await self._beneath(pull) or await self._stranded_lfs(pull):
             return obstacle
         for signal in fresh:
             request = ApprovalRequest(
@@ -160,6 +163,15 @@ class Reconciler:
                 if heads.get(number) == commit:
                     self.held[pull.number] = number
                     return f"it is built on #{number}, which must be queued first"
+        return ""
+
+    async def _stranded_lfs(self, pull: Pull) -> str:
+        """Copies a fork's LFS content, since builds look for it on the origin. Says why it could not."""
+        try:
+            if pull.fork:
+                await self._copy_lfs(pull.fork, pull.head)
+        except TollgateError as error:
+            return str(error)
         return ""
 
     async def _is_queued(self, number: int, commit: str) -> bool:

@@ -45,7 +45,7 @@ class Ticker:
         return [change for change in queue if change.id in watched]
 
     def news(self, queue: list[ChangeView]) -> list[int]:
-        """The pull requests whose change was just adopted, has left the queue, or has come under suspicion."""
+        """The pull requests whose change was just adopted, has left the queue, or has become a suspect."""
         queued = {change.id for change in queue}
         suspects = {change.id for change in queue if change.suspect} - self._warned
         self._warned = (self._warned & queued) | suspects

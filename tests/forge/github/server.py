@@ -27,6 +27,7 @@ from yarl import URL
 from tests.cluster.harness import ENVIRONMENT
 from tests.forge.github import schemas
 from tests.forge.github.graph import Query
+from tests.forge.github.lfs import Lfs
 from tests.forge.github.limits import Limits
 from tests.forge.github.model import APP, APP_ID, REPO, Clock, Repository
 from tests.forge.github.rest import ENDPOINTS, Endpoint, Refusal
@@ -56,6 +57,7 @@ class GitHubServer:
         # When each token ends. Their life is in real seconds, like that of the App's own proof.
         self.tokens: dict[str, float] = {}
         self.token_seconds, self.api_is_down = 3600, False
+        self.lfs = Lfs(self._git_login)
         self.hook: dict[str, str] = {}
         self.calls: Counter[str] = Counter()
         # The numbers of the pull requests that were asked for.
@@ -97,6 +99,7 @@ class GitHubServer:
         for each in (*own, *ENDPOINTS):
             app.router.add_route(each.method, f"/api/v3{each.template}", functools.partial(self._rest, each))
         app.router.add_post("/api/graphql", self._graphql)
+        app.router.add_routes(self.lfs.routes())
         app.router.add_route("*", f"/{REPO}.git/{{tail:.*}}", self._git)
         self._runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
         await self._runner.setup()
@@ -202,15 +205,17 @@ class GitHubServer:
         self.limits.spend("graphql", points)
         return web.json_response(reply)
 
-    async def _git(self, request: web.Request) -> web.Response:
+    def _git_login(self, request: web.Request) -> str:
         given = request.headers.get("Authorization")
         shown = aiohttp.BasicAuth.decode(given) if given else None
         if shown and shown.login == "x-access-token" and self.tokens.get(shown.password, 0) > time.time():
-            login = APP
-        elif shown and shown.login == shown.password and shown.login in self.repo.rights:
-            login = shown.login
-        else:
-            raise Refusal(401, "Invalid username or token", WWW_Authenticate='Basic realm="GitHub"')
+            return APP
+        if shown and shown.login == shown.password and shown.login in self.repo.rights:
+            return shown.login
+        raise Refusal(401, "Invalid username or token", WWW_Authenticate='Basic realm="GitHub"')
+
+    async def _git(self, request: web.Request) -> web.Response:
+        login = self._git_login(request)
         body, tail = await request.read(), request.match_info["tail"]
         # Before a large push, git tries the way with an empty one.
         pushes = tail == "git-receive-pack" and body != b"0000"

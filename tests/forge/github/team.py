@@ -7,6 +7,7 @@ from typing import Any
 
 from tests.cluster.harness import Project, until
 from tests.forge.github import model
+from tests.forge.github.lfs import FORK
 from tests.forge.github.server import GitHubServer
 from tests.forge.team import PullRequest, Team
 
@@ -117,9 +118,18 @@ class GitHubTeam(Team):
         self.project.branch(branch, files, on)
         return GitHubPullRequest(self, self.repo.open("ann", branch, **{"title": f"Add {branch}"} | details))
 
-    def open_from_fork(self, branch: str) -> GitHubPullRequest:
-        self.project.branch(branch, push=False)
+    def open_from_fork(
+        self, branch: str, files: dict[str, str] | None = None, on: str | None = None
+    ) -> GitHubPullRequest:
+        self.project.branch(branch, files, on, push=False)
+        if (self.project.clone / ".git" / "lfs").exists():
+            self.project.git(
+                "lfs", "push", "--all", self.server.git_url("eve").replace(model.REPO, FORK), branch
+            )
         return GitHubPullRequest(self, self.repo.open_from_fork("eve", self.project.clone, branch))
+
+    def share_fork(self) -> None:
+        self.server.lfs.readable.add(FORK)
 
     def require(
         self, approvals: int = 0, checks: tuple[str, ...] = (), mergers: tuple[str, ...] = ()

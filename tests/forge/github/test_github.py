@@ -3,12 +3,16 @@
 import json
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from tests.cluster.harness import tollgate, until
 from tests.forge.github import model, schemas
 from tests.forge.github.team import checks_rule, next_second, reviews_rule, rule
-from tollgate.base.config import parse_config
-from tollgate.forge.github.client import addresses
+from tollgate.base.config import GitHub, Security, parse_config
+from tollgate.forge.github.client import Client, addresses
+from tollgate.local.ports import reserve_url
+from tollgate.runtime.net import client_session
 
 
 @pytest.fixture
@@ -261,3 +265,15 @@ def test_talk_costs_no_reading_and_hides_no_approval_whose_webhook_was_lost(team
         for number in range(12):
             team.repo.comment(pull.model, "ann", f"Remark {number}")
     assert pull.queued()["commit"] == pull.commit
+
+
+async def test_api_calls_go_through_the_environments_proxy(monkeypatch):
+    async def proxy(request):
+        return web.json_response({"asked": request.raw_path})
+
+    async with RawTestServer(proxy, host="127.0.0.1") as server, client_session() as session:
+        monkeypatch.setenv("http_proxy", str(server.make_url("")))
+        monkeypatch.setenv("no_proxy", "")
+        settings = GitHub(url=reserve_url(), repo="a/b", app_id=1)
+        reply = await Client(settings, Security(), session).getitem("/meta")
+    assert reply == {"asked": f"{settings.url}/api/v3/meta"}

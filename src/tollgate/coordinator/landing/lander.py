@@ -77,8 +77,7 @@ class Lander:
 
     def call_off_landing(self, why: str = "a request came before its push") -> bool:
         """A landing that only waits for its turn must not hold up a request. It is proposed again."""
-        is_pushing = self._is_landing and not self._is_asking_forge
-        if not (self._state.landing and self._holds_branch) or is_pushing:
+        if not (self._state.landing and self._holds_branch) or self._is_landing:
             return False
         self._gate.not_landed(self._engine.now(), why)
         self._settled(reread=False)
@@ -227,11 +226,12 @@ class Lander:
         if not self._may_land:
             return True
         changes = [self._state.changes[id] for step in landing.steps for id in step.changes]
-        self._is_asking_forge = True
+        self._is_asking_forge, self._is_landing = True, False
         try:
             may_land = await self._may_land(changes)
         finally:
-            self._is_asking_forge, self._turn_began = False, time.monotonic()
+            self._is_asking_forge, self._is_landing = False, True
+            self._turn_began = time.monotonic()
         if landing == self._state.landing and not may_land:
             self._gate.not_landed(self._engine.now(), "the forge did not clear every pull request in it")
             self._settled(reread=False)

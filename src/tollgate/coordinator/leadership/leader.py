@@ -41,6 +41,7 @@ from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
+from tollgate.packs.publish.fork_lfs import ForkLfs
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.pool import Pool
@@ -156,7 +157,10 @@ class Leader:
             stall=self._stall,
             vet=self._vet if config.forge else None,
         )
-        self.bridge = Bridge(config, context.tokens, context.session, self.service) if config.forge else None
+        copy_lfs = ForkLfs(mirror, context.tokens, git_credentials(config)).copy
+        self.bridge = (
+            Bridge(config, context.tokens, context.session, self.service, copy_lfs) if config.forge else None
+        )
 
     async def run(self) -> None:
         """Only ends by raising."""

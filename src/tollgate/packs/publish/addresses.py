@@ -80,6 +80,13 @@ class Addresses:
             text = _join(text, step)
         return self.at(text)
 
+    def origin_for_pushing(self) -> Address:
+        """With the origin's own login, where `repository` prefers the operator's."""
+        address = self.repository(())
+        if address.url and address.url.scheme != "ssh":
+            return Address(str(self._listed[-1]), self._listed[-1], trusted=True)
+        return address
+
     def at(self, text: str) -> Address:
         # The last form has git run a program.
         if re.search(r"[\x00-\x1f\x7f\\]|%0[0ad]|^[\w+.-]*::", text, re.IGNORECASE):

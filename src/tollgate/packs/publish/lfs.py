@@ -1,4 +1,4 @@
-"""Downloads LFS objects, by the batch API. The `git lfs` command would not say whose fault a failure is."""
+"""Moves LFS objects, by the batch API. The `git lfs` command would not say whose fault a failure is."""
 
 import asyncio
 import base64
@@ -7,6 +7,7 @@ import re
 import shlex
 from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
+from typing import Literal
 
 import aiohttp
 import msgspec
@@ -35,6 +36,7 @@ _ABSENT = (404, 410, 422)
 _DENIED = (401, 403)
 _REDIRECTS = (301, 302, 303, 307, 308)
 _TRY_LATER = (408, 429)
+_Operation = Literal["download", "upload"]
 
 
 class _Link(Struct):
@@ -103,14 +105,64 @@ class LfsServer:
             async with client_session() as session:
                 await self._links(session, pointers)
 
+    async def held(self, pointers: Sequence[Pointer]) -> list[Pointer]:
+        """Those that the server offers."""
+        if not self.address.url:
+            return [each for each in pointers if LfsStore(Path(self.address.text)).has(each)]
+        found = []
+        with self._naming_causes():
+            async with client_session() as session:
+                answers, asked = await self._ask_to_download(session, pointers)
+            for pointer in pointers:
+                with contextlib.suppress(NoObject):
+                    self._link(pointer, answers.get(pointer.oid), asked)
+                    found.append(pointer)
+        return found
+
+    async def upload(self, pointers: Sequence[Pointer], store: LfsStore) -> None:
+        with self._naming_causes("send LFS content to"):
+            if not self.address.url:
+                for pointer in pointers:
+                    await LfsStore(Path(self.address.text)).put(pointer, chunks_of(store.path(pointer)))
+                return
+            async with client_session() as session:
+                answers, asked = await self._batch(
+                    session, await self._endpoint("upload"), pointers, "upload"
+                )
+                for pointer in pointers:
+                    await self._upload(session, pointer, answers.get(pointer.oid), asked, store.path(pointer))
+
+    async def _upload(
+        self,
+        session: aiohttp.ClientSession,
+        pointer: Pointer,
+        answer: _Object | None,
+        asked: _Link,
+        file: Path,
+    ) -> None:
+        """An answer with no actions says that the server has it."""
+        refused = f"{self.address} does not take LFS object {pointer.oid}"
+        if not answer or answer.error:
+            raise Refused(f"{refused} ({answer.error.code if answer and answer.error else 'no answer'})")
+        verification = msgspec.json.encode(msgspec.structs.asdict(pointer))
+        for action, method, question, content in (
+            ("upload", "PUT", None, file),
+            ("verify", "POST", verification, None),
+        ):
+            if action in (answer.actions or {}):
+                link = self._link(pointer, answer, asked, action)
+                async with self._request(session, method, link, question, content) as (response, _):
+                    if response.status >= 300:
+                        raise Refused(f"{refused} ({response.status})")
+
     async def probe(self) -> None:
         """Checks that it serves the repository, by asking for an object that need not exist."""
         with contextlib.suppress(NoObject):
             await self.confirm([Pointer("0" * 64, 1)])
 
     @contextlib.contextmanager
-    def _naming_causes(self) -> Iterator[None]:
-        failed = f"can't get LFS content from {self.address}"
+    def _naming_causes(self, attempt: str = "get LFS content from") -> Iterator[None]:
+        failed = f"can't {attempt} {self.address}"
         try:
             yield
         except WrongSize as error:
@@ -153,34 +205,45 @@ class LfsServer:
 
     async def _links(self, session: aiohttp.ClientSession, pointers: Sequence[Pointer]) -> list[_Link]:
         """Where to download each."""
-        endpoint = await self._endpoint()
+        answers, asked = await self._ask_to_download(session, pointers)
+        return [self._link(pointer, answers.get(pointer.oid), asked) for pointer in pointers]
+
+    async def _ask_to_download(
+        self, session: aiohttp.ClientSession, pointers: Sequence[Pointer]
+    ) -> tuple[dict[str, _Object], _Link]:
+        endpoint = await self._endpoint("download")
         try:
-            answers, asked = await self._batch(session, endpoint, pointers)
+            return await self._batch(session, endpoint, pointers, "download")
         except Refused as refusal:
             if not endpoint.header:
                 raise
             # Git and git-lfs read a public repository whatever is wrong with the login.
             try:
-                answers, asked = await self._batch(session, _Link(endpoint.href), pointers)
+                return await self._batch(session, _Link(endpoint.href), pointers, "download")
             except Refused:
                 raise refusal from None
-        return [self._link(pointer, answers.get(pointer.oid), asked) for pointer in pointers]
 
-    def _link(self, pointer: Pointer, answer: _Object | None, asked: _Link) -> _Link:
+    def _link(
+        self, pointer: Pointer, answer: _Object | None, asked: _Link, action: str = "download"
+    ) -> _Link:
         if answer and answer.error:
             self._check_status(answer.error.code, pointer)
-        if not answer or not (link := (answer.actions or {}).get("download")):
+        if not answer or not (link := (answer.actions or {}).get(action)):
             raise Damaged(f"it gave no link for {pointer.oid}")
         same_site = site_of(URL(link.href)) == site_of(URL(asked.href))
         login = asked.header if same_site and not answer.authenticated else None
         return _Link(link.href, (login or {}) | (link.header or {}))
 
     async def _batch(
-        self, session: aiohttp.ClientSession, endpoint: _Link, pointers: Sequence[Pointer]
+        self,
+        session: aiohttp.ClientSession,
+        endpoint: _Link,
+        pointers: Sequence[Pointer],
+        operation: _Operation,
     ) -> tuple[dict[str, _Object], _Link]:
         """Returns the answers by id, and the link that gave them."""
         objects = [msgspec.structs.asdict(pointer) for pointer in pointers]
-        question = msgspec.json.encode({"operation": "download", "transfers": ["basic"], "objects": objects})
+        question = msgspec.json.encode({"operation": operation, "transfers": ["basic"], "objects": objects})
         link, answer = _Link(f"{endpoint.href.rstrip('/')}/objects/batch", endpoint.header), b""
         async with self._request(session, "POST", link, question) as (response, asked):
             self._check_status(response.status)
@@ -190,7 +253,12 @@ class LfsServer:
 
     @contextlib.asynccontextmanager
     async def _request(
-        self, session: aiohttp.ClientSession, method: str, link: _Link, question: bytes | None = None
+        self,
+        session: aiohttp.ClientSession,
+        method: str,
+        link: _Link,
+        question: bytes | None = None,
+        content: Path | None = None,
     ) -> AsyncIterator[tuple[aiohttp.ClientResponse, _Link]]:
         """Yields the answer, and the link that gave it. A redirected POST stays one, as in git-lfs."""
         timeout = aiohttp.ClientTimeout(sock_connect=self._timeout_seconds, sock_read=self._timeout_seconds)
@@ -199,11 +267,13 @@ class LfsServer:
             url = URL(link.href, encoded=True)
             settings = await self._settings_for(url)
             own = {name.title(): value for name, value in (link.header or {}).items()}
+            # The client chooses how to frame a body. It closes the file.
+            own.pop("Transfer-Encoding", None)
             async with session.request(
                 method,
                 url,
                 headers=settings.headers | (_MEDIA if question else {}) | own,
-                data=question,
+                data=content.open("rb") if content else question,
                 allow_redirects=False,
                 proxy=settings.proxy,
                 ssl=settings.tls,
@@ -240,11 +310,11 @@ class LfsServer:
         except Unbuildable:
             raise Damaged("it gave a link that is not a web address") from None
 
-    async def _endpoint(self) -> _Link:
+    async def _endpoint(self, operation: _Operation) -> _Link:
         address, told = self.address, _Link()
         assert address.url
         if address.url.scheme == "ssh":
-            if (told := await self._ask_over_ssh(address.url)).href:
+            if (told := await self._ask_over_ssh(address.url, operation)).href:
                 return told
             address = self._addresses.over_the_web(address.url)
         url = URL(address.text).with_user(None)
@@ -264,14 +334,14 @@ class LfsServer:
             return {"Authorization": f"Basic {basic}"}
         return None
 
-    async def _ask_over_ssh(self, url: URL) -> _Link:
+    async def _ask_over_ssh(self, url: URL, operation: _Operation) -> _Link:
         """The link has no address if the host names none, or lacks the command."""
         path = url.path if "://" in self.address.text else self.address.text.rpartition(":")[2]
         port = ["-p", str(url.explicit_port)] if url.explicit_port else []
         host = f"{url.user}@{url.host}" if url.user else str(url.host)
         # As an alias, ssh runs with git's deadline, and as git would choose it.
         ssh = 'alias.ssh=!eval "${GIT_SSH_COMMAND:-$(git config core.sshCommand || echo "${GIT_SSH:-ssh}")}"'
-        words = [*port, "--", host, shlex.join(["git-lfs-authenticate", path, "download"])]
+        words = [*port, "--", host, shlex.join(["git-lfs-authenticate", path, operation])]
         try:
             told = await self._git(self.address, "-c", ssh, "ssh", shlex.join(words))
         except GitFailed as error:
