@@ -144,7 +144,8 @@ async def test_a_squash_of_several_commits_shows_each_of_their_trailers_once(hos
     second = authored(host, first, b"", b"Bo <bo@example.com> 5 +0000")
     message = b"Caf\xe9\n\nSigned-off-by: Ada <ada@example.com>\nFixes: #1\n  and #2\n"
     await squash(leader, authored(host, second, message, b"Ren\xe9 <r@x> 1 +0100", b"encoding latin1\n"))
-    assert shown(host, "main", "%an %ad: %s").decode() == "Ada 1000000000 +0000: Café"
+    assert shown(host, "main", "%an %ad: %s").decode() == "Ada 1000000000 +0000: Start"
+    assert "* Café" in shown(host, "main", "%b").decode()
     theirs = shown(host, "main", "%(trailers)").partition(b"Tollgate-")[0]
     assert theirs == SIGNED + "Fixes: #1\n  and #2\nCo-authored-by: René <r@x>\n".encode()
     assert b"[a remark]" in shown(host, "main", "%b")
@@ -172,3 +173,16 @@ async def test_a_merge_of_main_lends_a_squash_neither_its_subject_nor_its_author
     host.git("update-ref", "refs/heads/updated", merge)
     await squash(leader, merge)
     assert shown(host, "main", "%an: %B").startswith(b"Bo: Fix it\n\n" + SIGNED + b"Tollgate-")
+
+
+@pytest.mark.parametrize("last", ["fixup! Retry uploads", "squash! fixup! Retry uploads", "Fix a typo"])
+async def test_a_squash_with_no_title_is_named_after_its_first_commit(host, leader, last):
+    first = host.commit(host.first, {"a": "1"}, "Retry uploads")
+    commit = host.commit(first, {"a": "2"}, last)
+    main = await leader.origin.read_main()
+    [found] = await leader.mirror.inspect([commit], main)
+    assert found.title == last.rpartition("! ")[2]
+    await leader.origin.land(
+        leader.mark, "landing", main.commit, await leader.steps(main, approval(commit, found.title))
+    )
+    assert host.git("log", "-1", "--format=%s", "main") == "Retry uploads"

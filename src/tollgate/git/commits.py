@@ -11,6 +11,7 @@ from tollgate.git.objects import Objects
 
 MOST_BODY = 64_000
 _CHANGE = re.compile(r"^Tollgate-Change: (\d{1,18}) ([0-9a-f]{40}) (\S*)$", re.M | re.A)
+_FIXUP = re.compile(r"^(?:(?:fixup|squash|amend)! )+")
 _BUILD = re.compile(r"\nTollgate-Build: (\d{1,18})\n\Z", re.A)
 
 
@@ -59,6 +60,11 @@ def trailers(step: LandingStep) -> str:
         f"Tollgate-Change: {each.id} {each.commit} {quote(each.key, safe='')}\n" for each in step.changes
     ]
     return "".join([*lines, f"Tollgate-Build: {step.build}\n"])
+
+
+def without_fixup(subject: str) -> str:
+    """The subject of the commit that a `git commit --fixup` or `--squash` amends."""
+    return _FIXUP.sub("", subject)
 
 
 def one_line(text: str) -> str:

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.git.command import Run
+from tollgate.git.commits import without_fixup
 from tollgate.git.mirror.path_check import survey
 from tollgate.git.objects import MOST_TEXT, Objects
 
@@ -93,7 +94,8 @@ async def describe(
             results[commit] = refusal
         else:
             author = objects.author_of(commit)[0][:MOST_TEXT]
-            results[commit] = Inspected(commit, span.covers, paths, author, objects.title_of(commit), base)
+            title = without_fixup(objects.title_of(commit))
+            results[commit] = Inspected(commit, span.covers, paths, author, title, base)
         if count % DESCRIBED_AT_ONCE == 0:
             await asyncio.sleep(0)
     return results

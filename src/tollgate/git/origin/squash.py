@@ -7,7 +7,7 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.git.commits import LandingStep, one_line, trailers
+from tollgate.git.commits import LandingStep, one_line, trailers, without_fixup
 from tollgate.git.mirror.mirror import Mirror
 
 _FORMAT = "--format=%H%x00%P%x00%an <%ae>%x00%B%x00%(trailers)"
@@ -39,7 +39,8 @@ async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: S
     own = [each for each in originals if not each.is_merge or each.has_body] or originals[-1:]
     first = next((each for each in own if not each.is_merge), own[0])
     # A title that was only taken from the commit adds nothing.
-    title = b"" if change.title == mirror.objects.title_of(change.commit) else one_line(change.title).encode()
+    is_default = without_fixup(change.title) == without_fixup(mirror.objects.title_of(change.commit))
+    title = b"" if is_default else one_line(change.title).encode()
     text, block = _alone(first, title) if len(own) == 1 else _together(own, first, title)
     text = _GATES_TRAILER.sub(b"> ", _SCISSORS.sub(b"> ", text)).rstrip() or b"Squash change %d" % change.id
     block = _GATES_TRAILER.sub(b"Original-", block).rstrip(b"\n")
@@ -74,7 +75,9 @@ def _alone(original: _Original, title: bytes) -> tuple[bytes, bytes]:
 def _together(own: Sequence[_Original], first: _Original, title: bytes) -> tuple[bytes, bytes]:
     """Each message stays whole. Their trailers are repeated at the end, where git looks for them."""
     messages = [message for each in own if (message := each.message.strip())]
-    title = title or b"".join(messages[-1:]).partition(b"\n")[0]
+    # The later commits are often corrections of the first.
+    subject = (first.message.strip() or b"".join(messages[:1])).partition(b"\n")[0]
+    title = title or without_fixup(subject.decode("latin-1")).encode("latin-1")
     found = [trailer for each in own for trailer in _TRAILER.findall(each.block)]
     named = {trailer.lower().rstrip() for trailer in found}
     credits = (b"Co-authored-by: " + each.author for each in own if each.author != first.author)
