@@ -30,8 +30,8 @@ def read_logins(tokens: Tokens) -> Logins:
             else:
                 malformed.append(str(number))
     problem = (
-        f"line {', '.join(malformed)} of {CREDENTIALS_FILE} is malformed: write https://USER:PASSWORD@HOST,"
-        " with each # / ? or space in the login as %23 %2F %3F or %20"
+        f"line {', '.join(malformed)} of {CREDENTIALS_FILE} is malformed: it must be one URL, with each"
+        " # / ? or space in its user and password written as %23 %2F %3F or %20"
     )
     return Logins(urls, problem if malformed else None)
 
