@@ -6,8 +6,10 @@ import secrets
 import shutil
 
 import pytest
+from structlog.testing import capture_logs
 
 from tests.git.rig import LINES, approval, damage, full_disk, run_git
+from tollgate.base.config import Repo
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.git.command import GitFailed, summarize, write_loose
 from tollgate.git.mirror import fetcher as fetcher
@@ -290,10 +292,10 @@ async def test_a_commit_that_landed_is_known_without_a_fetch(host, leader):
 
 @pytest.mark.usefixtures("eager_sweeps")
 async def test_a_sweep_spares_what_was_written_after_its_announcement(host, leader):
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     await asyncio.sleep(0.05)
     dropped = (await leader.merged(host.change("a"), host.change("b"))).tree
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     assert leader.mirror.has(dropped, "tree")
 
 
@@ -307,18 +309,18 @@ async def test_a_merged_file_that_was_swept_is_merged_again(host, leader):
     dropped = (await leader.merged(onto, theirs, host.first)).tree
     await asyncio.sleep(0.05)
     for _ in range(2):
-        await leader.mirror.tidy()
+        await leader.mirror.maintenance.tidy()
     assert not leader.mirror.has(dropped, "tree")
     await leader.mirror.git("rev-list", "--objects", (await leader.merged(onto, theirs, host.first)).tree)
 
 
 async def test_a_sweep_is_announced_once_the_merges_fill_their_room(leader, monkeypatch):
     monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", 2**16)
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     assert not leader.mirror.maintenance.sweeps
     for number in range(2000):
         write_loose(leader.mirror.git_dir, "blob", str(number))
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     assert leader.mirror.maintenance.sweeps == 1
 
 
@@ -329,9 +331,9 @@ async def test_merges_that_nobody_holds_are_swept_and_the_others_stay_whole(host
     held = await leader.merged(await leader.merged(first, a, host.first), b, host.first)
     dropped = (await leader.merged(first, c, host.first)).tree
     await asyncio.sleep(0.05)
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     assert leader.mirror.has(dropped, "tree")
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     assert not leader.mirror.has(dropped, "tree")
     await leader.mirror.git("rev-list", "--objects", held.tree, *held.heads)
     host.path.rename(host.path.with_name("away"))
@@ -345,7 +347,7 @@ async def test_tidying_keeps_commits_that_no_ref_names(host, leader, monkeypatch
     onto = host.first
     for name in "abcdef":
         onto = await leader.merged(onto, host.change(name))
-    await leader.mirror.tidy()
+    await leader.mirror.maintenance.tidy()
     assert len(list(leader.folder.glob("fetched.git/objects/pack/*.pack"))) <= 2
     merged = await leader.merged(onto, host.change("g"))
     assert len((await leader.mirror.git("ls-tree", f"{merged.tree}:src")).splitlines()) == 8
@@ -364,3 +366,32 @@ async def test_a_large_commit_is_not_sent_back_with_its_pin(host, leader, monkey
     host.hook("pre-receive", 'find "$GIT_QUARANTINE_PATH" -type f -size +100k >>received')
     await leader.origin.pin(leader.mark.epoch, 1, [approval(commit)])
     assert (host.path / "received").read_text() == ""
+
+
+@pytest.mark.parametrize("after", ["its approval", "merge", "squash"])
+async def test_a_large_commit_is_not_fetched_again_with_the_next(host, leaders, monkeypatch, after):
+    monkeypatch.setattr(fetcher, "LARGE_PACK_BYTES", 100_000)
+    leader = await leaders.next(merge_method="squash" if after == "squash" else "merge")
+    parent = host.commit(host.first, {"large": secrets.token_hex(200_000)})
+    await leader.mirror.require([parent])
+    if after != "its approval":
+        parent = (await leader.land(parent)).commit
+    await leader.mirror.require([host.change("next", parent)])
+    assert sum(pack.stat().st_size > 100_000 for pack in leader.folder.rglob("*.pack")) == 1
+
+
+async def test_an_unexpected_error_in_tidying_is_logged_and_tidying_goes_on(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "TIDY_SECONDS", 0)
+    keeper, calls = maintenance.Maintenance(tmp_path, Repo(url="x")), asyncio.Queue()
+
+    async def tidy():
+        calls.put_nowait(None)
+        raise KeyError("a bug")
+
+    keeper.tidy = tidy
+    with capture_logs() as logged:
+        await keeper.open()
+        for _ in range(2):
+            await asyncio.wait_for(calls.get(), 30)
+        await keeper.close()
+    assert logged[0]["exc_info"]

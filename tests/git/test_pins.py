@@ -151,7 +151,7 @@ async def test_a_group_is_edited_after_the_mirror_has_lost_it(host, leaders, lea
     changes = approvals(host, 3)
     names = await leader.origin.pin(1, 5, changes)
     shutil.rmtree(leader.folder)
-    await leader.mirror.repair()
+    await leader.mirror.maintenance.repair()
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])
 
@@ -173,7 +173,7 @@ async def test_a_group_is_edited_after_the_mirror_has_swept_its_merges(host, lea
     names = await leader.origin.pin(1, 5, changes)
     for _ in range(4):
         await asyncio.sleep(0.02)
-        await leader.mirror.tidy()
+        await leader.mirror.maintenance.tidy()
     assert leader.mirror.maintenance.sweeps
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])

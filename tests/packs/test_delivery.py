@@ -205,7 +205,7 @@ async def test_a_silent_cell_can_be_abandoned_for_another(network, host):
     async with await asyncio.start_server(lambda _, writer: accepted.put_nowait(writer), "127.0.0.1", port):
         stuck = asyncio.create_task(cache.ensure(f"http://127.0.0.1:{port}", ticket))
         writer = await accepted.get()
-        cache.abandon(f"http://127.0.0.1:{port}")
+        cache.downloads.abandon(f"http://127.0.0.1:{port}")
         with pytest.raises(ServerFault, match="went silent"):
             await stuck
         writer.close()

@@ -108,7 +108,7 @@ class Node:
 
     def left(self, cell: str) -> None:
         # A download from a frozen cell would keep this machine's other fetches waiting.
-        self._host.cache.abandon(cell)
+        self._host.cache.downloads.abandon(cell)
 
     def interrupt(self) -> None:
         """Kills the job, if one is running. Only once: a second cancellation would cut its clean-up short."""

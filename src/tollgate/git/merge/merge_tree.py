@@ -51,7 +51,7 @@ class MergeProcesses:
             try:
                 return await self._merge_trees(ours, theirs, work_tree)
             except GitFailed:
-                await self._mirror.repair()
+                await self._mirror.maintenance.repair()
                 raise
 
     async def close(self) -> None:

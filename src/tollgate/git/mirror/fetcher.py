@@ -18,10 +18,11 @@ ARRIVAL_POLL_SECONDS = 0.005
 MOST_FETCHED_AT_ONCE = 500
 MOST_FETCHES = 16
 # A fetch of several commits that takes this long, and twice as long as a recent one, is made again in parts.
-LEAST_PATIENCE_SECONDS = 0.25
+LEAST_WAIT_SECONDS = 0.25
 SECONDS_A_COMMIT = 0.003
 PARTS = 8
 LARGE_PACK_BYTES = 4 * 2**20
+KEPT_LARGE = 16
 _REFUSED_COMMIT = re.compile(r"not our ref|unadvertised object|couldn't find remote ref|no such remote ref")
 _MALFORMED = re.compile(r"fsck error|bad revision")
 
@@ -40,6 +41,8 @@ class Fetcher:
         self._slots = asyncio.Semaphore(MOST_FETCHES)
         self._seconds: deque[float] = deque([0.0], maxlen=9)
         self._last_fetched_at = 0.0
+        # They came in large packs, and no ref of the mirror may lead to them yet.
+        self._large: deque[str] = deque(maxlen=KEPT_LARGE)
 
     async def fetch(self, commits: Iterable[str]) -> Problems:
         """Brings in those that never came from the origin. Returns what is wrong with any others."""
@@ -75,7 +78,7 @@ class Fetcher:
             self._unsent = []
         try:
             async with self._slots:
-                outcome = await race(self._try(commits), self._outstay(commits, is_part=is_part))
+                outcome = await race(self._try(commits), self._until_too_slow(commits, is_part=is_part))
             if isinstance(outcome, int):
                 size = -(-len(commits) // outcome)
                 for first in range(0, len(commits), size):
@@ -92,17 +95,15 @@ class Fetcher:
             for commit in commits:
                 self._arrivals.pop(commit).set_result(outcome.get(commit))
 
-    async def _outstay(self, commits: list[str], *, is_part: bool) -> int:
+    async def _until_too_slow(self, commits: list[str], *, is_part: bool) -> int:
         """Ends when a large commit seems to be holding up the others. Returns how many parts to make.
 
         A part is cut again only once another fetch has ended, which shows that the origin is not just slow.
         """
         began = time.monotonic()
-        await asyncio.sleep(
-            max(LEAST_PATIENCE_SECONDS, 2 * min(self._seconds)) + SECONDS_A_COMMIT * len(commits)
-        )
+        await asyncio.sleep(max(LEAST_WAIT_SECONDS, 2 * min(self._seconds)) + SECONDS_A_COMMIT * len(commits))
         while len(commits) == 1 or (is_part and self._last_fetched_at < began):
-            await asyncio.sleep(LEAST_PATIENCE_SECONDS)
+            await asyncio.sleep(LEAST_WAIT_SECONDS)
         return PARTS
 
     async def _try(self, commits: list[str]) -> Problems | int:
@@ -133,6 +134,9 @@ class Fetcher:
                 problems[commit] = _not_a_commit(commit, kind)
         return problems
 
+    def _is_commit(self, oid: str) -> bool:
+        return self._from_origin.kind(oid) == "commit"
+
     async def _fetch_checked(self, commits: list[str]) -> None:
         """Git checks each object, and that all it names are here, before the pack joins the mirror.
 
@@ -146,12 +150,16 @@ class Fetcher:
                 dir=self._maintenance.scratch, ignore_cleanup_errors=True
             ) as folder:
                 init_bare(quarantine := Path(folder), borrow_from=fetched)
+                # As refs, they tell the origin that a commit on top of one needs none of its files.
+                for commit in filter(self._is_commit, self._large):
+                    (quarantine / "refs" / commit).write_text(f"{commit}\n")
                 await race(self._remote.fetch(quarantine, *commits), _pack_arrives(quarantine))
                 for index in _indexes(quarantine):
                     pack = index.with_suffix(".pack")
                     await git(quarantine, "index-pack", "--verify", "--strict", "--threads=1", str(pack))
                     if pack.stat().st_size > LARGE_PACK_BYTES:
                         self._remote.negotiate_for_a_while()
+                        self._large += commits
                     for file in (pack, index):
                         file.replace(fetched / "objects/pack" / file.name)
         except (GitFailed, OSError) as error:

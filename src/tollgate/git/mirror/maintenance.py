@@ -10,8 +10,9 @@ import secrets
 import shutil
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
+from typing import Any
 
 import structlog
 
@@ -53,9 +54,8 @@ class Maintenance:
         self._sweep_before: float | None = None
         self._kept_bytes = 0
         self._branch = f"refs/heads/{repo.branch}"
-        self._tidy_turn = asyncio.Lock()
+        self._tidy_lock = asyncio.Lock()
         self._background = Background()
-        self.start, self.close = self._background.start, self._background.close
         self._sound_at = 0.0
 
     async def open(self) -> None:
@@ -70,6 +70,14 @@ class Maintenance:
         for lock in lock_files(self.fetched):
             lock.unlink(missing_ok=True)
         self.start(self._keep_tidy())
+
+    async def close(self) -> None:
+        await self._background.close()
+        self._reopen()
+
+    def start(self, work: Coroutine[Any, Any, None]) -> None:
+        """`work` ends when the mirror closes."""
+        self._background.start(work)
 
     def remove_partial_packs(self) -> None:
         """Git leaves one at each failed fetch, which would keep a full disk full."""
@@ -89,7 +97,7 @@ class Maintenance:
     async def repair(self) -> None:
         """Starts again from nothing if git finds damage. The next `refresh` fills the mirror."""
         asked_at = time.monotonic()
-        async with self._tidy_turn:
+        async with self._tidy_lock:
             if self._sound_at > asked_at:
                 return
             why = sys.exception() or self.objects.suspect or self.from_origin.suspect
@@ -106,7 +114,7 @@ class Maintenance:
 
     async def rebuild(self, why: Exception) -> None:
         """For a fault that git's own check does not find."""
-        async with self._tidy_turn:
+        async with self._tidy_lock:
             await self._discard(why)
 
     async def _discard(self, why: Exception | str) -> None:
@@ -132,15 +140,17 @@ class Maintenance:
                 await self.tidy()
             except (GitFailed, OSError) as error:
                 log.warning("can't tidy the mirror", error=str(error))
+            except Exception:
+                log.exception("an unexpected error while tidying the mirror")
 
     async def tidy(self) -> None:
-        async with self._tidy_turn:
+        async with self._tidy_lock:
             await self._repack_fetched()
             if self._sweep_before is not None:
                 await self._sweep(self._sweep_before)
                 self._sweep_before, self._kept_bytes = None, self._work_bytes()
             elif self._work_bytes() > max(MOST_WORK_BYTES, 2 * self._kept_bytes):
-                # It comes at the next turn, by when whatever was under way has ended or is in use.
+                # It comes in the next round, by when whatever was under way has ended or is in use.
                 self._sweep_before = time.time()
                 self.sweeps += 1
 

@@ -17,7 +17,7 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, environment, git, is_local_fault, lock_files
 from tollgate.git.mirror import squash_history as history
-from tollgate.git.mirror.fetcher import Fetcher
+from tollgate.git.mirror.fetcher import Fetcher, Problems
 from tollgate.git.mirror.inspection import Inspected, Span, covered, describe, spans
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
@@ -46,22 +46,14 @@ class Mirror:
         # The last fence that the origin was seen to have, in case someone deletes it.
         self.last_fence: str | None = None
         self.maintenance = maintenance = Maintenance(folder, repo)
-        self.git_dir, self.scratch, self.objects = (
-            maintenance.git_dir,
-            maintenance.scratch,
-            maintenance.objects,
-        )
-        self.open, self.close, self.repair, self.tidy = (
-            maintenance.open,
-            maintenance.close,
-            maintenance.repair,
-            maintenance.tidy,
-        )
+        self.git_dir = maintenance.git_dir
+        self.scratch = maintenance.scratch
+        self.objects = maintenance.objects
         self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
         self._remote = Remote(repo, maintenance, credentials)
         self.pace = self._remote.pace
-        self.fetch = Fetcher(self._remote, maintenance).fetch
-        self._refs_turn = asyncio.Lock()
+        self._fetcher = Fetcher(self._remote, maintenance)
+        self._refs_lock = asyncio.Lock()
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
         maintenance.in_use["pushed"] = self._pushed.values
@@ -77,14 +69,30 @@ class Mirror:
         """Rises whenever the speculative commits are dropped."""
         return self.maintenance.generation
 
+    async def open(self) -> None:
+        await self.maintenance.open()
+
+    async def close(self) -> None:
+        await self.maintenance.close()
+
+    async def fetch(self, commits: Iterable[str]) -> Problems:
+        """Brings in those that never came from the origin. Returns what is wrong with any others."""
+        commits = list(commits)
+        if self.branch in self._pushed and not all(map(self._from_origin.kind, commits)):
+            # Or the origin would send back, with a commit on the new main, all that has just landed.
+            async with self._refs_lock:
+                with contextlib.suppress(GitFailed):
+                    await self._copy_landings()
+        return await self._fetcher.fetch(commits)
+
     async def refresh(self, *, pins: bool = True, also: Sequence[str] = ()) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
         # A pattern may match nothing, where a plain name must exist.
         patterns = [self.branch, f"{self.fence_ref}*", *([f"{self.pins_folder}*"] if pins else []), *also]
         refspecs = tuple(f"+{pattern}:{pattern}" for pattern in patterns)
-        async with self._refs_turn:
+        async with self._refs_lock:
             if self.objects.suspect or self._from_origin.suspect:
-                await self.repair()
+                await self.maintenance.repair()
             for lock in lock_files(self._fetched):
                 if lock.parent.name != "commit-graphs":
                     lock.unlink(missing_ok=True)
@@ -145,7 +153,7 @@ class Mirror:
     async def require_tree(self, tree: str) -> None:
         """Looks on the disk, as `objects` may remember what is gone. Nothing in `work` is packed."""
         if not (self.git_dir / "objects" / tree[:2] / tree[2:]).exists() and not self._from_origin.kind(tree):
-            await self.repair()
+            await self.maintenance.repair()
             raise GitFailed(f"the mirror has lost the tree {tree}")
 
     async def spans(self, commits: Sequence[str], main: Main) -> dict[str, Span | TollgateError]:
@@ -179,7 +187,7 @@ class Mirror:
         try:
             return await git(git_dir, *arguments, stdin=stdin, env=environment({"core.fsync": "none"}))
         except GitFailed:
-            await self.repair()
+            await self.maintenance.repair()
             raise
 
     async def _fetch_refs(self, refspecs: tuple[str, ...]) -> None:
@@ -213,7 +221,7 @@ class Mirror:
         if self._failures % FAILURES_TO_CHECK == 0:
             with contextlib.suppress(OriginDown):
                 await self.peek_main()
-                await self.repair()
+                await self.maintenance.repair()
 
     async def _copy_landings(self) -> None:
         tips = self._take_pushed(self.branch, self.fence_ref)

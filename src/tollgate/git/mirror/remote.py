@@ -48,7 +48,7 @@ _DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack',
 _DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
 _LOCAL_TROUBLE = re.compile(
     r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
-    r"|non-monotonic"
+    r"|non-monotonic|Could not read [0-9a-f]{40}"
     r"|index file|invalid object|broken|does not point to a valid|did not send all necessary|not a git rep)"
 )
 
@@ -117,6 +117,8 @@ class Remote:
         except GitFailed as error:
             if _LOCAL_TROUBLE.search(str(error)):
                 await self._maintenance.repair()
+                # Without git's output, a push of damaged objects is not taken for the origin's refusal.
+                raise GitFailed(str(error)) from None
             raise
 
     async def _environment(self, settings: Mapping[str, str]) -> dict[str, str]:

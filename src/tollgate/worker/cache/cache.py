@@ -22,7 +22,6 @@ STREAMS_WITH_PARCELS = 2
 class ObjectCache(SharedRepository):
     def __init__(self, folder: Path, session: aiohttp.ClientSession, tokens: Tokens) -> None:
         super().__init__(folder, Downloads(session, tokens))
-        self.abandon = self.downloads.abandon
         # Parcels arrive here, under another lock, so that the machine's other builds don't wait for them.
         self._incoming = SharedRepository(self.git_dir / "incoming", self.downloads)
 

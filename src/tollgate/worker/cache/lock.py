@@ -16,11 +16,11 @@ FROZEN_SECONDS = 5.0
 async def machine_lock(path: Path) -> AsyncIterator[None]:
     """The holder shows signs of life. One that is frozen loses the lock, so it can't stall its neighbours."""
     descriptor = await _acquire(path)
-    pulse = asyncio.create_task(_pulse(descriptor))
+    heartbeat = asyncio.create_task(_heartbeat(descriptor))
     try:
         yield
     finally:
-        pulse.cancel()
+        heartbeat.cancel()
         os.close(descriptor)
 
 
@@ -43,7 +43,7 @@ async def _acquire(path: Path) -> int:
         await asyncio.sleep(POLL_SECONDS)
 
 
-async def _pulse(descriptor: int) -> None:
+async def _heartbeat(descriptor: int) -> None:
     while True:
         await asyncio.sleep(FROZEN_SECONDS / 10)
         os.utime(descriptor)

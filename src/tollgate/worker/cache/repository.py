@@ -104,7 +104,7 @@ class SharedRepository:
         # As this process last saw it.
         self.generation: str | None = None
         self._holdings_file = self.git_dir / "holdings.json"
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
 
     async def discard(self, generation: str | None = None, *, doubt_leader: bool = False) -> None:
         """Empties a repository found damaged, unless another worker has done so since that `generation`."""
@@ -147,7 +147,7 @@ class SharedRepository:
 
     @contextlib.asynccontextmanager
     async def _exclusive(self) -> AsyncIterator[None]:
-        async with self._turn:
+        async with self._lock:
             self.git_dir.mkdir(parents=True, exist_ok=True)
             async with machine_lock(self.git_dir / "fetching"):
                 yield
