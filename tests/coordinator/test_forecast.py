@@ -67,3 +67,13 @@ def test_with_runs_of_very_different_lengths_the_range_covers_both_and_little_mo
     assert early <= 10 and 400 <= late <= 800
     gate.wait(100)
     assert quote(gate, forecast, "K").likely == gate.world.now + 300
+
+
+def test_passes_that_took_no_time_give_no_range():
+    gate = Story()
+    forecast = Forecast(gate.world.gate)
+    gate.world.state.trend.run_seconds = 1
+    gate.approve(*"AB")
+    gate.passes("A")
+    forecast.observe(gate.world.now)
+    assert quote(gate, forecast, "B") is None

@@ -85,7 +85,7 @@ class Forecast:
 
     def expect(self, ahead: int, build: Build | None, now: float) -> Range | None:
         """As times. There is none during a pause, or before any build has passed."""
-        if not self._state.trend.run_seconds or self._gate.pauses.current:
+        if not self._state.trend.long_run_seconds or self._gate.pauses.current:
             return None
         return self._range(ahead, build, now)[1]
 
@@ -96,7 +96,7 @@ class Forecast:
             # A pause can't be foreseen, and says nothing about the waits that follow it.
             self._samples.clear()
             self._had_line = False
-        elif trend.run_seconds and (elapsed := abs(now - self._marks[-1].at)) >= self._sample_seconds:
+        elif trend.long_run_seconds and (elapsed := abs(now - self._marks[-1].at)) >= self._sample_seconds:
             if trend.long_run_seconds > OUTDATED_AT * self._long_run_seconds:
                 self._margins = _first_margins()
                 self._samples.clear()
