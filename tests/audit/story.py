@@ -104,15 +104,24 @@ class Story:
         self.tell("approve", id, {"commit": commit}, 201, id=id, seq=id)
         return id
 
-    def plan(self, *changes: int, kind: str = "chain", files: dict[str, str] | None = None) -> int:
-        parent, merged = self.root, self.files
+    def plan(
+        self,
+        *changes: int,
+        kind: str = "chain",
+        files: dict[str, str] | None = None,
+        like: int = 0,
+        **fields: Any,
+    ) -> int:
+        """It is on top of main, or of the candidate that the build `like` has."""
+        parent, merged = self.builds[like] if like else (self.root, self.files)
         for change in changes:
             self.candidates += 1
             self.record("extended", candidate=self.candidates, parent=parent, change=change)
             parent, merged = self.candidates, merged | self.edits[change]
         id = len(self.builds) + 1
         self.builds[id] = (parent, files or merged)
-        self.record("planned", build=id, kind=kind, candidate=parent, base=self.main, job=self.job, shards=2)
+        fields = {"base": self.main, "landed_since": 0, "subject": None} | fields
+        self.record("planned", build=id, kind=kind, candidate=parent, job=self.job, shards=2, **fields)
         return id
 
     def build(self, *changes: int, outcome: str = "passed", **how: Any) -> int:
@@ -161,8 +170,8 @@ class Story:
         self.record("build_ended", build=id, state="failed", reason="parent")
         return id
 
-    def reject(self, change: int, build: int) -> None:
-        self.record("rejected", change=change, build=build, main=self.main)
+    def reject(self, change: int, build: int, **fields: Any) -> None:
+        self.record("rejected", change=change, build=build, main=self.main, **fields)
 
     def land(self, build: int, *changes: int, pushed: dict[str, str] | None = None, also: tuple = ()) -> None:
         self.root, self.files = self.builds[build]

@@ -24,11 +24,12 @@ def caught_by(check: str):
 
 def busy_day(story: Story) -> None:
     a, b, broken, late, urgent = (story.approve() for _ in range(5))
-    first, second = story.build(a), story.build(a, b)
-    failure = story.build(a, b, broken, outcome="failed")
+    first = story.build(a)
+    flake = story.build(b, like=first, outcome="failed")
     story.land(first, a)
-    story.land(second, b)
-    story.reject(broken, failure)
+    story.land(story.build(like=flake, base=story.first, landed_since=1), b)
+    control = story.build(kind="main", subject=broken)
+    story.reject(broken, story.build(broken, outcome="failed"), control=control, note="")
     story.record("elected", epoch=2, leader="two")
     story.push_outside()
     story.record("paused", reason="freeze")
@@ -144,6 +145,39 @@ def test_lines_lost_in_a_power_cut_are_no_breach(tmp_path):
 def lands_a_failed_build(story):
     a = story.approve()
     story.land(story.build(a, outcome="failed"), a)
+
+
+@caught_by("selection")
+def lands_a_retry_on_a_newer_base(story):
+    a, b = story.approve(), story.approve()
+    first = story.build(a)
+    failure = story.build(b, like=first, outcome="failed")
+    story.land(first, a)
+    story.land(story.build(like=failure), b)
+
+
+@caught_by("same-base")
+def builds_on_a_base_that_is_older_than_it_says(story):
+    story.merge(story.approve())
+    story.merge(story.approve())
+    story.build(story.approve(), base=story.first, landed_since=1)
+
+
+@caught_by("control")
+def fails_a_change_with_no_control(story):
+    story.reject(a := story.approve(), story.build(a, outcome="failed"), control=None, note="")
+
+
+@caught_by("control")
+def fails_a_change_by_a_control_that_began_later(story):
+    failure = story.build(a := story.approve(), outcome="failed")
+    story.reject(a, failure, control=story.build(kind="main", subject=a), note="")
+
+
+@caught_by("control")
+def fails_a_change_whose_control_failed_too(story):
+    control = story.build(kind="main", subject=(a := story.approve()), outcome="failed")
+    story.reject(a, story.build(a, outcome="failed"), control=control, note="")
 
 
 @caught_by("passed")

@@ -29,6 +29,7 @@ async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_
     unlucky = gate.ids["A"]
     gate.wait(100)
     gate.fails("A", test="test_clock")
+    gate.fails_again("A")
     gate.wait(500)
     gate.passes(*gate.workers.runs)
     gate.play()
@@ -36,7 +37,7 @@ async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_
     gate.approve("A")
     began = gate.world.now
     gate.play()
-    (flake,) = (await history(gate).flakes(10)).flakes
+    (flake,) = [each for each in (await history(gate).flakes(10)).flakes if each.test]
     assert (flake.test, flake.failures, flake.since_change, flake.same_tree_passed) == (
         "test_clock",
         1,

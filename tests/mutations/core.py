@@ -37,17 +37,43 @@ LISTED = {
         ("a pass needs every shard", "not build.unfinished", "build.results"),
         ("a pass has no failed shard", " and build.failure is None", ""),
         ("a child needs its parents ahead", "if not change.needs:", "if True:"),
-        ("a failure under a failing main blames nobody", "build.started_index >= state.blame_from", "True"),
+        ("a failure under a failing main blames nobody", "not build.excused", "True"),
         ("a timeout must repeat", "len(hung_on) > 1", "hung_on"),
         ("a timeout must repeat elsewhere", "len(set(hung_on)) >= min(2, machines)", "True"),
-        ("blame needs a green main", 'state.health != "green"', "False"),
+        ("a red main blames nobody", 'state.health == "red"', "False"),
         (
             "unbuildable needs a try after its machines passed",
             "losses.is_confirmed(state, build, machines)",
             "True",
         ),
-        ("blame needs a pass that started later", "state.control_index >= build.started_index", "True"),
-        ("blame needs a pass that ended later", "state.last_pass_index > build.ended_index", "True"),
+        (
+            "three runs without a passing control",
+            "len(failed) >= controls.RUNS_WITHOUT_A_PASSING_CONTROL",
+            "failed",
+        ),
+    ],
+    "core/controls.py": [
+        ("a control runs the same tests", "control.base_depth > build.base_depth or ", ""),
+        ("a control starts first", "0 < control.started_index < build.started_index", "True"),
+        ("an old control needs an earlier failure", "> build.started_index or follows_a", "> 0 or follows_a"),
+        ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
+        ("bare main shows nothing", 'each.state == "passed" and runs_tests(each)', 'each.state == "passed"'),
+        ("a build waits for its control", 'if build.kind != "chain":', "if True:"),
+    ],
+    "core/doubt.py": [
+        ("failures for several changes are a pause", "return bool(self.failing)", "return False"),
+    ],
+    "core/apply_doubt.py": [
+        ("an outage excuses failures", "build.excused = True", "pass"),
+        (
+            "only the tests that failed end a doubt",
+            "if (build.subject or MAIN) in doubt.failing:",
+            "if True:",
+        ),
+    ],
+    "core/bases.py": [
+        ("a retry keeps the base", "build.failure or (", "("),
+        ("a carrier shares the base", "build.live and build.base_depth >= oldest_shared", "False"),
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
@@ -98,8 +124,7 @@ LISTED = {
         ("an ending voids what stood on it", 'if ending != "merged":', "if False:"),
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
-        ("a pass of some shards clears nothing", " and not build.only", ""),
-        ("a new main is untested", "state.blame_from = False, 0", "state.blame_from = True, 0"),
+        ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
     "core/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),

@@ -46,8 +46,15 @@ class Hostile:
         if self._is_calm():
             self._honest.plan(planner)
             return
-        attacks = (self._build_anything, self._build_front, self._land, self._reject, self._cancel)
-        for attack in chance.choices(attacks, weights=(2, 1, 12, 8, 0.3), k=8):
+        attacks = (
+            self._build_anything,
+            self._build_front,
+            self._land,
+            self._reject,
+            self._cancel,
+            self._suspect,
+        )
+        for attack in chance.choices(attacks, weights=(2, 1, 12, 8, 0.3, 0.5), k=8):
             # An IndexError is `choice` with nothing to choose from.
             with suppress(RuleViolation, IndexError):
                 attack(planner)
@@ -92,6 +99,11 @@ class Hostile:
 
     def _reject(self, planner: Planner) -> None:
         planner.reject(self._recent_build("failed"))
+
+    def _suspect(self, planner: Planner) -> None:
+        if planner.room > -2:
+            planner.suspect(self._chance.choice(list(self._state.candidates.values())[-8:]), 0)
+        planner.prioritize(self._recent_build("waiting"), self._chance.randrange(-5, 5))
 
     def _cancel(self, planner: Planner) -> None:
         planner.cancel(self._recent_build("running"), "out of spite")

@@ -10,6 +10,10 @@ class Patch(origin.Patch):
     effect: str = "none"  # or "breaks", "hangs", "aborts" or "kills"
     # The effect shows only beside this patch.
     only_with: str | None = None
+    # A selective job shows the effect only if this patch is in its diff. By default, the patch itself.
+    tested_with: str | None = None
+    # Its diff selects the tests of this patch too.
+    touches: str | None = None
     repairs: str | None = None
     conflicts_with: str | None = None
 
@@ -20,10 +24,18 @@ class Origin(origin.Origin[Patch]):
             patch.conflicts = {patch.conflicts_with: ["both.txt"]}
         super().add(patch)
 
-    def culprit(self, content: origin.Content) -> Patch | None:
-        """The patch that keeps this tree from passing, if any."""
+    def culprit(self, content: origin.Content, diff: origin.Content | None = None) -> Patch | None:
+        """The patch that keeps this tree from passing, if any. With no `diff`, every test is run."""
         patches = [self.patches[name] for name in sorted(content)]
         repaired = {patch.repairs for patch in patches}
+        if self.selective and diff is not None:
+            selected = {*diff, *(self.patches[name].touches for name in diff)}
+            # A tree that can't be checked out fails before any test is chosen.
+            patches = [
+                each
+                for each in patches
+                if each.effect == "aborts" or (each.tested_with or each.name) in selected
+            ]
         for patch in patches:
             if patch.effect != "none" and patch.name not in repaired and patch.only_with in (None, *content):
                 return patch

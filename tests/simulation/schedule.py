@@ -59,6 +59,8 @@ class Simulation:
         self._flake_rate = chance.choice((0, 0.02, 0.1, 0.3))
         self._bad_rate = chance.choice((0, 0.1, 0.3))
         self._outage = False
+        # Not drawn, so that each seed's other draws stay as they were.
+        self._origin.selective = seed % 3 == 2
         # The first change of the queue, and since when.
         self._head = (0, 0.0)
         self._old_leaders: list[Leader] = []
@@ -130,6 +132,9 @@ class Simulation:
             patch.effect = chance.choice(("breaks", "breaks", "breaks", "hangs", "aborts", "kills"))
         for relation in ("on", "only_with", "repairs", "conflicts_with"):
             if recent and chance.random() < (0.3 if relation == "only_with" else 0.1):
+                setattr(patch, relation, chance.choice(recent))
+        for relation in ("tested_with", "touches") if self._origin.selective else ():
+            if recent and chance.random() < 0.4:
                 setattr(patch, relation, chance.choice(recent))
         self._origin.add(patch)
         return patch
@@ -265,11 +270,11 @@ class Simulation:
 
     def _fate(self, run: Run, shard: int) -> tuple[str, str | None]:
         """An outcome, or "aborts" or "kills", and the failed test."""
-        culprit, shards = self._origin.culprit(self._origin.trees[run.tree]), self._shards[run.build]
+        culprit, shards = self.world.culprit(run), self._shards[run.build]
         # One shard holds the test that a bad patch breaks.
         if culprit and shard == int(culprit.name[1:]) % shards:
             return {"breaks": "failed", "hangs": "timeout"}.get(culprit.effect, culprit.effect), culprit.name
-        if self._outage or self._chance.random() < self._flake_rate / shards:
+        if self.world.has_tests(run) and (self._outage or self._chance.random() < self._flake_rate / shards):
             outcome = self._chance.choice(("failed", "failed", "timeout"))
             return outcome, self._chance.choice((None, "flaky", "other flaky"))
         return "passed", None

@@ -6,6 +6,7 @@ from tollgate.base.config import Config
 from tollgate.core.model import Outcome, ShardResult
 from tollgate.core.policy import MakePolicy
 from tollgate.lab.sim import world
+from tollgate.lab.sim.origin import Content
 from tollgate.lab.sim.workers import Job, Run
 
 
@@ -36,6 +37,16 @@ class World(world.World):
     def push_from_outside(self, patch: Patch) -> None:
         self.origin.add(patch)
         self.origin.push_from_outside(patch.name)
+
+    def diff(self, run: Run) -> Content:
+        return self.referee.diff(run.build, run.tree)
+
+    def culprit(self, run: Run) -> Patch | None:
+        return self.origin.culprit(self.origin.trees[run.tree], self.diff(run))
+
+    def has_tests(self, run: Run) -> bool:
+        """If not, even an outage can't fail it."""
+        return not self.origin.selective or bool(self.diff(run))
 
     def end(self, job: Job, outcome: Outcome, test: str | None = None, silence: float | None = None) -> None:
         self.workers.end(job, outcome, self.time - job.began_at, test, silence)

@@ -1,7 +1,8 @@
 """The words that stories are told in.
 
 A change is one capital letter. A build is named by all that it adds to main as it was when the story
-began, or last moved from outside: "AC" is main plus A plus C, even once A has landed. "" is bare main.
+began, or last moved from outside: "AC" is main plus A plus C, even once A has landed. "" is main alone.
+"-B" is a control: it runs B's tests without B.
 """
 
 from collections.abc import Callable
@@ -30,6 +31,7 @@ class Story:
         machines: int = 4,
         shards: int = 2,
         repo: dict[str, Any] | None = None,
+        selective: bool = False,
         **queue: Any,
     ) -> None:
         config = Config(
@@ -39,6 +41,7 @@ class Story:
         )
         self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)
         self.origin, self.workers = self.world.origin, self.world.workers
+        self.origin.selective = selective
         self.ids: dict[str, int] = {}
         # While set, a landing stops at its intent.
         self.holding_pushes = False
@@ -131,6 +134,11 @@ class Story:
         for name in names:
             self.shard_ends(self.run(name), 0, "failed", test)
 
+    def fails_again(self, name: str) -> None:
+        """What a verdict needs after a first failure: this build fails, and its control passes."""
+        self.fails(name)
+        self.passes(f"-{name[-1]}")
+
     def hangs(self, name: str) -> None:
         self.shard_ends(self.run(name), 0, "timeout")
 
@@ -164,11 +172,11 @@ class Story:
                 return
             self.wait(600)
             for run in list(self.workers.runs):
-                culprit = self.origin.culprit(self.origin.trees[run.tree])
+                culprit = self.world.culprit(run)
                 outcome = "timeout" if culprit and culprit.effect == "hangs" else "failed"
                 if run in self.workers.runs and culprit and culprit.effect == "aborts":
                     self.aborts(run)
-                if run in self.workers.runs and (culprit or flaky()):
+                if run in self.workers.runs and (culprit or (self.world.has_tests(run) and flaky())):
                     self.shard_ends(run, run.unfinished[0], outcome, culprit.name if culprit else "flake")
                 if run in self.workers.runs:
                     self.passes(run)
@@ -197,7 +205,10 @@ class Story:
 
     def name(self, build: int) -> str:
         names = {id: self.world.change(id).commit for id in self.world.referee.builds[build].path}
-        return "" if self.world.referee.builds[build].kind == "main" else "".join(names.values())
+        attempt = self.world.referee.builds[build]
+        if attempt.subject:
+            return f"-{self.world.change(attempt.subject).commit}"
+        return "" if attempt.kind == "main" else "".join(names.values())
 
     def change(self, name: str) -> Change:
         return self.world.change(self.ids[name])
@@ -215,7 +226,7 @@ class Story:
     @property
     def runs(self) -> int:
         """How many builds of changes got workers."""
-        return sum(bool(self.name(build)) for build in self.workers.history)
+        return sum(self.world.referee.builds[build].kind != "main" for build in self.workers.history)
 
     @property
     def commits(self) -> list[str]:

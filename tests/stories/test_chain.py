@@ -27,39 +27,44 @@ def test_the_change_behind_a_failure_is_rebuilt_without_it(gate):
     gate.approve(*"AB")
     gate.fails("A")
     assert gate.builds("AB")[0].state == "cancelled"
+    gate.fails_again("A")
     gate.passes("B")
     gate.expect(merged="B", failed="A")
-    assert (gate.change("A").build, gate.change("A").reason) == (gate.builds("A")[0].id, "tests")
+    assert (gate.change("A").build, gate.change("A").reason) == (gate.builds("A")[1].id, "tests")
 
 
 def test_one_failed_shard_at_the_head_cancels_all_behind_it_at_once(gate):
     gate.approve(*"ABC")
     gate.fails("A")
-    assert gate.running == ["", "B", "BC"]
-    gate.passes("", "B", "BC")
+    assert gate.running == ["-A", "A", "B", "BC"]
+    gate.fails_again("A")
+    gate.passes("B", "BC")
     gate.expect(merged="BC", failed="A")
 
 
 def test_a_failure_in_the_middle_waits_for_its_verdict_and_spares_those_ahead(gate):
     gate.approve(*"ABC")
     gate.fails("AB")
-    assert gate.running == ["A", "AC"]
+    assert gate.running == ["-B", "A", "AB", "AC"]
+    gate.fails_again("AB")
     gate.expect(queued="ABC")
     gate.passes("A", "AC")
     gate.expect(merged="AC", failed="B")
-    assert gate.runs == 4
+    assert gate.runs == 5
 
 
 def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
     gate.approve(*"ABC")
     gate.fails("AB")
     gate.fails("A")
-    assert gate.running == ["", "B", "BC"]
+    assert gate.running == ["-A", "A", "B", "BC"]
     gate.fails("B")
+    gate.fails_again("A")
+    gate.fails_again("B")
     gate.passes("C")
     gate.expect(merged="C", failed="AB")
-    assert gate.change("B").build == gate.builds("B")[0].id
-    assert gate.runs == 7
+    assert gate.change("B").build == gate.builds("B")[1].id
+    assert gate.runs == 10
 
 
 def test_a_second_failed_shard_restarts_nothing(gate):
@@ -67,9 +72,10 @@ def test_a_second_failed_shard_restarts_nothing(gate):
     run = gate.run("A")
     gate.shard_ends(run, 0, "failed")
     gate.shard_ends(run, 1, "failed")
+    gate.fails_again("A")
     gate.passes("B", "BC")
     gate.expect(merged="BC", failed="A")
-    assert gate.runs == 5
+    assert gate.runs == 6
 
 
 def test_the_window_bounds_the_chain_and_follows_the_verdicts(begin):
@@ -78,7 +84,7 @@ def test_the_window_bounds_the_chain_and_follows_the_verdicts(begin):
     gate.approve("C", on="B")
     assert gate.running == ["A", "AB"]
     gate.fails("A")
-    gate.passes("")
+    gate.fails_again("A")
     assert (gate.window, gate.running) == (1, ["B"])
     gate.passes("B")
     assert gate.window == 2
@@ -93,7 +99,7 @@ def test_a_child_that_fails_with_its_parent_shrinks_the_window_again_as_in_zuul(
     gate.approve("B", on="A")
     gate.approve("C")
     gate.fails("A")
-    gate.passes("")
+    gate.fails_again("A")
     gate.expect(failed="AB", queued="C")
     assert gate.window == 1
     gate.passes("C")
@@ -105,8 +111,8 @@ def test_the_window_shrinks_once_and_before_the_rebuild_while_a_verdict_waits_fo
     gate.approve(*"ABCDEF")
     gate.fails("A")
     gate.fail_over()
-    assert (gate.window, gate.running) == (3, ["", "B", "BC"])
-    gate.passes("")
+    assert (gate.window, gate.running) == (3, ["-A", "A", "B", "BC"])
+    gate.fails_again("A")
     gate.expect(failed="A", queued="BCDEF")
     assert (gate.window, gate.running) == (3, ["B", "BC", "BCD"])
     gate.play()
@@ -117,7 +123,8 @@ def test_a_build_that_a_shrunken_window_left_outside_survives_a_restart(begin):
     gate.approve(*"ABCD")
     gate.fails("AB")
     assert gate.window == 4
-    gate.passes("A", "")
+    gate.passes("A")
+    gate.fails_again("AB")
     gate.fail_over()
     assert (gate.window, gate.running) == (1, ["AC", "ACD"])
     gate.passes("AC", "ACD")
@@ -159,7 +166,7 @@ def test_a_stack_falls_with_its_first_change(gate):
     gate.approve("B", on="A")
     gate.approve("C", on="B")
     gate.fails("A")
-    gate.passes("")
+    gate.fails_again("A")
     gate.expect(failed="ABC")
     assert [gate.change(name).reason for name in "ABC"] == ["tests", "parent", "parent"]
 
@@ -233,10 +240,10 @@ def test_promoting_the_head_restarts_nothing(gate):
 def test_the_first_failed_shard_frees_the_others_and_the_verdict_waits(gate):
     gate.approve(*"AB")
     gate.fails("AB")
-    assert gate.running == ["A"]
+    assert gate.running == ["-B", "A", "AB"] and len(gate.workers.jobs) == 3 * 2
+    gate.fails_again("AB")
     gate.expect(queued="AB")
     gate.passes("A")
-    gate.passes("")
     gate.expect(merged="A", failed="B")
 
 

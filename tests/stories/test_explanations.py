@@ -30,7 +30,7 @@ def test_a_failed_parent_is_not_archived_before_its_children_have_ended(gate):
     gate.approve("X")
     gate.approve("C", after="B")
     gate.fails("A")
-    gate.passes("")
+    gate.fails_again("A")
     gate.expect(failed="AB", queued="XC")
     gate.world.archive_ended(10)
     gate.play()
@@ -44,13 +44,15 @@ def test_what_a_policy_says_before_a_verdict_stays_only_if_it_came_true(gate):
         gate.planner.explain(change, [partner.id], ["It passes alone."])
     gate.passes("A")
     gate.fails("AB")
+    gate.fails_again("AB")
     gate.passes("AC")
     gate.fails("ACD")
+    gate.fails_again("ACD")
     gate.play()
     gate.expect(merged="AC", failed="BD")
-    assert (b.because_of, b.evidence[1:]) == ((a.id,), ("It passes alone.",))
+    assert (b.because_of, b.evidence[2:]) == ((a.id,), ("It passes alone.",))
     assert (c.because_of, c.evidence) == ((), ())
-    assert (d.because_of, d.evidence[1:]) == ((), ())
+    assert (d.because_of, d.evidence[2:]) == ((), ())
 
 
 def test_a_partner_found_while_the_row_is_written_keeps_the_change_for_the_next_batch(gate):

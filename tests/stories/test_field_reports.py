@@ -200,11 +200,11 @@ def test_asking_again_is_refused__a_failed_commit_may_be_approved_anew(gate):
     gate.approve("A")
     first = gate.change("A")
     gate.fails("A")
-    gate.passes("")
+    gate.fails_again("A")
     gate.approve("A")
     gate.passes("A")
     assert (first.state, gate.change("A").state) == ("failed", "merged")
-    assert [build.state for build in gate.builds("A")] == ["failed", "passed"]
+    assert [build.state for build in gate.builds("A")] == ["failed", "failed", "passed"]
 
 
 @pytest.mark.parametrize("policy", ["wide", "scouted"])
@@ -260,7 +260,7 @@ def test_worthless_builds_keep_running__a_failure_frees_every_worker_behind_it(b
     assert len(doomed) == 37
     gate.fails("ABC")
     assert not doomed & set(gate.workers.runs)
-    assert len(gate.running) == 2 + 37
+    assert len(gate.running) == 40 and gate.running[:5] == ["-C", "-C", "A", "AB", "ABC"]
     gate.play()
 
 
@@ -339,7 +339,7 @@ def test_unapproved_change_lands_inside_another__a_failed_parent_cannot_return(g
     gate.approve("A")
     gate.approve("B", on="A")
     gate.fails("A")
-    gate.passes("")
+    gate.fails_again("A")
     gate.expect(failed="AB")
     assert gate.commits == []
 
@@ -370,9 +370,12 @@ def test_urgent_fix_goes_first__it_lands_while_the_paused_queue_keeps_its_order(
 def test_no_explanation__each_restart_has_its_cause_and_each_verdict_its_build(gate):
     gate.approve(*"ABC")
     gate.fails("AB")
+    gate.fails_again("AB")
     gate.passes("A", "AC")
     state = gate.world.state
     cancelled, deciding = state.builds_of(gate.change("C"))
-    assert cancelled.note == f"change {gate.ids['B']} failed in build {gate.change('B').build}"
+    first, again = state.builds_of(gate.change("B"))
+    assert cancelled.note == f"change {gate.ids['B']} failed in build {first.id}"
+    assert gate.change("B").build == again.id
     assert (deciding.id, deciding.why) == (gate.change("C").build, f"replaces build {cancelled.id}")
     assert (deciding.base, state.members(deciding)) == (gate.origin.line[0], [gate.ids["A"], gate.ids["C"]])

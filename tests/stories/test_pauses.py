@@ -41,20 +41,23 @@ def test_a_fix_pushed_from_outside_ends_the_pause(begin, policy):
 
 
 def test_one_failure_of_bare_main_does_not_make_it_red(gate):
+    gate.pushes_to_main("X")
     gate.approve("A")
-    gate.fails("A", "")
-    assert (gate.paused, gate.running) == (None, [""])
-    gate.passes("")
+    gate.fails("")
+    assert (gate.paused, gate.running) == (None, ["-A", "A"])
+    gate.passes("-A")
+    assert gate.world.state.health == "green"
     gate.passes("A")
     gate.expect(merged="A")
 
 
-def test_a_failure_waits_for_a_pass_that_started_no_earlier(gate):
+def test_a_failure_waits_for_its_control(gate):
     gate.approve(*"AB")
     gate.fails("AB")
     gate.passes("A")
+    gate.fails("AB")
     gate.expect(merged="A", queued="B")
-    gate.passes("")
+    gate.passes("-B")
     gate.expect(merged="A", failed="B")
 
 
@@ -76,7 +79,7 @@ def test_a_timeout_fails_a_change_only_when_it_repeats_on_another_machine(gate):
     gate.hangs("A")
     assert slow not in {seat.machine for seat in gate.run("A").seats}
     gate.hangs("A")
-    gate.passes("")
+    gate.passes("-A")
     gate.expect(failed="A")
     assert gate.change("A").reason == "timeout"
 
@@ -87,6 +90,7 @@ def test_timeouts_on_one_slow_machine_blame_nobody(begin):
     for _ in range(3):
         run = gate.run("A")
         gate.shard_ends(run, [seat.machine for seat in run.seats].index("m0"), "timeout")
+        gate.passes(*(name for name in gate.running if name == "-A"))
     gate.passes("A")
     gate.expect(merged="A")
 
@@ -95,9 +99,9 @@ def test_with_one_machine_a_second_timeout_decides(begin):
     gate = begin(machines=1)
     gate.approve("A")
     gate.hangs("A")
-    assert gate.running == ["A"]
+    assert gate.running == ["-A", "A"]
     gate.hangs("A")
-    gate.passes("")
+    gate.passes("-A")
     gate.expect(failed="A")
 
 
@@ -236,7 +240,7 @@ def test_a_failure_is_not_reported_on_a_main_that_has_moved_unnoticed(gate):
     gate.approve("A")
     gate.fails("A")
     gate.pushes_to_main("X", noticed=False)
-    gate.passes("")
+    gate.fails_again("A")
     gate.expect(queued="A")
     gate.play()
     gate.expect(merged="A")
@@ -316,8 +320,10 @@ def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_mac
     gate.approve("A")
     gate.hangs("A")
     gate.hangs("A")
-    gate.fails("")
-    gate.passes("")
+    gate.fails("-A")
+    gate.wait(5)
+    gate.fails("-A", "")
+    assert gate.paused
     gate.origin.patches["A"].effect = "hangs"
     gate.play()
     gate.expect(failed="A")

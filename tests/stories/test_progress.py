@@ -183,9 +183,9 @@ def test_timeouts_blame_nobody_once_main_itself_turns_out_to_be_as_silent(gate):
     gate.approve("B")
     for _ in range(2):
         ends(gate, "AB", "timeout", 1200)
-    assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == [""]
+    assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == ["-B"]
     limit = gate.world.gate.hang_limit(0)
-    ends(gate, "", "passed", 2000)
+    ends(gate, "-B", "passed", 2000)
     assert gate.world.gate.hang_limit(0) == limit
     assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == ["AB"]
     ends(gate, "AB", "passed", 2000)
@@ -198,7 +198,7 @@ def test_a_commit_that_timed_out_gets_longer_when_it_is_approved_again_and_so_do
     gate.approve("B")
     for _ in range(2):
         ends(gate, "AB", "timeout", 1200)
-    ends(gate, "", "passed", 50)
+    ends(gate, "-B", "passed", 50)
     assert gate.change("B").reason == "timeout"
     gate.approve(*"CBD")
     patience = {gate.name(job.run.build): job.order.patience for job in gate.workers.jobs}

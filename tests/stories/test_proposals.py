@@ -5,23 +5,8 @@ import pytest
 from tests.stories.story import Story
 from tollgate.core import rules
 from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
+from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
-
-
-class Idle:
-    window = 1
-
-    def __init__(self, config, state, memory):
-        self.memory = {}
-
-    def observe(self, record):
-        pass
-
-    def plan(self, planner):
-        pass
-
-    def suspicion(self, change):
-        return []
 
 
 @pytest.fixture
@@ -60,12 +45,12 @@ def passed(gate, names, kind="chain"):
 
 
 def failed(gate, names, kind="chain"):
-    """A build that failed, and a later pass of bare main that clears main of the blame."""
+    """A build that failed just after the start of a control, which passed."""
+    gate.planner.suspect(candidate(gate, names), 0)
     build = start(gate, names, kind)
-    gate.shard_ends(gate.workers.history[build.id][0], 0, "failed")
-    if "" not in gate.running:
-        start(gate, "", "main")
-    gate.passes("")
+    for run in [run for run in gate.workers.runs if gate.name(run.build) == names]:
+        gate.shard_ends(run, 0, "failed")
+    gate.passes(*(name for name in gate.running if name == f"-{names[-1]}"))
     return build
 
 
@@ -290,7 +275,7 @@ def test_a_scout_of_one_shard_holds_one_worker_and_its_pass_clears_nothing():
     story.approve("A")
     world, core, seat = story.world, story.world.gate, story.workers.seats[0]
     state, free = world.state, story.planner.free_workers
-    before = (state.control_index, state.last_pass_index, state.trend.run_seconds)
+    before = (state.main_passed, state.trend.run_seconds)
     build = story.planner.start(candidate(story, "A"), "scout", 0, "proposed", only=(1,))
     core.assembled(world.now, build.candidate, "its tree")
     assert story.planner.free_workers == free - 1
@@ -300,7 +285,7 @@ def test_a_scout_of_one_shard_holds_one_worker_and_its_pass_clears_nothing():
         result = ShardResult(shard=shard, worker=seat.worker, tree="its tree", outcome="passed", seconds=1)
         core.shard_ended(world.now + 1, build.id, result)
     assert (build.state, story.planner.free_workers) == ("passed", free)
-    assert (state.control_index, state.last_pass_index, state.trend.run_seconds) == before
+    assert (state.main_passed, state.trend.run_seconds) == before
 
 
 def test_symptoms_are_kept_once_and_within_a_bound_and_decide_nothing(gate):

@@ -32,6 +32,8 @@ class Candidate:
     voided: bool = False
     # The endings of its chain builds that could not be checked out, or that destroyed their own run.
     aborts: list[Event] = field(default_factory=list)
+    # Its chain builds in which a shard failed.
+    failures: list["Build"] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -39,6 +41,8 @@ class Era:
     """A time in which only the gate moved main, with one job definition."""
 
     landed: list[int] = field(default_factory=list)
+    # For each commit that main has left behind: how many changes had landed with it.
+    landed_by: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -57,6 +61,11 @@ class Build:
     @property
     def state(self) -> str:
         return self.endings[0]["state"] if self.endings else "running" if self.started else "waiting"
+
+    @property
+    def landed_by_base(self) -> int:
+        """The fewer, the more changes its job's diff holds."""
+        return int(self.landed_before - self.planned.get("landed_since", 0))
 
     @property
     def tree(self) -> str | None:
@@ -204,6 +213,12 @@ class History:
     def _on_shard_ended(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and build.state == "running":
             build.results.append(event)
+            if (
+                event["result"]["outcome"] != "passed"
+                and build.candidate
+                and build.planned["kind"] == "chain"
+            ):
+                build.candidate.failures.append(build)
             if build.started and event["result"]["outcome"] == "passed":
                 for seat in build.started["seats"]:
                     if seat["worker"] == event["result"]["worker"]:
@@ -231,6 +246,7 @@ class History:
                 self.merges.append(Merge(commit, onto, step, squashed, event))
                 for id in step["changes"]:
                     self._end(id, "merged", event, step["build"], commit)
+                self.era.landed_by[onto] = len(self.era.landed)
                 self.era.landed += step["changes"]
                 build, onto = self.builds.get(step["build"]), commit
                 self.root = build.planned["candidate"] if build else None

@@ -10,6 +10,7 @@ from tollgate.base.errors import TollgateError
 
 TRIMMED = "the record's start was trimmed"
 LEAST_ABORTS = 3
+LEAST_RUNS_WITHOUT_CONTROL = 3
 
 
 def replay(events: Sequence[Event], findings: Findings) -> History:
@@ -66,8 +67,7 @@ class _Checker:
                 if event["change"] in self._history.changes:
                     self._still_queued(event["change"])
             case "planned" if self._history.main:
-                on_main = event["base"] == self._history.main
-                self._require("same-base", on_main, f"build {event['build']} names a base that was not main")
+                self._base(event)
             case "build_ended" if event["state"] == "passed":
                 self._pass(event["build"])
             case "landing_intended":
@@ -84,6 +84,16 @@ class _Checker:
             enough = not self._history.short_of_workers or event["type"] == "elected"
             self._require("workers", enough, f"landing {intent['landing']['id']} began with too few workers")
             self._last_intent = None
+
+    def _base(self, planned: Event) -> None:
+        """Main, or the commit that main was before its last `landed_since` changes."""
+        history, since = self._history, planned.get("landed_since", 0)
+        if since > len(history.era.landed) and history.trimmed:
+            self._skip(TRIMMED)
+            return
+        was_main = history.era.landed_by.get(planned["base"]) == len(history.era.landed) - since
+        on_main = was_main if since else planned["base"] == history.main
+        self._require("same-base", on_main, f"build {planned['build']} names a base that was not main")
 
     def _approval(self, approval: Event) -> None:
         id, key = approval["id"], approval["key"]
@@ -134,6 +144,8 @@ class _Checker:
         history, name = self._history, f"landing {landing['id']}"
         ids = [id for step in landing["steps"] for id in step["changes"]]
         self._at_the_front(ids)
+        for step in landing["steps"]:
+            self._selection(step)
         if history.main:
             self._require("same-base", landing["base"] == history.main, f"{name} is not on top of main")
         urgent = all(id not in history.changes or history.changes[id].urgent for id in ids)
@@ -141,6 +153,19 @@ class _Checker:
             "paused", history.paused_over is None, f"{name} began while builds were taking machines down"
         )
         self._require("paused", urgent or not history.paused, f"{name} began while an admin's pause held")
+
+    def _selection(self, step: Event) -> None:
+        """A pass lands a change only if its diff held all that the change's failed builds did."""
+        build = self._history.builds.get(step["build"])
+        # Format 2 had no such rule.
+        if build is None or "landed_since" not in build.planned:
+            return
+        for candidate in (self._history.path(build) or [])[-len(step["changes"]) :]:
+            for failed in candidate.failures:
+                skips = (
+                    f"build {step['build']} may have skipped what failed in build {failed.planned['build']}"
+                )
+                self._require("selection", build.landed_by_base <= failed.landed_by_base, skips)
 
     def _landing(self, event: Event) -> None:
         history, name = self._history, f"landing {event['landing']}"
@@ -190,6 +215,27 @@ class _Checker:
         self._exact("prefix", build, [id], what)
         if build.candidate.broken == "parent":
             self._lost_parent(id, what)
+        # Format 2 had no controls.
+        if "control" in event and not (aborted or build.candidate.broken):
+            self._control(event, build, what)
+
+    def _control(self, event: Event, build: Build, what: str) -> None:
+        if not self._require("control", event["control"], f"{what}, with no control"):
+            return
+        if not (control := self._build(event["control"])) or not build.candidate:
+            return
+        planned = control.planned
+        same_tests = planned["subject"] == event["change"] and control.landed_by_base <= build.landed_by_base
+        without_it = planned["candidate"] == build.candidate.parent
+        earlier = control.started and build.started and control.started["index"] < build.started["index"]
+        self._require(
+            "control",
+            same_tests and without_it and earlier,
+            f"{what}, but build {event['control']} did not run the same tests without it, just before",
+        )
+        runs = {each.planned["build"] for each in build.candidate.failures}
+        says_so = control.state == "failed" and event["note"] and len(runs) >= LEAST_RUNS_WITHOUT_CONTROL
+        self._require("control", control.state == "passed" or says_so, f"{what}, whose control did not pass")
 
     def _unbuildable(self, aborts: list[Event], what: str) -> None:
         passed_on = self._history.passed_on

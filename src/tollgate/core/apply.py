@@ -5,6 +5,7 @@ from typing import assert_never
 
 import msgspec
 
+from tollgate.core import apply_doubt
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
@@ -32,6 +33,8 @@ def apply(state: State, record: r.Record) -> None:
                 _count_attempt(state, build)
         case r.Planned():
             _plan(state, record)
+        case r.Prioritized():
+            state.builds[record.build].priority = record.priority
         case r.Started():
             build = state.builds[record.build]
             build.state, build.seats = "running", record.seats
@@ -61,6 +64,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Rejected():
             change = _end_change(state, record.change, "failed", record.at)
             change.build, change.reason = record.build, state.builds[record.build].reason
+            change.control, change.note = record.control, record.note
             if change.reason == "timeout":
                 _grow_patience(state, change.commit)
         case r.Arrived():
@@ -193,6 +197,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)
+    apply_doubt.change_left(state, id)
     return change
 
 
@@ -266,27 +271,22 @@ def _land(state: State, record: r.Landed) -> None:
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
             if passed is not new_root:
                 passed.void = "it has landed"
-        state.root_id, state.main = new_root.id, commit
+        apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
+        state.root_id, state.main, state.main_passed = new_root.id, commit, True
         for id in step.changes:
             change = _end_change(state, id, "merged", record.at)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
-        _main_passed(state, state.builds[step.build])
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     state.landing = None
 
 
-def _main_passed(state: State, build: Build) -> None:
-    if state.main_failures:
-        state.blame_from = max(state.blame_from, build.started_index)
-    state.main_passed, state.main_failures = True, 0
-
-
 def _new_root(state: State, id: int, tree: str | None, why: str) -> None:
+    apply_doubt.main_replaced(state, sound_from=state.index)
     _void(state, [state.root_id], why)
     _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
     state.root_id, state.next_candidate = id, id + 1
-    state.main_passed, state.main_failures, state.blame_from = False, 0, state.index
+    state.main_passed = False
 
 
 def _extend(state: State, record: r.Extended) -> None:
@@ -309,13 +309,16 @@ def _plan(state: State, record: r.Planned) -> None:
         candidate=candidate.id,
         change=None if record.kind == "main" else candidate.change,
         base=record.base,
-        base_depth=state.root.depth,
+        base_depth=state.root.depth - record.landed_since,
         job=record.job,
         shards=record.shards,
         only=record.only,
         fail_fast=record.fail_fast,
         priority=record.priority,
         why=record.why,
+        purpose=record.purpose,
+        subject=record.subject,
+        with_landed=record.with_landed,
         planned_at=record.at,
     )
     candidate.builds.append(build.id)
@@ -351,14 +354,10 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.aborted_on, build.witnesses = record.aborted_on, len(losses.witnesses(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
     state.trend.add_build(build, record.at)
-    if build.state == "passed" and not build.only:
-        state.control_index = max(state.control_index, build.started_index)
+    if build.state == "passed":
         state.last_pass_index = state.index
     if build.kind == "main" and build.candidate == state.root_id:
-        if build.state == "passed":
-            _main_passed(state, build)
-        elif build.state == "failed":
-            state.main_failures += 1
+        apply_doubt.main_tested(state, build)
 
 
 def _evict(state: State, record: r.Archived) -> None:
@@ -381,8 +380,8 @@ def _evict(state: State, record: r.Archived) -> None:
 
 
 def _trim_trunk(state: State) -> None:
-    """Cuts it above the oldest base. A build of bare main may stay for good, and needs only its candidate."""
-    bases = [build.base_depth for build in state.builds.values() if build.kind != "main"]
+    """Cuts it above the oldest base."""
+    bases = [build.base_depth for build in state.builds.values()]
     first, oldest_base = state.root, min(bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]

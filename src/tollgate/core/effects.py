@@ -19,7 +19,7 @@ class Dispatch(Struct, frozen=True):
     shards: int
     attempt: int
     priority: int
-    # Machines on which an earlier try hung or was lost.
+    # Machines on which an earlier try failed or was lost.
     avoid: tuple[str, ...] = ()
     # The numbers of those shards, if the build leaves some out.
     only: tuple[int, ...] = ()

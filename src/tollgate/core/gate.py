@@ -5,13 +5,14 @@ acting on its effects or answering anyone. If they can't be stored, throw the ga
 """
 
 import contextlib
+import math
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 
 from tollgate.base.config import Config
+from tollgate.core import controls, main_health, rules, stalls
 from tollgate.core import lost_builds as losses
-from tollgate.core import main_health, rules, stalls
 from tollgate.core import records as r
 from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
@@ -19,12 +20,12 @@ from tollgate.core.ledger import Ledger
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Pause, Seat, ShardResult, Symptom
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
-from tollgate.core.policy import MakePolicy
+from tollgate.core.policy import Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
 
 RECORDS_BETWEEN_MEMORIES = 500
-# The last builds of bare main stay at hand, to say why it is red.
+# The last builds of main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
 # After these the policy is made anew.
 _UPHEAVALS = (r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Recovered, r.Arrived)
@@ -48,22 +49,31 @@ class Gate:
     """Lasts for one term. It begins by adopting what `state` says is under way.
 
     If `state.landing` is set, find out first whether that push happened. Then report main.
+    The policy `while_red` takes the other's place while main is red.
     """
 
     def __init__(
-        self, config: Config, state: State, make_policy: MakePolicy, now: float, epoch: int, leader: str
+        self,
+        config: Config,
+        state: State,
+        make_policy: MakePolicy,
+        now: float,
+        epoch: int,
+        leader: str,
+        while_red: MakePolicy = Idle,
     ) -> None:
         self.state = state
         self.pauses = Pauses(config, state)
-        self._config, self._make_policy = config, make_policy
+        self._config, self._make_policy, self._while_red = config, make_policy, while_red
         self._job_digest = config.job_digest
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
         self._at(now).write(r.Elected(now, epoch, leader))
         self._adopt_builds()
-        self.policy = make_policy(config, state, state.memories.get(config.queue.policy, {}))
-        self._policy_is_stale = True
+        # The real one is made at the first step, where it may raise.
+        self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
+        self._policy_is_stale, self._is_searching = True, False
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)
@@ -196,6 +206,7 @@ class Gate:
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
         self.pauses.pool_counted(live_workers, machines)
+        self._ledger.live_workers = live_workers
 
     def hang_limit(self, shard: int) -> HangLimit:
         passes = self.state.passes.get(shard)
@@ -326,15 +337,9 @@ class Gate:
     def _plan(self) -> list[float | None]:
         state, planner = self.state, self.planner
         unobserved, self._unobserved = self._unobserved, []
-        if state.health == "red":
-            self._policy_is_stale = True
-        elif self._policy_is_stale:
-            main_health.end_search(state, planner)
-            self._note_records()
-            self._unobserved.clear()
-            with self._in_policy():
-                self.policy = self._make_policy(self._config, state, self.policy.memory)
-            self._policy_is_stale = False
+        is_searching = state.health == "red" and planner.now < (main_health.recovers_at(state) or math.inf)
+        if self._policy_is_stale or is_searching != self._is_searching:
+            self._make_policy_anew(is_searching=is_searching)
         else:
             with self._in_policy():
                 for record in unobserved:
@@ -345,14 +350,24 @@ class Gate:
             self._archived = None
         if not self.pauses.may_build:
             return []
-        retest_at = main_health.watch_main(state, planner, self.pauses)
-        if state.health == "red":
-            main_health.search_fix(state, planner)
-            return [retest_at]
+        main_health.watch_main(state, planner, self.pauses)
         with self._in_policy():
             wake_at = self.policy.plan(planner)
-        # The policy may have cancelled the build that was going to clear main.
+        self._ledger.cancel_needless_controls()
+        # The policy may have ended the head, or cancelled a build that its verdict needs.
         return [wake_at, main_health.watch_main(state, planner, self.pauses)]
+
+    def _make_policy_anew(self, *, is_searching: bool) -> None:
+        state, self._policy_is_stale = self.state, True
+        for build in () if is_searching else state.live():
+            if build.purpose == "fix_search" and build.change not in state.queue[:1]:
+                self._ledger.cancel(build, "main is recovering")
+        self._note_records()
+        self._unobserved.clear()
+        make_policy = self._while_red if is_searching else self._make_policy
+        with self._in_policy():
+            self.policy = make_policy(self._config, state, self.policy.memory)
+        self._policy_is_stale, self._is_searching = False, is_searching
 
     @contextlib.contextmanager
     def _in_policy(self) -> Iterator[None]:
@@ -393,8 +408,11 @@ class Gate:
             and not any(build.live for build in state.builds_of(change))
         ][:limit]
         builds = [build.id for change in changes for build in state.builds_of(change)]
-        of_main = [build.id for build in state.builds.values() if build.kind == "main" and not build.live]
-        builds += of_main[:-RED_EVIDENCE]
+        of_main = [build for build in state.builds.values() if build.kind == "main" and not build.live]
+        kept = [build.id for build in of_main if build.candidate == state.root_id][-RED_EVIDENCE:]
+        builds += (
+            each.id for each in of_main if each.id not in kept and not controls.may_decide(state, each)
+        )
         return r.Archived(self._ledger.now, tuple(change.id for change in changes), tuple(builds))
 
     def archived(self, batch: r.Archived) -> None:

@@ -2,18 +2,20 @@
 
 import functools
 import heapq
+import math
 from collections.abc import Callable
 from itertools import takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
 from tollgate.base.errors import TollgateError
+from tollgate.core import controls
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Dispatch, Effect, Release
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
 from tollgate.core.model import Build, Reason
-from tollgate.core.rules import RuleViolation, hung_machine, was_only_slow
+from tollgate.core.rules import RuleViolation, was_only_slow
 from tollgate.core.state import State
 
 # A build that is lost this often is retried ever more slowly.
@@ -35,6 +37,12 @@ class Ledger:
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(build.unfinished for build in state.live())
         self._delayed: list[tuple[float, int]] = []
+        self.live_workers = 0
+        # The builds that wait for their controls to start. In a short pool the less urgent ones wait too, or
+        # they would take the workers meanwhile.
+        self._held: set[int] = set()
+        self._held_priority = math.inf
+        self._live_controls = {build.id for build in state.live() if build.subject}
         self._broken_by: Exception | None = None
 
     def broken(self, error: Exception) -> BrokenInvariant:
@@ -56,10 +64,13 @@ class Ledger:
         match record:
             case r.Planned():
                 self.workers_wanted += self.state.builds[record.build].unfinished
+                if record.subject:
+                    self._live_controls.add(record.build)
             case r.ShardEnded():
                 self.workers_wanted -= 1
             case r.BuildEnded():
                 self.workers_wanted -= self.state.builds[record.build].unfinished
+                self._live_controls.discard(record.build)
             case r.Recovered():
                 self.workers_wanted = sum(build.unfinished for build in self.state.live())
 
@@ -73,6 +84,11 @@ class Ledger:
         self.write(record)
         if self.state.builds[record.build].attempt:
             self.effects.append(Release(record.build))
+
+    def cancel_needless_controls(self) -> None:
+        for control in map(self.state.builds.__getitem__, sorted(self._live_controls)):
+            if not controls.is_needed(self.state, control):
+                self.cancel(control, f"no verdict on change {control.subject} waits for it")
 
     def cancel_void(self, *, scouts_too: bool = False) -> None:
         """A scout is only a hint, so it may outlive its candidate, unless that can't be assembled."""
@@ -99,6 +115,10 @@ class Ledger:
 
     def dispatch_due(self) -> float | None:
         """Returns when the next delayed build is due."""
+        held = [self.state.builds[id] for id in sorted(self._held & self.state.live_builds)]
+        self._held, self._held_priority = set(), math.inf
+        for waiting in sorted(held, key=lambda each: each.priority):
+            self._dispatch_now(waiting)
         # One that is due later than any delay is long was put off by a clock that went back.
         while self._delayed and not self.now < self._delayed[0][0] <= self.now + MAX_RETRY_SECONDS:
             build = self.state.builds.get(heapq.heappop(self._delayed)[1])
@@ -107,10 +127,17 @@ class Ledger:
         return self._delayed[0][0] if self._delayed else None
 
     def _dispatch_now(self, build: Build) -> None:
+        gives_way = build.priority > self._held_priority and self.workers_wanted > self.live_workers
+        if controls.holds_back(self.state, build) or (gives_way and build.kind != "main"):
+            self._held.add(build.id)
+            self._held_priority = min(self._held_priority, build.priority)
+            return
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
         machines = (
-            other.lost_machine or other.aborted_on or hung_machine(other)
+            other.lost_machine
+            or other.aborted_on
+            or (other.failure and other.seat(other.failure.shard).machine)
             for other in self.state.builds_of(candidate)
         )
         # Only the latest: once every machine is to be avoided, the same one may get each try.
@@ -140,7 +167,7 @@ class Ledger:
         state, candidate = self.state, self.state.candidates[build.candidate]
         factor: int
         if build.kind == "main":
-            factor = PATIENCE_FACTOR ** (1 + state.main_failures)
+            factor = PATIENCE_FACTOR ** (1 + max(state.doubt.failing.values(), default=0))
         else:
             excused = sum(was_only_slow(state, other) for other in state.builds_of(candidate))
             factor = candidate.patience * PATIENCE_FACTOR**excused

@@ -1,62 +1,91 @@
-"""Tells a broken change from a broken main, and looks for the fix while main is red."""
+"""Tests main while it is in doubt, and says when it looks well again, and which change may be its fix."""
 
-from tollgate.core import rules
-from tollgate.core.model import Build, Candidate, Change
+from tollgate.core import controls, rules
+from tollgate.core.model import Candidate, Change
 from tollgate.core.pauses import Pauses
-from tollgate.core.planner import Planner
-from tollgate.core.state import RED_AFTER_FAILURES, State
+from tollgate.core.planner import FIRST, Planner
+from tollgate.core.records import MAIN
+from tollgate.core.state import State
 
-FIRST = -(10**9)
 MAX_RETEST_SECONDS = 60.0
-# How far down the queue to look for a build that will clear main.
-NEXT_IN_LINE = 16
-SEARCH = "looks for a change that repairs main"
+# A retest that has outlasted the last failures by this factor and this margin will probably pass.
+OUTLASTS_FACTOR, OUTLASTS_SECONDS = 1.3, 1.0
 
 
 def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
-    """Keeps a build of bare main going exactly while a verdict may depend on it. Returns when to retest."""
-    builds = [build for build in state.builds_of(state.root) if build.kind == "main"]
-    live = next((build for build in builds if build.live), None)
-    why = _doubt(state, planner, pauses)
-    if live and not why and live.priority == FIRST:
-        planner.cancel(live, "main is no longer in doubt")
-    if live or not why:
-        return None
-    if state.health == "red" and builds:
-        wait = min(state.main_failures - RED_AFTER_FAILURES, MAX_RETEST_SECONDS)
-        # A clock that went back must not put the retest off.
-        if planner.now < (due := (builds[-1].ended_at or 0) + wait) <= planner.now + wait:
-            return due
-    planner.start(state.root, "main", FIRST, why)
-    return None
+    """Keeps the builds going that the head's verdict, or the end of a pause, waits for.
+
+    It makes sure of a verdict under any policy. Returns when to call it again.
+    """
+    head = state.child(state.root, state.queue[0]) if state.queue else None
+    if state.health == "red":
+        return _retest_red_main(state, planner)
+    wake_at = None
+    if head and any(build.failure and not build.excused for build in state.chain_builds(head)):
+        wake_at = planner.suspect(head, FIRST)
+    tests = [build for build in controls.of_main(state) if build.live]
+    why = _why_test_main(state, planner, head, pauses.machines)
+    if why and not tests:
+        planner.test_main(_whose_tests(state), why)
+    elif not (why or state.doubt.failing):
+        for build in tests:
+            if build.subject is None and build.priority == FIRST:
+                planner.cancel(build, "main is no longer in doubt")
+    return wake_at
 
 
-def _doubt(state: State, planner: Planner, pauses: Pauses) -> str | None:
-    if state.main_failures:
+def _why_test_main(state: State, planner: Planner, head: Candidate | None, machines: int) -> str | None:
+    if MAIN in state.doubt.failing:
         return "main failed its last test"
-    if not state.queue:
-        return None
-    head = state.child(state.root, state.queue[0])
-    if head and (failures := planner.failures(head)) and not state.passed(head):
-        if not (rules.main_is_cleared(state, head, pauses.machines) or _answer_is_coming(state, failures[0])):
-            return f"tells whether change {head.change} fails, or main does"
+    if head and not state.passed(head) and rules.is_unbuildable(failures := planner.failures(head)):
+        if not rules.verdict(state, head, machines):
+            return f"tells whether change {failures[0].change} can't be built, or main can't"
     # In a short pool the head's own build comes first: if it passes, main is settled too.
-    elif not state.main_passed and planner.capacity > 2:
+    elif state.queue and not state.main_passed and planner.capacity > 2:
         return "main has not been tested"
     return None
 
 
-def _answer_is_coming(state: State, failed: Build) -> bool:
-    """A build that began during the failed one would clear main sooner than a new one, and is free."""
-    return state.main_passed and any(
-        failed.started_index < build.started_index < failed.ended_index and not build.failure
-        for id in state.queue[1:NEXT_IN_LINE]
-        for build in state.builds_of(state.changes[id])
-        if build.live and not build.only
-    )
+def _whose_tests(state: State) -> Change | None:
+    """Only a pass of tests that have failed ends the doubt. Any change's tests include those of bare main."""
+    if failing := [state.changes[id] for id in state.doubt.failing if id != MAIN]:
+        return min(failing, key=lambda change: change.place)
+    return state.head if state.doubt.failing and not state.root.depth else None
 
 
-def _alone(state: State, change: Change) -> Candidate | None:
+def _retest_red_main(state: State, planner: Planner) -> float | None:
+    tests, change = controls.of_main(state), _whose_tests(state)
+    # These show whether main fails for everybody, and whether a change that passes on it is what mends it.
+    tried = {*state.doubt.failing, *(build.subject for build in tests if build.state != "lost")}
+    for other in (*planner.others_to_try(change), *_passing_alone(state)[:1]):
+        if other and other.id not in tried and other is not change:
+            tried.add(other.id)
+            planner.test_main(other, f"tells whether main fails the tests of change {other.id} too")
+    retests = [build for build in tests if build.subject == (change and change.id)]
+    if retests and retests[-1].live:
+        return due if (due := recovers_at(state)) and due > planner.now else None
+    wait = min(max(state.doubt.failing.values()) - 1, MAX_RETEST_SECONDS)
+    # A clock that went back must not put the retest off.
+    if retests and planner.now < (due := (retests[-1].ended_at or 0) + wait) <= planner.now + wait:
+        return due
+    planner.test_main(change, "main failed its last test")
+    return None
+
+
+def recovers_at(state: State) -> float | None:
+    """While main is red: when its running retest will have outlasted the tests that failed.
+
+    From then on the queue is built again, which saves a run if the retest passes. Nobody is blamed meanwhile.
+    """
+    change = _whose_tests(state)
+    retests = [build for build in controls.of_main(state) if build.subject == (change and change.id)]
+    lasted = [(each.ended_at or 0) - (each.started_at or 0) for each in retests if each.state == "failed"]
+    if not lasted or retests[-1].state != "running" or retests[-1].symptoms or retests[-1].failure:
+        return None
+    return (retests[-1].started_at or 0) + OUTLASTS_FACTOR * max(lasted) + OUTLASTS_SECONDS
+
+
+def alone(state: State, change: Change) -> Candidate | None:
     """The candidate with only this change and its parents, if there is one."""
     candidate: Candidate | None = state.root
     for member in state.with_parents(change):
@@ -64,49 +93,19 @@ def _alone(state: State, change: Change) -> Candidate | None:
     return candidate
 
 
+def _passing_alone(state: State) -> list[Change]:
+    """The queued changes that pass on main, but for those whose tests main is known to pass too."""
+    passed = {build.subject for build in controls.of_main(state) if build.state == "passed"}
+    changes = (state.changes[id] for id in state.queue if id not in passed)
+    return [each for each in changes if each.builds and (own := alone(state, each)) and state.passed(own)]
+
+
 def likely_fix(state: State) -> Change | None:
-    """While main is red, the first queued change that passes on it."""
-    if state.health == "red":
-        for change in map(state.changes.__getitem__, state.queue):
-            if change.builds and (alone := _alone(state, change)) and state.passed(alone):
-                return change
-    return None
-
-
-def search_fix(state: State, planner: Planner) -> None:
-    """Takes the policy's place while main is red: tries each change alone, and lands a head that passes."""
-    for build in state.live():
-        if build.state == "waiting" and build.kind != "main" and build.why != SEARCH:
-            planner.cancel(build, "main is red")
-    front, candidate = [], state.root
-    for id in state.queue[: planner.max_carry]:
-        if not (child := state.child(candidate, id)):
-            break
-        candidate = child
-        front.append(child)
-    if passed := next(filter(None, map(state.passed, front)), None):
-        planner.land([passed])
-    main_fails = {build.failure.test for build in state.builds_of(state.root) if build.failure} - {None}
-    # The head may have been promoted as the fix. After it the newest are the likeliest.
-    for id in (*state.queue[:1], *reversed(state.queue)):
-        if planner.spent or planner.room + (id == state.queue[0]) <= 0:
-            break
-        _try_alone(state, planner, state.changes[id], main_fails)
-
-
-def _try_alone(state: State, planner: Planner, change: Change, main_fails: set[str | None]) -> None:
-    candidate = state.root
-    for member in state.with_parents(change):
-        if (candidate := planner.extend(candidate, member)).broken:
-            return
-    tries: list[Build] = [b for b in state.chain_builds(candidate) if b.state not in ("cancelled", "lost")]
-    # A failure that is not plainly main's own may be a flake of the fix, so it gets one more try.
-    settled = any(build.failure is None or build.failure.test in main_fails for build in tries)
-    if not settled and len(tries) < 2:
-        planner.start(candidate, "chain", FIRST + 1 if change is state.head else -change.id, SEARCH)
-
-
-def end_search(state: State, planner: Planner) -> None:
-    for build in state.live():
-        if build.why == SEARCH and build.change not in state.queue[:1]:
-            planner.cancel(build, "main passes again")
+    """While main is red, the first queued change that passes tests which main fails."""
+    if state.health != "red":
+        return None
+    failing = state.doubt.failing
+    fails_every_test = any(
+        not controls.runs_tests(each) and each.state == "failed" for each in controls.of_main(state)
+    )
+    return next((each for each in _passing_alone(state) if fails_every_test or each.id in failing), None)

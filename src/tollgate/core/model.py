@@ -16,6 +16,8 @@ from msgspec import Struct, field
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
+# Why a build was planned. The core plans the controls, and a policy all the others.
+Purpose = Literal["queue", "control", "fix_search"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable"]
 PauseKind = Literal[
@@ -33,6 +35,7 @@ PauseKind = Literal[
     "red_main",
     "dry_run",
 ]
+Health = Literal["green", "unknown", "red"]
 Outcome = Literal["passed", "failed", "timeout"]
 
 # The most symptoms that are kept of one shard.
@@ -82,6 +85,8 @@ class Change(Approval, kw_only=True):
     ended_at: float | None = None
     # The deciding build.
     build: int | None = None
+    # If that failed its tests: the build that ran the same tests without the change.
+    control: int | None = None
     reason: Reason | None = None
     merged_as: str | None = None
     # How it ended, in words.
@@ -157,7 +162,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     kind: BuildKind
     candidate: int
     change: int | None
-    # Main when it was planned, as a commit and as a candidate's depth.
+    # The commit of main that its job compares the tree with, and that commit's depth. See `bases`.
     base: str
     base_depth: int
     job: str
@@ -170,6 +175,12 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # A lower one is served first.
     priority: int = 0
     why: str = ""
+    purpose: Purpose = "queue"
+    # A control runs the tests of this change, and `with_landed` also those of the last few landings.
+    subject: int | None = None
+    with_landed: bool = False
+    # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
+    excused: bool = False
     planned_at: float
     state: BuildState = "waiting"
     # Which try at its tree this is, from 1. Set once the tree is known.

@@ -17,7 +17,7 @@ class Policy(Protocol):
     """Made from the state and its last memory, and never changes the state but through the planner.
 
     It is made anew by a new leader, after a promotion, after main or the jobs changed from outside,
-    when main is no longer red, and after it raised. So it never has to follow those events.
+    when a red main recovers, and after it raised. So it never has to follow those events.
     """
 
     @property
@@ -35,6 +35,23 @@ class Policy(Protocol):
 
     def suspicion(self, change: Change) -> list[str]:
         """The evidence against a queued change, in sentences. Empty unless it is expected to fail."""
+
+
+class Idle:
+    """Proposes nothing, and keeps the memory for the policy that comes after it."""
+
+    def __init__(self, config: Config, state: StateView, memory: Memory) -> None:
+        self.memory = memory
+        self.window: int = memory.get("window", config.queue.window_floor)
+
+    def observe(self, record: Record) -> None:
+        pass
+
+    def plan(self, planner: Planner) -> float | None:
+        return None
+
+    def suspicion(self, change: Change) -> list[str]:
+        return []
 
 
 MakePolicy = Callable[[Config, StateView, Memory], Policy]

@@ -12,6 +12,7 @@ from tollgate.core.model import (
     Ending,
     Landing,
     PauseKind,
+    Purpose,
     Reason,
     Seat,
     ShardResult,
@@ -118,6 +119,9 @@ class Rejected(Fact, frozen=True):
     build: int
     # The origin's main, read for this verdict.
     main: str
+    # The build that ran the same tests without the change.
+    control: int | None = None
+    note: str = ""
 
 
 class Explained(Fact, frozen=True):
@@ -167,6 +171,16 @@ class Planned(Fact, frozen=True):
     priority: int
     why: str
     only: tuple[int, ...] = ()
+    purpose: Purpose = "queue"
+    # How many changes have landed since `base`.
+    landed_since: int = 0
+    subject: int | None = None
+    with_landed: bool = False
+
+
+class Prioritized(Fact, frozen=True):
+    build: int
+    priority: int
 
 
 class Started(Fact, frozen=True):
@@ -274,6 +288,7 @@ Record = (
     | Conflicted
     | Voided
     | Planned
+    | Prioritized
     | Started
     | SymptomSeen
     | ShardEnded

@@ -4,7 +4,9 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
+from tollgate.core import controls
 from tollgate.core import lost_builds as losses
 from tollgate.core.hangs import is_excused
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
@@ -77,6 +79,7 @@ def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tupl
         changes = state.queue[landed : landed + len(path)]
         require([each.change for each in path] == changes, "a landing may not pass a queued change")
         require(len(changes) <= max_carry, "too many changes for one commit")
+        require(all(state.can_land(build, each) for each in path), "a build that ran more tests has failed")
         assert candidate.tree is not None
         steps.append(Step(build.id, candidate.tree, tuple(changes)))
         onto, landed = candidate, landed + len(path)
@@ -84,11 +87,11 @@ def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tupl
 
 
 def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
-    """The candidate's failed chain builds that are not excused by a failing main or by one slow machine."""
+    """The candidate's failed chain builds that are not excused by main, an outage or one slow machine."""
     failed = [
         build
         for build in state.chain_builds(candidate)
-        if build.state == "failed" and (candidate.broken or build.started_index >= state.blame_from)
+        if build.state == "failed" and not build.excused
         if not was_only_slow(state, build)
         if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
@@ -128,17 +131,31 @@ def check_rejection(state: State, build: Build, machines: int) -> None:
     require(any(build is failure for failure in failures(state, candidate, machines)), "it blames nobody")
 
 
-def main_is_cleared(state: State, candidate: Candidate, machines: int) -> bool:
-    """Whether main and the test system are known to have worked when this candidate failed."""
-    if candidate.broken:
-        return True
-    if state.health != "green":
-        return False
-    failed = failures(state, candidate, machines)
-    if unbuildable := [build for build in failed if build.reason == "unbuildable"]:
-        return all(losses.is_confirmed(state, build, machines) for build in unbuildable)
-    # An outage may strike as a build starts, or at any moment of its run.
-    return any(
-        state.control_index >= build.started_index and state.last_pass_index > build.ended_index
-        for build in failed
-    )
+def is_unbuildable(failed: Sequence[Build]) -> bool:
+    return any(build.reason == "unbuildable" for build in failed)
+
+
+class Verdict(NamedTuple):
+    """A failure that neither main nor an outage can explain."""
+
+    build: Build
+    control: Build | None = None
+
+
+def verdict(state: State, head: Candidate, machines: int) -> Verdict | None:
+    """What the head of the queue can be failed by, if anything."""
+    failed = failures(state, head, machines)
+    if failed and head.broken:
+        return Verdict(failed[0])
+    if state.health == "red":
+        return None
+    if aborted := [build for build in failed if build.reason == "unbuildable"]:
+        is_confirmed = all(losses.is_confirmed(state, build, machines) for build in aborted)
+        return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
+    for build in failed:
+        if control := controls.passed_beside(state, build):
+            return Verdict(build, control)
+    enough = len(failed) >= controls.RUNS_WITHOUT_A_PASSING_CONTROL
+    if enough and (control := controls.failed_alone_beside(state, failed[-1])):
+        return Verdict(failed[-1], control)
+    return None

@@ -36,7 +36,7 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
     why = f"merging is paused: {pauses.reason}" if pauses.reason else trouble
     why = why or _cause(state, builds, lost, now)
     if why is None and head and rules.failures(state, head, pauses.machines):
-        why = "it has failed, and its verdict waits for a pass that shows that main is not at fault"
+        why = "it has failed, and its verdict waits for a control that shows that main is not at fault"
     why = why or "it has no build"
     return f"change {state.head.id} has been first in the queue for {_roughly(seconds)}: {why}"
 

@@ -2,17 +2,16 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from typing import Any, Literal
+from typing import Any
 
 from msgspec import Struct, field
 
+from tollgate.core.doubt import Doubt
 from tollgate.core.hangs import Passes
-from tollgate.core.model import Build, Candidate, Change, Landing, Pause, PauseKind
+from tollgate.core.model import Build, Candidate, Change, Health, Landing, Pause, PauseKind
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
 
-# One failure of bare main may be a flake.
-RED_AFTER_FAILURES = 2
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
 
@@ -58,14 +57,12 @@ class State(Struct, kw_only=True):
     # For the last commits that were failed by a timeout: the patience that they get if approved again.
     patience: dict[str, int] = field(default_factory=dict)
 
-    # Whether main's tree has passed, and how often it has failed since.
+    # Whether main's tree has passed.
     main_passed: bool = False
-    main_failures: int = 0
-    # Builds that started before this index may have failed because main did. They blame nobody.
+    doubt: Doubt = field(default_factory=Doubt)
+    # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
     blame_from: int = 0
-    # The latest start of a build that passed: the test system itself worked then.
-    control_index: int = 0
-    # The end of the last pass: it still worked then.
+    # The end of the last pass.
     last_pass_index: int = 0
 
     # For each machine that aborted a build: the latest start of a shard that passed there.
@@ -96,10 +93,10 @@ class State(Struct, kw_only=True):
         return self.changes[self.queue[0]] if self.queue else None
 
     @property
-    def health(self) -> Literal["green", "unknown", "red"]:
-        if self.main_failures >= RED_AFTER_FAILURES:
+    def health(self) -> Health:
+        if self.doubt.is_red:
             return "red"
-        return "green" if self.main_passed and not self.main_failures else "unknown"
+        return "green" if self.main_passed and not self.doubt.failing else "unknown"
 
     def oldest_of_last_builds(self, count: int) -> int:
         """The id at which the last `count` builds begin."""
@@ -153,7 +150,14 @@ class State(Struct, kw_only=True):
         return [build for build in self.builds_of(candidate) if build.kind == "chain"]
 
     def passed(self, candidate: Candidate) -> Build | None:
-        return next((build for build in self.chain_builds(candidate) if build.state == "passed"), None)
+        """A pass of its own that can land it."""
+        passes = (build for build in self.chain_builds(candidate) if build.state == "passed")
+        return next((build for build in passes if self.can_land(build, candidate)), None)
+
+    def can_land(self, build: Build, candidate: Candidate) -> bool:
+        """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
+        failed = (each for each in self.chain_builds(candidate) if each.failure)
+        return all(build.base_depth <= each.base_depth for each in failed)
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""

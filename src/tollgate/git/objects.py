@@ -78,8 +78,8 @@ class Objects:
             content: bytes = repository.odb.read(pygit2.Oid(raw=oid))[1]
             return content
 
-    def write_tree(self, content: bytes) -> None:
-        write_loose(self._git_dir, "tree", content)
+    def write_tree(self, content: bytes) -> str:
+        return write_loose(self._git_dir, "tree", content)
 
     def write_commit(
         self,

@@ -2,7 +2,7 @@
 
 import re
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
 _ENTRY = re.compile(rb"[0-7]+ [^\0]+\0.{20}", re.S)
@@ -32,6 +32,12 @@ def split_tree(content: bytes) -> frozenset[bytes]:
     return frozenset(_ENTRY.findall(content))
 
 
+def join_tree(entries: Mapping[bytes, Entry]) -> bytes:
+    """Git sorts a directory as if its name ended in a slash."""
+    names = sorted(entries, key=lambda name: name + b"/" * stat.S_ISDIR(entries[name].mode))
+    return b"".join(b"%o %s\0%s" % (entries[name].mode, name, entries[name].id) for name in names)
+
+
 def differences(
     entries_of: Callable[[bytes], frozenset[bytes]], old: bytes, new: bytes
 ) -> Iterator[Difference]:
@@ -40,7 +46,7 @@ def differences(
     while pending:
         prefix, *ids = pending.pop()
         before, after = (entries_of(id) if id else frozenset() for id in ids)
-        removed, added = _by_name(before - after), _by_name(after - before)
+        removed, added = by_name(before - after), by_name(after - before)
         below = []
         for name in sorted(removed.keys() | added.keys()):
             sides = removed.get(name, ABSENT), added.get(name, ABSENT)
@@ -51,6 +57,6 @@ def differences(
         pending += reversed(below)
 
 
-def _by_name(entries: frozenset[bytes]) -> dict[bytes, Entry]:
+def by_name(entries: frozenset[bytes]) -> dict[bytes, Entry]:
     parts = (entry.partition(b" ") for entry in entries)
     return {rest[:-21]: Entry(int(mode, 8), rest[-20:]) for mode, _, rest in parts}

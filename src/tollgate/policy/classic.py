@@ -53,6 +53,7 @@ class Classic:
             if failures and not passed:
                 self._failing[id] = failures[0]
                 planner.cancel_above(candidate, f"change {id} failed in build {failures[0].id}")
+                planner.suspect(candidate, position)
                 # Zuul reports the head, and so halves its window, before it rebuilds what is behind.
                 # Here the verdict may wait a run for main to be cleared, so the window can't wait for it.
                 if position == 0 and self._shrunk_for != id:

@@ -22,7 +22,8 @@ def land_front(planner: Planner, straggling: float = math.inf) -> None:
         candidate = state.child(tip, id)
         if candidate is None or len(carried) >= planner.max_carry or len(passes) >= MAX_STEPS_PER_PUSH:
             break
-        if passed := state.passed(tip := candidate):
+        passed = state.passed(tip := candidate)
+        if passed and all(state.can_land(passed, each) for each in carried):
             own = (build for each in carried for build in state.chain_builds(each))
             if any(_about_to_end(build, passed, planner.now, straggling) for build in own):
                 break

@@ -69,12 +69,14 @@ class Wide:
             wanted.add(candidate.id)
             builds = state.chain_builds(candidate)
             states = {build.state for build in builds}
-            if "passed" in states or states == {"running"}:
+            if ("passed" in states and state.passed(candidate)) or states == {"running"}:
                 tip = candidate
                 continue
             failures = planner.failures(candidate) if "failed" in states else []
             settled = self._is_settled(candidate, failures)
-            if may_start and not settled and not any(build.live for build in builds):
+            if may_start and failures:
+                planner.suspect(candidate, position)
+            if may_start and not settled and not any(build.live for build in state.chain_builds(candidate)):
                 planner.start(candidate, "chain", position, "a second try" if failures else "its turn")
             if failures and (settled or self._next_failed(planner, candidate, position)):
                 failing[id] = failures[0]

@@ -5,16 +5,18 @@ import time
 from weakref import WeakValueDictionary
 
 import structlog
+from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
-from tollgate.core.model import Candidate, Change
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.merge.selection import before_recent_landings, write_base
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.pool import Pool
@@ -54,6 +56,9 @@ class Assembler:
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
         self._rivals = ConflictFinder(mirror, merger)
+        # Of the live controls, by build.
+        self._made_bases: dict[int, str] = {}
+        mirror.maintenance.in_use["bases"] = lambda: list(self._made_bases.values())
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
@@ -261,11 +266,21 @@ class Assembler:
             if not self._mirror.has(build.base):
                 self._give_up(build.candidate)
                 continue
-            ticket = await self._publisher.ticket(
-                self.require_main(), dispatch.tree, build.base, build.planned_at
-            )
+            base = await self._base_for_job(build, dispatch.tree)
+            ticket = await self._publisher.ticket(self.require_main(), dispatch.tree, base, build.planned_at)
             if dispatch.build in state.live_builds:
-                self._pool.dispatch(dispatch, ticket)
+                self._pool.dispatch(dispatch, replace(ticket, kind=build.kind))
+
+    async def _base_for_job(self, build: Build, tree: str) -> str:
+        """The commit that the job compares its tree with."""
+        mirror, state = self._mirror, self._state
+        base = before_recent_landings(mirror.objects, build.base) if build.with_landed else build.base
+        if subject := state.changes.get(build.subject or 0):
+            history = self.require_main().history
+            base = await write_base(mirror, base, tree, subject.commit, history, build.planned_at)
+            self._made_bases = {id: each for id, each in self._made_bases.items() if id in state.live_builds}
+            self._made_bases[build.id] = base
+        return base
 
     def _nearest_built_tree(self, candidate: Candidate) -> str | None:
         """Workers have most of it already, so only the difference is packed."""

@@ -83,7 +83,7 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
     if state.health != "red":
         return None
     failed = [each for each in state.builds_of(state.root) if each.kind == "main" and each.state == "failed"]
-    for build in failed[-state.main_failures :]:
+    for build in failed[-sum(state.doubt.failing.values()) :]:
         if result := build.failure:
             job = _job_names(config, build)[result.shard]
             what = "ran out of time" if result.outcome == "timeout" else "failed"

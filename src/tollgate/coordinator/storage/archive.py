@@ -37,7 +37,7 @@ class BuildRow(Struct, frozen=True):
     @classmethod
     def of(cls, state: State, build: Build) -> Self:
         candidate = state.candidates[build.candidate]
-        ahead = state.members(build)[:-1]
+        ahead = [id for id in state.members(build) if id != build.change]
         gaps = [id for last, first in pairwise(ahead) if first != last + 1 for id in (last, first)]
         ends = [*ahead[:1], *gaps, *ahead[-1:]]
         return cls(build, candidate.tree, candidate.conflicts, tuple(zip(ends[::2], ends[1::2], strict=True)))

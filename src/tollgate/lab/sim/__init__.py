@@ -4,6 +4,7 @@
 `replay` plays a workload on one, and the tests play stories and seeded storms of faults.
 """
 
+from tollgate.lab.sim.jobs import Suite
 from tollgate.lab.sim.replay import Delays, Simulation, sim_config
 
-__all__ = ["Delays", "Simulation", "sim_config"]
+__all__ = ["Delays", "Simulation", "Suite", "sim_config"]

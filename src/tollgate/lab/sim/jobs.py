@@ -21,6 +21,17 @@ from tollgate.worker.symptoms import Symptoms
 Schedule = Callable[[float, Callable[[], object]], None]
 
 
+class Suite(NamedTuple):
+    """What a workload does not say about the job."""
+
+    # It runs only the tests of what differs from its base.
+    selective: bool = False
+    # When a service is down, from and until, in the workload's seconds.
+    outages: tuple[tuple[float, float], ...] = ()
+    # The share of a run after which each shard needs that service.
+    service_at: float = 0.3
+
+
 class _Course(NamedTuple):
     """Of a job that will not pass."""
 
@@ -40,11 +51,13 @@ class WorkloadJobs:
         origin: WorkloadOrigin,
         at: Schedule,
         checkout_seconds: float,
+        suite: Suite,
     ) -> None:
         self._world, self._workers, self._truth, self._origin = world, world.workers, truth, origin
-        self._at, self._checkout_seconds = at, checkout_seconds
+        self._at, self._checkout_seconds, self._suite = at, checkout_seconds, suite
         self._lease = world.config.cluster.worker_lease_seconds
         self._chance = random.Random(truth.header.seed)
+        self._service_test = "service/up" if truth.header.test_names else None
         self.spells = plan_spells(workload, {seat.machine for seat in world.workers.seats})
         self._away: set[Node] = set()
         # The shards of a build begin one after the other, and share these.
@@ -56,6 +69,8 @@ class WorkloadJobs:
         fate, began = self._fates(job.run)[job.shard], self._world.time
         if self._checkout_seconds:
             began += self._chance.expovariate(1 / self._checkout_seconds)
+        if self._meets_outage(job, began, fate):
+            fate = Fate(False, self._truth.header.run_seconds * self._suite.service_at, self._service_test)
         if not fate.passed:
             course = _Course(job, fate, began, Symptoms(job.shard))
             for seconds, test in fate.named:
@@ -71,6 +86,13 @@ class WorkloadJobs:
         else:
             ending = partial(self._end, job, "failed", fate.seconds, fate.test)
         self._at(began + min(fate.seconds, limit), ending)
+
+    def _meets_outage(self, job: Job, began: float, fate: Fate) -> bool:
+        seconds = self._truth.header.run_seconds * self._suite.service_at
+        is_down = any(start <= began + seconds < end for start, end in self._suite.outages)
+        if not is_down or fate.seconds < seconds:
+            return False
+        return not self._suite.selective or bool(self._world.referee.diff(job.run.build, job.run.tree))
 
     def _watch_for_hang(self, job: Job) -> None:
         """Does what a worker's watchdog does. It is called again when the job's limit changes."""
@@ -96,6 +118,8 @@ class WorkloadJobs:
                 for shard in run.shards
             }
             firing = self._origin.firing(self._origin.trees[run.tree])
+            if self._suite.selective:
+                firing = self._origin.selected(firing, self._world.referee.diff(run.build, run.tree))
             self._latest = (
                 run,
                 self._truth.build_fates(firing, run.tree, run.attempt, run.started_at, sickness),

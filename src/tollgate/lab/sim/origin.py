@@ -70,6 +70,9 @@ class Content(Set[str]):
             bits |= self._numbering.bit(name)
         return Content(self._numbering, bits)
 
+    def minus(self, other: "Content") -> "Content":
+        return Content(self._numbering, self._bits & ~other._bits)
+
     def shared_with(self, other: "Content") -> Iterator[str]:
         return self._names(self._bits & other._bits)
 
@@ -87,6 +90,9 @@ class Fence:
 
 
 class Origin(ABC, Generic[AnyPatch]):
+    # Whether the job tests only what differs from its base.
+    selective = False
+
     def __init__(self, names: Iterable[str] = ()) -> None:
         """A tree of only these `names` has the same hash in every run, so its builds draw the same fates."""
         self.empty = Content(_Numbering(names))
@@ -96,6 +102,8 @@ class Origin(ABC, Generic[AnyPatch]):
         self.commits: dict[str, str] = {}
         # Main's first-parent line.
         self.line: list[str] = []
+        # For each commit that the gate made, the one before it.
+        self.landed_on: dict[str, str] = {}
         self.fence = Fence()
         self.down = False
         # The host refuses a push that brings in one of these patches. "*" stands for any.
@@ -168,4 +176,5 @@ class Origin(ABC, Generic[AnyPatch]):
 
     def land(self, landing: Landing) -> None:
         commits = tuple(self.commit(step.tree) for step in landing.steps)
+        self.landed_on |= zip(commits, (landing.base, *commits), strict=False)
         self.fence = Fence(self.fence.epoch, landing.id, commits)

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec import json
 
-from tollgate.lab.sim.origin import Origin
+from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
 
 Json = dict[str, Any]
@@ -72,6 +72,12 @@ class Attempt:
     shards: list[int]
     path: Path
     candidate: int
+    base: str
+    # For a control: the change whose tests it runs, and whether it runs those of the last landing too.
+    subject: int | None
+    with_landed: bool
+    # How many records came before its start.
+    started: int = 0
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
@@ -97,6 +103,11 @@ class Referee:
         self._paths: dict[int, Path] = {}
         self._extensions: dict[int, list[int]] = defaultdict(list)
         self._main = ""
+        # Main, and the commits from which the gate's own landings led to it.
+        self._bases: set[str] = set()
+        # The chain builds in which a shard has failed.
+        self._failures: dict[Path, list[Attempt]] = defaultdict(list)
+        self._records = 0
         # What the gate has landed since main last moved from outside.
         self._landed = Path()
         # The paths that were found able to land since the queue last lost a change or was reordered, each
@@ -111,6 +122,7 @@ class Referee:
     def stored(self, data: bytes) -> None:
         record = json.decode(data)
         self.seen[record["type"]] += 1
+        self._records += 1
         if check := getattr(self, f"_on_{record['type']}", None):
             check(record)
 
@@ -125,6 +137,13 @@ class Referee:
         promise(1, self._intent and self._intent["id"] == landing, f"push {landing} has no stored intent")
         promise(2, landing not in self._pushed, f"landing {landing} was pushed twice")
         self._pushed[landing] = self._origin.fence.commits
+
+    def diff(self, id: int, tree: str) -> Content:
+        """The patches whose paths differ between a build's tree and the base that its job is given."""
+        origin, build = self._origin, self.builds[id]
+        base = origin.landed_on.get(build.base, build.base) if build.with_landed else build.base
+        diff = origin.trees[tree].minus(origin.content(base))
+        return diff.plus(origin.ancestry(self._commit(build.subject))) if build.subject else diff
 
     def drained(self) -> None:
         promise(2, not self.queue and not self._intent, f"changes {self.queue} have no ending")
@@ -183,6 +202,10 @@ class Referee:
     def _on_promoted(self, record: Json) -> None:
         promise(2, not self._intent, "the queue was reordered under a landing")
         front = record["changes"]
+        if self.queue[: len(front)] != front:
+            self._failures = defaultdict(
+                list, {path: each for path, each in self._failures.items() if self._follows(path, front)}
+            )
         self.queue = [*front, *(id for id in self.queue if id not in front)]
         self._reach.clear()
         for position, id in enumerate(self.queue):
@@ -190,6 +213,12 @@ class Referee:
         self._urgent |= set(front) if record["urgent"] else set()
         for build in self.builds.values():
             build.displaced = self._is_void(build)
+
+    def _follows(self, path: Path, front: list[int]) -> bool:
+        """A promotion voids the builds that leave out any of the promoted changes."""
+        return all(
+            id == promoted for id, promoted in zip(list(path)[self._landed.length :], front, strict=False)
+        )
 
     def _on_paused(self, record: Json) -> None:
         self._pauses.add(record["change"])
@@ -216,6 +245,7 @@ class Referee:
 
     def _on_configured(self, record: Json) -> None:
         self._landed = self._paths[record["root"]] = Path()
+        self._bases = {self._main}
         self._reach.clear()
 
     def _on_extended(self, record: Json) -> None:
@@ -233,11 +263,12 @@ class Referee:
     def _on_planned(self, record: Json) -> None:
         id = record["build"]
         promise(4, id not in self.builds, f"two builds have the id {id}")
-        promise(1, record["base"] == self._main, f"build {id} names a base that is not main")
+        promise(1, record["base"] in self._bases, f"build {id} names a base that does not lead to main")
         path = self._paths[record["candidate"]]
         shards = record.get("only") or list(range(record["shards"]))
         build = self.builds[id] = Attempt(
-            id, record["kind"], record["job"], shards, path, record["candidate"]
+            *(id, record["kind"], record["job"], shards, path, record["candidate"]),
+            *(record["base"], record["subject"], record["with_landed"]),
         )
         promise(4, not self._is_void(build), f"build {id} was void from the start")
 
@@ -262,7 +293,7 @@ class Referee:
     def _on_started(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live" and not build.workers, f"build {build.id} started twice or late")
-        build.workers = [seat["worker"] for seat in record["seats"]]
+        build.workers, build.started = [seat["worker"] for seat in record["seats"]], self._records
         promise(
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
@@ -298,6 +329,8 @@ class Referee:
         promise(4, build.state == "live", f"a late result changed build {build.id}")
         real = (result["shard"], result["outcome"]) in self._outcomes(build)
         promise(4, real, f"build {build.id} took a result that is not its own")
+        if build.kind == "chain" and result["outcome"] != "passed":
+            self._failures[build.path].append(build)
 
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
@@ -313,9 +346,10 @@ class Referee:
         promise(1, not self._intent, "two landings at once")
         landing = self._intent = record["landing"]
         promise(1, landing["base"] == self._main and landing["steps"], "a landing is not on main")
-        content, changes = self._origin.content(landing["base"]), []
+        content, changes = self._origin.content(landing["base"]), list[int]()
         for step in landing["steps"]:
             build = self.builds[step["build"]]
+            self._check_selection(build, self._landed.plus(changes), step["changes"])
             changes += step["changes"]
             promise(2, changes == self.queue[: len(changes)], f"{changes} land out of the queue's order")
             promise(
@@ -338,6 +372,17 @@ class Referee:
             self.seen["carried"] += len(step["changes"]) > 1
         self._check_not_paused(changes)
 
+    def _check_selection(self, passed: Attempt, path: Path, changes: list[int]) -> None:
+        for id in changes:
+            path = path.plus([id])
+            for failed in self._failures.get(path, ()):
+                excuses = self._is_void(failed) or self._holds_diff_of(passed, failed)
+                promise(4, excuses, f"build {passed.id} may have skipped the test that failed in {failed.id}")
+                self.seen["landed on an older base"] += passed.base != self._main
+
+    def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
+        return not self._origin.content(build.base).minus(self._origin.content(other.base))
+
     def _missing_parents(self, change: int) -> set[int]:
         return {parent for parent in self._parents[change] if self.endings.get(parent) != "merged"}
 
@@ -348,6 +393,7 @@ class Referee:
             self._landed = self._landed.plus(step["changes"])
             for id in step["changes"]:
                 self._end(id, "merged")
+        self._bases.update(record["commits"])
         self._main, self._intent = record["commits"][-1], None
 
     def _on_landing_cancelled(self, record: Json) -> None:
@@ -362,9 +408,32 @@ class Referee:
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
         self._check_reason(id, build)
+        if build.reason in ("tests", "timeout"):
+            self._check_control(id, build, record)
         self._check_not_paused([id])
         self.seen[f"rejected for {build.reason}"] += 1
         self._end(id, "failed")
+
+    def _check_control(self, change: int, build: Attempt, record: Json) -> None:
+        control = self.builds.get(record["control"])
+        promise(3, control, f"an outage may have failed change {change}: it has no control")
+        assert control
+        same_tests = control.subject == change and self._holds_diff_of(control, build)
+        promise(
+            3, same_tests and control.path is self._landed, f"build {control.id} is no control for {change}"
+        )
+        promise(3, 0 < control.started < build.started, f"control {control.id} began after the failed build")
+        if control.state == "passed":
+            return
+        runs = {each.id for each in self._failures[build.path]}
+        others_pass = any(
+            other.state == "passed" and other.path is self._landed and other.started < build.started
+            for other in map(self.builds.get, range(control.id + 1, build.id))
+            if other and other.subject != change
+        )
+        says_so = record["note"] and control.state == "failed"
+        promise(3, says_so and len(runs) > 2 and others_pass, f"the tests of {change} fail without it too")
+        self.seen["rejected, though its control failed"] += 1
 
     def _check_reason(self, change: int, build: Attempt) -> None:
         origin = self._origin
@@ -377,7 +446,9 @@ class Referee:
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")
         else:
             promise(3, any(outcome != "passed" for _, outcome in self._outcomes(build)), "no shard failed")
-            promise(3, not origin.is_red(origin.content()), f"change {change} is blamed for a red main")
+            # A selective job lets breaks land, and a change can be broken besides.
+            is_red = not origin.selective and origin.is_red(origin.content())
+            promise(3, not is_red, f"change {change} is blamed for a red main")
         if build.reason == "timeout":
             hangs = [
                 run.seat(shard).machine

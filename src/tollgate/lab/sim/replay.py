@@ -18,7 +18,7 @@ from tollgate.core.gate import Gate
 from tollgate.core.main_health import likely_fix
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
-from tollgate.lab.sim.jobs import WorkloadJobs
+from tollgate.lab.sim.jobs import Suite, WorkloadJobs
 from tollgate.lab.sim.referee import Breach
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
@@ -94,10 +94,13 @@ class Simulation:
         config: Config,
         make_policy: MakePolicy | None = None,
         delays: Delays | None = None,
+        suite: Suite | None = None,
     ) -> None:
         self.workload, self.config, self._delays = workload, config, delays or Delays()
         self.truth = Truth(workload)
         self.origin = WorkloadOrigin(workload, self.truth)
+        suite = suite or Suite()
+        self.origin.selective = suite.selective
         workers = workload.header.workers
         machines = max(min(workers, FEWEST_MACHINES), workers // WORKERS_PER_MACHINE)
         self.world = World(
@@ -105,7 +108,7 @@ class Simulation:
         )
         self.world.on_record = self._note
         self.jobs = WorkloadJobs(
-            self.world, workload, self.truth, self.origin, self._at, self._delays.checkout
+            self.world, workload, self.truth, self.origin, self._at, self._delays.checkout, suite
         )
         # Called with each record as it is stored.
         self.on_record: Callable[[r.Record], None] = lambda record: None

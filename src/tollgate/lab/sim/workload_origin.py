@@ -10,6 +10,8 @@ from tollgate.lab.workloads.workload import Approve, Edit, OutsidePush, Workload
 class WorkloadOrigin(Origin[Patch]):
     def __init__(self, workload: Workload, truth: Truth) -> None:
         super().__init__(workload.commits)
+        # By component, as the names of its tests begin.
+        self._editors: dict[str, set[str]] = defaultdict(set)
         editors: dict[Edit, list[str]] = defaultdict(list)
         for name, commit in workload.commits.items():
             on = commit.after if isinstance(commit, Approve) else None
@@ -20,6 +22,7 @@ class WorkloadOrigin(Origin[Patch]):
                     if other not in family:
                         conflicts[other].append(file_path(*edit[:2]))
                 editors[edit].append(name)
+                self._editors[f"c{edit[0]}"].add(name)
             self.add(Patch(name, on, conflicts))
         pushes = (commit for commit in workload.commits.values() if isinstance(commit, OutsidePush))
         self._reverts = {push.id: push.reverts for push in pushes if push.reverts}
@@ -37,6 +40,15 @@ class WorkloadOrigin(Origin[Patch]):
         markers = self.markers(content)
         owners = sorted(markers & self._defects.keys())
         return [owned for owner in owners for owned in self._defects[owner] if owned.fires_in(markers)]
+
+    def selected(self, firing: list[OwnedDefect], diff: Content) -> list[OwnedDefect]:
+        """Those that a selective job finds: its diff holds their change, or edits their test's component."""
+        return [
+            owned
+            for owned in firing
+            if owned.owner in diff
+            or any(name in diff for name in self._editors[owned.defect.test.split("/")[0]])
+        ]
 
     def is_red(self, content: Content) -> bool:
         return any(owned.defect.chance == 1 for owned in self.firing(content))

@@ -20,6 +20,7 @@ from tollgate.lab.sim.origin import Fence, Origin
 from tollgate.lab.sim.referee import Referee, Terms, promise
 from tollgate.lab.sim.workers import Node, Workers
 from tollgate.packs.ticket import Ticket
+from tollgate.policy.fix_search import FixSearch
 from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import Order
 
@@ -177,7 +178,8 @@ class World:
             max(config.queue.min_workers or 0, config.shards),
             config.repo.dry_run,
         )
-        gate = Gate(config, self.recover(), self._make_policy, self.now, self._epoch, f"c{self._epoch}")
+        name = f"c{self._epoch}"
+        gate = Gate(config, self.recover(), self._make_policy, self.now, self._epoch, name, FixSearch)
         self.leader = Leader(config, gate, self.workers, lambda: self.now)
         self.workers.unheard = dict(self.workers.nodes)
 

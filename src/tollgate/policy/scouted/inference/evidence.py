@@ -13,7 +13,6 @@ from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
 from tollgate.core import records as r
 from tollgate.core.model import MAX_SYMPTOMS, Build, Candidate
-from tollgate.core.state import RED_AFTER_FAILURES
 from tollgate.core.state_view import StateView
 
 Flags = NDArray[np.bool_]
@@ -113,13 +112,6 @@ class Evidence:
         }
         for id in sorted(places, key=places.__getitem__):
             self._add_change(id)
-        of_main = Counter(
-            (build.base, build.failure.test or NAMELESS)
-            for build in state.builds.values()
-            if build.kind == "main" and build.failure
-        )
-        # What a red main failed says nothing about the changes that were built on it.
-        self._red_main = {key for key, count in of_main.items() if count >= RED_AFTER_FAILURES}
 
     def observe(self, record: r.Record) -> bool:
         """Returns whether the chain must be laid out again at once."""
@@ -183,7 +175,7 @@ class Evidence:
         """Returns its trial if that has now ended."""
         state = self._state
         build = state.builds.get(id)
-        if build is None or build.started_at is None or build.job != state.job:
+        if build is None or build.started_at is None or build.job != state.job or build.excused:
             return None
         if (trial := self.trials.get(id)) is None:
             is_new = id >= self._first_new_build and state.queue
@@ -244,7 +236,7 @@ class Evidence:
         # A test runs in one shard. A name in several is one error, such as a compiler's.
         repeated = is_test(test) and any(each == test for each, _ in trial.failures)
         failure = trial.failures[test, shard] = Failure(trial, test, shard, max(seconds, 1e-3))
-        if not repeated and (trial.build.base, test) not in self._red_main:
+        if not repeated:
             self._news.append(failure)
             self._name(failure, own)
         return [*own, failure]

@@ -39,6 +39,7 @@ class Allocator:
             return []
         builds = self.planner.state.chain_builds(link.candidate)
         hopeful = [each for each in builds if each.state == "passed" or (each.live and not each.symptoms)]
+        hopeful = [each for each in hopeful if self.planner.state.can_land(each, link.candidate)]
         overdue = self.planner.now - self.straggling
         on_time = [each for each in hopeful if not (each.live and (each.started_at or math.inf) < overdue)]
         # If a second one runs long too, then this tree just takes longer.
@@ -141,6 +142,8 @@ class Allocator:
         return int(np.clip(math.ceil(wanted), 1, max(1, min(MOST_COPIES, self.planner.capacity // 8))))
 
     def _try_suspect(self, link: PlannedChange, behind: int) -> None:
+        if not link.unmergeable and (candidate := link.realize(self.planner)) and not candidate.void:
+            self.planner.suspect(candidate, link.position)
         builds = self.planner.state.chain_builds(link.candidate) if link.candidate else []
         if link.unmergeable:
             self._keep(link, 1, sum(build.live for build in builds), "It is expected not to merge")

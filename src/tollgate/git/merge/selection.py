@@ -1,0 +1,143 @@
+"""Makes the base on which a control, whose tree lacks a change, still selects that change's tests.
+
+A job may test only what `git diff $TOLLGATE_BASE HEAD` shows. So the base differs from the tree in each path
+of the change. A file that the change adds is not in the tree, and a job may choke on a path that is missing.
+Its nearest neighbours in the tree stand in for it.
+"""
+
+import asyncio
+import functools
+import posixpath
+import stat
+from collections import deque
+from collections.abc import Iterator, Mapping
+from itertools import islice
+
+from tollgate.git.command import GitFailed
+from tollgate.git.commits import parse_landed
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.objects import Objects
+from tollgate.git.trees import ABSENT, Entry, by_name, differences, join_tree
+
+RECENT_LANDINGS = 8
+# A stand-in is looked for among this many files.
+NEAREST_FILES = 2000
+PATHS_PER_TURN = 200
+
+
+def before_recent_landings(objects: Objects, commit: str) -> str:
+    """The commit of main from which the gate's last few landings led to this one."""
+    for _ in range(RECENT_LANDINGS):
+        if not parse_landed(commit, "", objects.message_of(commit)):
+            break
+        commit = objects.parents_of(commit)[0]
+    return commit
+
+
+async def write_base(mirror: Mirror, base: str, tree: str, change: str, main: str, at: float) -> str:
+    """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
+
+    `main` is a `Main.history`.
+    """
+    objects = mirror.objects
+    await mirror.require([change])
+    tested, edits = _Tree(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
+    sides = [bytes.fromhex(objects.tree_of(commit)) for commit in (await _fork(mirror, main, change), change)]
+    for count, changed in enumerate(differences(objects.entries_of, *sides), start=1):
+        if not changed.is_directory:
+            edits |= _selecting(tested, changed.path, ABSENT if _is_folder(changed.new) else changed.new)
+        if count % PATHS_PER_TURN == 0:
+            await asyncio.sleep(0)
+    edited = _Tree(objects, bytes.fromhex(objects.tree_of(base))).write_edited(edits)
+    return objects.write_commit(edited, [base], f"A base that selects the tests of {change}\n", at=int(at))
+
+
+async def _fork(mirror: Mirror, main: str, change: str) -> str:
+    try:
+        return (await mirror.git("merge-base", main, change)).decode().strip()
+    except GitFailed as error:
+        if error.exit_status != 1:
+            raise
+        # Main was rewritten. The change can't be merged any more, so it has no tests to select.
+        return change
+
+
+def _selecting(tested: "_Tree", path: bytes, changed: Entry) -> dict[bytes, Entry]:
+    """What the base must hold, by path, for a job to select the tests of this path."""
+    folder, _, name = path.rpartition(b"/")
+    present = tested.listing(folder).get(name)
+    if present and not _is_folder(present):
+        return {path: ABSENT if changed == present else changed}
+    # The base lacks the stand-ins, so they show as added, like the file that they stand in for.
+    edits = dict.fromkeys(tested.nearest_files(folder, _suffix(path)), ABSENT)
+    if not present and all(_suffix(each) != _suffix(path) for each in edits):
+        edits[path] = changed
+    return edits
+
+
+class _Tree:
+    def __init__(self, objects: Objects, id: bytes) -> None:
+        self._objects, self._id = objects, id
+        self._entries = functools.cache(lambda id: by_name(objects.entries_of(id)))
+        self.nearest_files = functools.cache(self._nearest_files)
+
+    def listing(self, folder: bytes) -> dict[bytes, Entry]:
+        """Empty if there is no such folder."""
+        nearest, id = self._folders_to(folder)[0]
+        return self._entries(id) if nearest == folder else {}
+
+    def _nearest_files(self, folder: bytes, suffix: bytes) -> list[bytes]:
+        """Jobs select by folder or by type of file: so one of that folder, and the nearest of that type."""
+        found: list[bytes] = []
+        for above in self._folders_to(folder):
+            files = list(islice(self._files_in(*above), NEAREST_FILES))
+            if alike := next((path for path in files if _suffix(path) == suffix), None):
+                return [*found, alike]
+            found = found or files[:1]
+        return found
+
+    def _folders_to(self, folder: bytes) -> list[tuple[bytes, bytes]]:
+        """The path and id of each folder on the way to this one that the tree has, deepest first."""
+        found = [(b"", self._id)]
+        for name in folder.split(b"/"):
+            if not _is_folder(entry := self._entries(found[-1][1]).get(name, ABSENT)):
+                break
+            found.append((posixpath.join(found[-1][0], name), entry.id))
+        return found[::-1]
+
+    def _files_in(self, folder: bytes, id: bytes) -> Iterator[bytes]:
+        """The shallowest first."""
+        pending = deque([(folder, id)])
+        while pending:
+            folder, id = pending.popleft()
+            for name, entry in sorted(self._entries(id).items()):
+                if _is_folder(entry):
+                    pending.append((posixpath.join(folder, name), entry.id))
+                else:
+                    yield posixpath.join(folder, name)
+
+    def write_edited(self, edits: Mapping[bytes, Entry]) -> str:
+        """Returns the new tree's id."""
+        folders = {b"": dict(self.listing(b""))}
+        for path, entry in edits.items():
+            folder, _, name = path.rpartition(b"/")
+            above = folder
+            while above not in folders:
+                folders[above], above = dict(self.listing(above)), above.rpartition(b"/")[0]
+            folders[folder][name] = entry
+        # Longest path first, so that each folder is written before the one that holds it.
+        for folder in sorted(folders, key=len, reverse=True):
+            kept = {name: entry for name, entry in folders[folder].items() if entry.id}
+            id = self._objects.write_tree(join_tree(kept))
+            if folder:
+                above, _, name = folder.rpartition(b"/")
+                folders[above][name] = Entry(stat.S_IFDIR, bytes.fromhex(id)) if kept else ABSENT
+        return id
+
+
+def _is_folder(entry: Entry) -> bool:
+    return stat.S_ISDIR(entry.mode)
+
+
+def _suffix(path: bytes) -> bytes:
+    return posixpath.splitext(path)[1]

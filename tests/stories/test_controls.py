@@ -1,0 +1,157 @@
+"""Neither an outage of the test system nor a red main fails a change, whichever tests the job selects."""
+
+import pytest
+
+from tollgate.core import records as r
+from tollgate.core.main_health import likely_fix
+from tollgate.core.planner import CONTROL_RETRY_SECONDS
+
+any_job = pytest.mark.parametrize("selective", [False, True])
+
+
+def everything_fails():
+    return True
+
+
+def test_a_verdict_names_its_control_which_started_before_the_deciding_build(gate):
+    gate.approve("A")
+    gate.fails("A")
+    gate.fails_again("A")
+    (control,), change = gate.builds("-A"), gate.change("A")
+    assert (change.state, change.control, change.note) == ("failed", control.id, "")
+    assert control.started_index < gate.world.state.builds[change.build].started_index
+    assert f"Build {control.id} ran the same tests without it, and passed." in change.evidence
+
+
+def test_an_outage_that_ends_before_the_control_starts_blames_nobody(gate):
+    gate.approve("A")
+    gate.fails("A")
+    gate.passes("-A")
+    gate.expect(queued="A")
+    gate.passes("A")
+    gate.expect(merged="A")
+
+
+def test_in_a_pool_of_one_build_the_control_runs_first(begin):
+    gate = begin(workers=2)
+    gate.approve(*"AB")
+    gate.fails("A")
+    gate.passes(*(name for name in gate.running if name == "B"))
+    assert gate.running == ["-A"]
+    gate.passes("-A")
+    assert gate.running == ["A"]
+    gate.fails("A")
+    gate.play()
+    gate.expect(failed="A", merged="B")
+
+
+def test_a_control_that_flakes_is_run_again(gate):
+    gate.approve("A", effect="breaks")
+    gate.fails("A", "-A", "A")
+    assert (gate.paused, gate.running) == (None, [])
+    gate.wait(CONTROL_RETRY_SECONDS)
+    gate.fails_again("A")
+    assert (gate.change("A").state, gate.change("A").note) == ("failed", "")
+
+
+def test_a_control_is_stopped_once_its_suspect_has_passed(gate):
+    gate.approve(*"AB")
+    gate.fails("AB")
+    gate.passes("AB")
+    assert gate.running == ["A"]
+    gate.passes("A")
+
+
+@any_job
+@pytest.mark.parametrize("names", ["A", "ABCDEFGH"])
+def test_an_outage_is_a_pause_and_its_failures_are_excused(begin, policy, selective, names):
+    gate = begin(policy, selective=selective)
+    gate.approve(*names)
+    gate.play(everything_fails, rounds=12)
+    assert "main itself fails" in gate.paused
+    gate.expect(queued=names)
+    failed = [build for build in gate.world.state.builds.values() if build.failure]
+    gate.play()
+    gate.expect(merged=names)
+    assert all(build.excused for build in failed)
+
+
+@any_job
+def test_a_break_that_an_outage_hid_still_fails_its_change(begin, policy, selective):
+    gate = begin(policy, selective=selective)
+    gate.approve("A")
+    gate.approve("B", effect="breaks")
+    gate.approve("C")
+    gate.play(everything_fails, rounds=6)
+    gate.play()
+    gate.expect(merged="AC", failed="B")
+    assert (gate.change("B").because_of, gate.change("B").note) == ((), "")
+
+
+def test_a_red_main_that_passes_alone_is_a_pause_and_only_a_real_fix_is_shown(begin, policy):
+    gate = begin(policy, selective=True)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve(*"ABC", touches="X")
+    gate.approve("D")
+    gate.play(rounds=10)
+    assert "main itself fails" in gate.paused and likely_fix(gate.world.state) is None
+    gate.approve("F", touches="X", repairs="X")
+    gate.play(rounds=4)
+    gate.expect(queued="ABCDF")
+    assert likely_fix(gate.world.state) is gate.change("F")
+    gate.promote("F")
+    gate.play()
+    gate.expect(merged="ABCDF")
+
+
+@pytest.mark.parametrize("others", ["landed", "queued"])
+def test_tests_that_fail_without_one_change_alone_fail_it_after_three_runs(begin, policy, others):
+    gate = begin(policy, selective=True)
+    gate.pushes_to_main("X", effect="breaks")
+    if others == "landed":
+        gate.approve("B")
+        gate.play()
+    gate.approve("A", touches="X")
+    if others == "queued":
+        gate.approve("B")
+    gate.play()
+    gate.expect(merged="B", failed="A")
+    change = gate.change("A")
+    assert "fail without it too" in change.note and not change.because_of
+    assert policy == "scouted" or len(change.builds) == 3
+
+
+def test_a_lone_change_whose_tests_fail_without_it_waits_until_others_pass(begin, policy):
+    gate = begin(policy, selective=True)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("A", touches="X")
+    gate.play(rounds=20)
+    assert "main itself fails" in gate.paused
+    gate.approve("B")
+    gate.play()
+    gate.expect(merged="B", failed="A")
+
+
+def test_the_queue_is_built_again_once_a_retest_outlasts_the_failures(gate):
+    gate.approve(*"ABC")
+    gate.play(everything_fails, rounds=6)
+    gate.wait(60)
+    assert gate.running == ["-A"]
+    gate.wait(1000)
+    assert gate.paused and gate.running == ["-A", "A", "AB", "ABC"]
+    gate.fails("AB")
+    gate.fails_again("AB")
+    gate.passes("-A", "A", "AC")
+    gate.expect(merged="AC", failed="B")
+
+
+def test_a_control_outlives_its_leader_and_the_archive(gate):
+    gate.approve(*"AB")
+    gate.fails("AB")
+    gate.passes("-B")
+    gate.world.archive_ended(100)
+    gate.fail_over()
+    gate.fails("AB")
+    gate.passes("A")
+    gate.expect(merged="A", failed="B")
+    assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 1
