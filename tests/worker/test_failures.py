@@ -1,4 +1,7 @@
 import os
+import time
+
+import pytest
 
 from tollgate.base.config import Job
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
@@ -40,6 +43,66 @@ def test_junit_names_the_first_failure_and_skips_what_it_cannot_read(tmp_path):
     os.mkfifo(tmp_path / "b.xml")
     (tmp_path / "c.xml").write_text(REPORT)
     assert first_junit_failure(tmp_path, "*.xml") == "pkg.b.broken"
+
+
+@pytest.mark.parametrize("key", ["test_pattern", "failure_pattern"])
+@pytest.mark.parametrize(
+    ("pattern", "noise"),
+    [
+        (r"^(?P<test>(\w+[./]?)+) FAILED", "tests/integration/test_payment_gateway_retries.py PASSED"),
+        (r"^(?P<test>(a|aa)+) FAILED", "a" * 60 + "! FAILED"),
+    ],
+)
+def test_a_pattern_that_backtracks_holds_nothing_up_and_still_matches(key, pattern, noise):
+    watch, _ = watching(**{key: pattern})
+    began = time.thread_time()
+    watch.feed(f"{noise}\n".encode() * 200 + b"aaa FAILED\n")
+    assert watch.first_test == "aaa" and time.thread_time() - began < 3
+
+
+def test_a_pattern_may_use_all_of_pythons_syntax():
+    watch, reported = watching(
+        test_pattern=r"""(?i)(?<!x)fail (?P<quote>['"])(?P<test>\w+)(?P=quote)(?! ok)"""
+    )
+    watch.feed("xFAIL 'a'\nFAIL 'b' ok\nFAIL 'größe'\n".encode())
+    assert reported == ["größe"]
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        b"." * 100_000 + b"--- FAIL: TestSum (0.00s)",
+        b"--- FAIL: TestSum (0.00s)\r[3/9] running",
+        b"\x1b(B\x1b[38:5:1m--- FAIL: \x1b]8;;file:///a\x1b\\TestSum\x1b]8;;\x07 (0.00s)",
+    ],
+    ids=["long", "overdrawn", "coloured"],
+)
+def test_a_test_is_named_in_an_untidy_line(line):
+    watch, reported = watching(test_output="go")
+    for at in range(0, len(line), 1000):
+        watch.feed(line[at : at + 1000])
+    watch.feed(b"\n")
+    assert reported == ["TestSum"]
+
+
+@pytest.mark.parametrize(
+    "report",
+    [
+        *(REPORT.replace('"no"', f'"{junk}"') for junk in ("\x1b[31m", "\0", "&#27;", "\udcff", "a & b")),
+        f"\n<?xml version='1.0'?>{REPORT}",
+        REPORT.replace("<testsuites>", '<testsuites xmlns="urn:junit">'),
+        REPORT.partition("</testcase></testsuite>")[0],
+    ],
+    ids=["colour", "nul", "reference", "stray byte", "ampersand", "blank line", "namespace", "cut short"],
+)
+def test_junit_names_the_failure_in_an_untidy_report(tmp_path, report):
+    (tmp_path / "report.xml").write_bytes(os.fsencode(report))
+    assert first_junit_failure(tmp_path, "*.xml") == "pkg.b.broken"
+
+
+def test_junit_skips_a_report_that_the_job_did_not_write(tmp_path):
+    (tmp_path / "fixture.xml").write_text(REPORT)
+    assert first_junit_failure(tmp_path, "*.xml", since=time.time() + 1) is None
 
 
 def test_junit_follows_no_link_out_of_the_checkout(tmp_path):

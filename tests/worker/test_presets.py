@@ -15,6 +15,7 @@ from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
 from tollgate.worker.shell.presets import PRESETS
 
 GO = {"TestSum", "TestTable", "TestPanics", "example.com/m/c"}
+GO_UNTIDY = {"TestNoNewline", "TestIndented", "TestSub", "Example_wrong", "example.com/m/b", "TestHangs"}
 BAZEL = {f"//pkg:{name}" for name in ("sum_test", "sharded", "slow", "retried", "unbuilt")}
 GRADLE = {"SumTest > deep", "SumTest > adds", "TableTest > row[0: a > b]"}
 SUITE = """
@@ -59,6 +60,7 @@ def test_every_preset_can_be_configured():
         ("go", GO),
         ("go-v", GO),
         ("go-json", GO),
+        *((f"go-untidy{option}", GO_UNTIDY) for option in ("", "-v", "-json")),
         ("gradle", GRADLE),
         ("bazel", BAZEL),
         ("bazel-curses", BAZEL),

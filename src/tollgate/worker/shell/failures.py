@@ -2,18 +2,44 @@
 
 import contextlib
 import re
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable
 from pathlib import Path
-from xml.etree import ElementTree
+
+import regex
+from lxml import etree
 
 from tollgate.base.config import Job
 from tollgate.worker.shell.presets import PRESETS, Preset, Pytest
 
 LONGEST_LINE_BYTES = 4096
 LARGEST_REPORT_BYTES = 64 * 2**20
-COLOUR = re.compile(r"\x1b\[[0-9;]*m")
-# All up to the last return to the line's start, and codes that move the cursor.
-OVERDRAWN = re.compile(r"^.*\r|\x1b\[[0-9;?]*[A-Za-z]")
+# A pattern gets this long for a line. Once its slow lines have used up the allowance, it gets far less.
+LINE_SECONDS, SLOW_LINE_SECONDS, ALLOWANCE_SECONDS = 0.25, 0.001, 1.0
+# Colours, the choice of a character set, and links.
+COLOUR = re.compile(r"\x1b(\[[0-9;:]*m|\(B|\][^\x07\x1b]*(\x07|\x1b\\))")
+CURSOR_MOVE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
+
+
+class LimitedPattern:
+    """An operator's pattern. A line that it takes too long over does not match."""
+
+    def __init__(self, pattern: str) -> None:
+        self.gave_up = False
+        self._pattern = regex.compile(pattern)
+        self._allowance = ALLOWANCE_SECONDS
+
+    def search(self, line: str) -> regex.Match[str] | None:
+        began = time.thread_time()
+        try:
+            limit = LINE_SECONDS if self._allowance > 0 else SLOW_LINE_SECONDS
+            return self._pattern.search(line, timeout=limit, concurrent=False)
+        except TimeoutError:
+            self.gave_up = True
+            return None
+        finally:
+            if (spent := time.thread_time() - began) > SLOW_LINE_SECONDS:
+                self._allowance -= spent
 
 
 class FailureWatch:
@@ -24,28 +50,36 @@ class FailureWatch:
         self.first_test: str | None = None
         # Whether `failure_pattern` has matched.
         self.failed = False
-        self._failure_pattern = re.compile(job.failure_pattern) if job.failure_pattern else None
-        self._test_pattern = re.compile(job.test_pattern) if job.test_pattern else None
+        self._failure_pattern = LimitedPattern(job.failure_pattern) if job.failure_pattern else None
+        self._test_pattern = LimitedPattern(job.test_pattern) if job.test_pattern else None
         self._report = report
         self._partial = b""
+
+    @property
+    def gave_up(self) -> bool:
+        return any(pattern and pattern.gave_up for pattern in (self._failure_pattern, self._test_pattern))
 
     def feed(self, data: bytes) -> None:
         """Empty `data` is the end of the output."""
         if not (self.preset or self._test_pattern or self._failure_pattern):
             return
-        for line in self._lines(data):
-            if (self.preset or self._test_pattern) and (test := self._test_in(OVERDRAWN.sub("", line))):
-                self.first_test = self.first_test or test
-                self._report(test)
-            if self._failure_pattern and not self.failed and (match := self._failure_pattern.search(line)):
-                self.failed = True
-                self.first_test = self.first_test or match.groupdict().get("test")
-
-    def _lines(self, data: bytes) -> Iterator[str]:
         *lines, partial = (self._partial + data).split(b"\n")
-        self._partial = partial[:LONGEST_LINE_BYTES]
+        self._partial = partial[:LONGEST_LINE_BYTES] + partial[LONGEST_LINE_BYTES:][-LONGEST_LINE_BYTES:]
         for line in lines if data else filter(None, [partial]):
-            yield COLOUR.sub("", line[:LONGEST_LINE_BYTES].decode(errors="replace")).rstrip("\r")
+            self._read(line)
+
+    def _read(self, line: bytes) -> None:
+        start = _plain(line[:LONGEST_LINE_BYTES])
+        names = [self._test_in(drawn) for drawn in _drawings(start)]
+        if self.preset and len(line) > LONGEST_LINE_BYTES and not any(names):
+            # A tool's own words may follow a test's output that had no newline.
+            names = list(map(self.preset.name_in_line, _drawings(_plain(line[-LONGEST_LINE_BYTES:]))))
+        for test in filter(None, names):
+            self.first_test = self.first_test or test
+            self._report(test)
+        if self._failure_pattern and not self.failed and (match := self._failure_pattern.search(start)):
+            self.failed = True
+            self.first_test = self.first_test or match.groupdict().get("test")
 
     def _test_in(self, line: str) -> str | None:
         if self._test_pattern and (match := self._test_pattern.search(line)):
@@ -53,22 +87,39 @@ class FailureWatch:
         return self.preset.name_in_line(line) if self.preset else None
 
 
-def first_junit_failure(checkout: Path, pattern: str, preset: Preset | None = None) -> str | None:
+def _plain(line: bytes) -> str:
+    return COLOUR.sub("", line.decode(errors="replace")).rstrip("\r")
+
+
+def _drawings(line: str) -> list[str]:
+    """Each text that a terminal would have shown on that line."""
+    return CURSOR_MOVE.sub("", line).split("\r")
+
+
+def first_junit_failure(
+    checkout: Path, pattern: str, preset: Preset | None = None, since: float = 0
+) -> str | None:
+    """A report that is older than `since` came with the tree, perhaps as a test's input."""
     try:
         reports = sorted(checkout.glob(pattern))
     except (OSError, ValueError, NotImplementedError):
         # The job has failed all the same, and only its test's name is missing.
         return None
     for path in reports:
-        with contextlib.suppress(OSError, ElementTree.ParseError, ValueError, LookupError):
+        with contextlib.suppress(OSError, etree.LxmlError, ValueError, LookupError):
             # A job may leave a link to a file that only the worker can read, or a pipe that never ends.
             inside = path.resolve().is_relative_to(checkout.resolve())
             if not (inside and path.is_file() and path.stat().st_size <= LARGEST_REPORT_BYTES):
                 continue
-            root = ElementTree.parse(path)
-            by_pytest = any(suite.get("name") == "pytest" for suite in root.iter("testsuite"))
-            for case in root.iter("testcase"):
-                if any(child.tag in ("failure", "error") for child in case):
+            if path.stat().st_ctime < since:
+                continue
+            # Real reports hold raw control characters and stray bytes, or were cut short by a crash.
+            parser = etree.XMLParser(recover=True, huge_tree=True, resolve_entities=False)
+            if (root := etree.fromstring(path.read_bytes(), parser)) is None:
+                continue
+            by_pytest = any(suite.get("name") == "pytest" for suite in root.iter("{*}testsuite"))
+            for case in root.iter("{*}testcase"):
+                if case.findall("{*}failure") or case.findall("{*}error"):
                     names = case.get("classname", ""), case.get("name", "")
                     if naming := preset or (Pytest() if by_pytest else None):
                         return naming.name_in_report(path.relative_to(checkout), *names) or None

@@ -66,7 +66,11 @@ class Bazel(Preset):
     """`//pkg:sum_test`"""
 
     _LABEL = r"(@{0,2}[^\s/]*//\S+)"
-    _LINE = re.compile(rf"(?:FAIL|FAILED|TIMEOUT): {_LABEL}|{_LABEL} +(?:\(.*cached\) )?(?:FAILED|TIMEOUT)\b")
+    # With --show_timestamps, the time comes first.
+    _LINE = re.compile(
+        rf"(?:\([\d:. -]+\) )?(?:FAIL|FAILED|TIMEOUT): {_LABEL}"
+        rf"|{_LABEL} +(?:\(.*cached\) )?(?:FAILED|TIMEOUT)\b"
+    )
 
     def name_in_line(self, line: str) -> str | None:
         return (match[1] or match[2]) if (match := self._LINE.match(line)) else None
@@ -85,18 +89,27 @@ class Go(Preset):
     A package that fails with no failed test, as when it does not compile, is named itself.
     """
 
-    _TEST = re.compile(r'--- FAIL: ([^\s/]+)|\{.*"Action":"fail".*"Test":"([^"/]+)')
+    # A test may have printed no newline. What it only quotes is indented, or inside JSON.
+    _TEST = re.compile(
+        r'(?!\s+--- |\s+\S+\.go:\d+: |\{"(?:Time|Action)").*?--- FAIL: ([^\s/]+)'
+        r'|\{.*"Action":"fail".*"Test":"([^"/]+)'
+    )
+    # Go lists the tests that were running when its own timeout struck.
+    _TIMED_OUT = re.compile(r'(?:\t\t|\{.*"Output":"\\t\\t)((?:Test|Example|Fuzz)[^\s/]*)\S* \(\d[\w.]*s\)')
+    _JSON_PACKAGE = re.compile(r'"Package":"([^"]+)"')
     _PACKAGE = re.compile(r'FAIL\t(\S+)|\{.*"Action":"fail","Package":"([^"]+)"')
 
     def __init__(self) -> None:
-        self._test_failed = False
+        # The packages in which a test has failed. Only JSON names them, and only JSON interleaves them.
+        self._explained: set[str] = set()
 
     def name_in_line(self, line: str) -> str | None:
-        if match := self._TEST.match(line):
-            self._test_failed = True
-            return match[1] or match[2]
+        if match := self._TEST.match(line) or self._TIMED_OUT.match(line):
+            self._explained.add(named[1] if (named := self._JSON_PACKAGE.search(line)) else "")
+            return next(filter(None, match.groups()))
         if match := self._PACKAGE.match(line):
-            explained, self._test_failed = self._test_failed, False
+            explained = (package := match[2] or "") in self._explained
+            self._explained.discard(package)
             return None if explained else match[1] or match[2]
         return None
 

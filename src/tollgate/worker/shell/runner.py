@@ -25,6 +25,9 @@ DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
+SLOW_PATTERN = (
+    b"\n[tollgate: test_pattern or failure_pattern took too long over some lines, and skipped them]\n"
+)
 # A job can freeze its worker or kill its reaper, but it has no say in its own start.
 CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
@@ -58,6 +61,7 @@ class ShellRunner(Runner):
 
     async def _run_to_verdict(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
+        began = self._running_flag.stat().st_mtime
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
         watch = FailureWatch(self.assignment.job, self.report_failure)
@@ -69,12 +73,14 @@ class ShellRunner(Runner):
             while not job.done():
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.wait([job])
+        if watch.gave_up:
+            log(SLOW_PATTERN)
         if passed:
             return Verdict(True)
         if watch.first_test or not (reports := self.assignment.job.junit):
             return Verdict(False, watch.first_test)
         return Verdict(
-            False, await asyncio.to_thread(first_junit_failure, self._checkout, reports, watch.preset)
+            False, await asyncio.to_thread(first_junit_failure, self._checkout, reports, watch.preset, began)
         )
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
