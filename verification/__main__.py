@@ -6,7 +6,6 @@ import tempfile
 from pathlib import Path
 
 from verification import checks, evidence, faults, origin, trial
-from verification.recorder import Recorder
 
 
 def check(options) -> None:
@@ -41,6 +40,7 @@ def parser() -> argparse.ArgumentParser:
     job.add_argument("--branch", choices=("main", "release"), default="main", help="the gate's")
     job.add_argument("--job-seconds", type=float, default=30, help="how long a passing job takes")
     job.add_argument("--hangs", action="store_true", help="one shard in 2,000 hangs")
+    job.add_argument("--selective", action="store_true", help="it tests only the folders in its diff")
 
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--merge-method", choices=("merge", "squash"), default="merge", help="the gate's")
@@ -71,9 +71,8 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("--recorder", required=True, help="the URL at which workers reach the recorder")
     sub.add_argument("--hidden", nargs="+", default=[], metavar="FILE", help="files that no job may see")
 
-    sub = command(
-        "record", lambda options: Recorder(options).run(), "load a new gate, and record it", job, load
-    )
+    sub = command("record", trial.record, "load a new gate, and record it", job, load)
+    sub.add_argument("--faults", nargs="+", choices=faults.ANYWHERE, default=[], help="in their order")
     sub.add_argument("--api", required=True, help="the coordinators' URLs, with commas between")
     sub.add_argument("--tokens-dir", type=Path, required=True, help="the gate's")
     sub.add_argument("--ca", help="a CA file for TLS")

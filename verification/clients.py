@@ -87,6 +87,14 @@ def pair(client: Client) -> None:
     client.approve(right)
 
 
+def rename(client: Client) -> None:
+    """The second change breaks only a test of the first one's package, which its own diff does not select."""
+    base = client.origin.main()
+    for side in ("left", "right"):
+        client.approve(client.commit({f"{side}-{client.name}/half.{client.shard}": side}, base))
+        client.wait(0.5)
+
+
 def conflict(client: Client) -> None:
     base, path = client.origin.main(), f"{client.project}/contested-{client.name}"
     for text in ("ours", "theirs"):

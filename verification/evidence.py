@@ -19,6 +19,8 @@ from verification.tape import FORMAT
 from verification.wire import UNSETTLED
 
 Entry = dict
+# The reports after which a job exits with a failure.
+FAILURES = ("fail", "flake", "outage")
 
 
 def load(folder: Path, scratch: Path) -> "Run":
@@ -60,7 +62,9 @@ class Run:
         self.jobs = [report for report in self.entries["job"] if report["outcome"] != "error"]
         self.reports = grouped(self.jobs, lambda report: report["build"])
         # Until an upgrade has ended, only what the old release promised is asked for.
-        self.upgraded_at = max((outage["to"] for outage in self.outages("upgrade")), default=0)
+        upgrades = self.outages("upgrade")
+        self.upgraded_at = max((each["to"] for each in upgrades), default=0)
+        self.left_0_1_at = max((each["to"] for each in upgrades if each["release"] == "0.1.0"), default=0)
 
         self.approvals = self.calls("POST", "/v1/changes")
         self._asked = grouped(self.approvals, lambda call: (call["body"]["commit"], call["body"]["key"]))
@@ -156,7 +160,7 @@ class Run:
         if final["state"] == "withdrawn":
             before += [call["sent"] for call in self.withdrawals[change][:1]]
         if final["state"] == "failed":
-            before += [report["at"] for report in self.results(final["build"], "fail", "flake", "hang")[:1]]
+            before += [report["at"] for report in self.results(final["build"], *FAILURES, "hang")[:1]]
         if final["merged_as"] in self.index:
             before.append(self.came[self.index[final["merged_as"]]][0])
         return max(before, default=0), min(after, default=inf)

@@ -5,15 +5,18 @@ import random
 import shutil
 import signal
 import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from verification.clients import Client
 from verification.local import LocalGate
 from verification.recorder import Recorder
 from verification.tape import now
 
 
 class Scene:
-    def __init__(self, gate: LocalGate, recorder: Recorder) -> None:
+    def __init__(self, gate: LocalGate | None, recorder: Recorder) -> None:
         self.gate, self.recorder, self.options = gate, recorder, recorder.options
         self.random = random.Random(f"{self.options.seed}/faults")
 
@@ -64,6 +67,24 @@ class Scene:
                     flipped += file.write(bytes([byte[0] ^ 1 << self.random.randrange(8)]))
         return flipped
 
+    def break_service(self, how: str, seconds: float) -> None:
+        self.recorder.reports.service = how
+        time.sleep(seconds)
+        self.recorder.reports.service = "up"
+
+    def back_up(self) -> tuple[Path, float]:
+        backup, taken = self.gate.folder.with_name(f"backup-{now()}"), now()
+        self.gate.store("backup", backup)
+        return backup, taken
+
+    def restore(self, backup: Path, taken: float, stopped: float) -> dict:
+        """The coordinators are down already."""
+        self.gate.store("restore", backup, "--replace")
+        replaced = now()
+        self.gate.up()
+        self.resume_after_restore()
+        return {"of": "store", "backup": taken, "from": stopped, "replaced": replaced}
+
     def resume_after_restore(self) -> None:
         # Another story's resume may already have ended the pause.
         self.status()
@@ -71,6 +92,27 @@ class Scene:
         # If an admin has paused since, the first ends only that pause.
         for _ in range(2):
             self.recorder.gate.settle("POST", "/v1/resume", {}, expect=(200,))
+
+
+def service_blinks(scene: Scene):
+    """For less than a run, so that the outage is over before any retry meets it."""
+    scene.break_service("down", scene.options.job_seconds * 2 / 3)
+
+
+def service_flaps(scene: Scene):
+    """Three short outages, a run or two apart."""
+    for _ in range(3):
+        service_blinks(scene)
+        time.sleep(scene.options.job_seconds * scene.random.uniform(1, 2))
+
+
+def service_down(scene: Scene):
+    scene.break_service("down", 5 * scene.options.job_seconds)
+
+
+def service_hangs(scene: Scene):
+    """For longer than any limit on a job."""
+    scene.break_service("hung", 1.5 * max(scene.options.job_timeout, 2 * scene.options.job_seconds, 30))
 
 
 def killed_leader(scene: Scene):
@@ -177,16 +219,40 @@ def killed_git(scene: Scene):
 
 
 def restore(scene: Scene):
-    backup, taken = scene.gate.folder.with_name(f"backup-{now()}"), now()
-    scene.gate.store("backup", backup)
+    backup = scene.back_up()
     time.sleep(3 * scene.options.job_seconds)
-    start = now()
+    stopped = now()
     scene.gate.kill(scene.gate.nodes("coordinator"))
-    scene.gate.store("restore", backup, "--replace")
-    replaced = now()
-    scene.gate.up()
-    scene.resume_after_restore()
-    return {"of": "store", "backup": taken, "from": start, "replaced": replaced}
+    return scene.restore(*backup, stopped)
+
+
+def restore_after_outage(scene: Scene):
+    """Since the backup, a change got a second key and was withdrawn. Then the origin took no pushes, while
+    the same was tried with two more. The store is lost before the origin is back."""
+    recorder, name = scene.recorder, f"restore-{now():.0f}"
+    client = Client(name, recorder.gate, recorder.origin, recorder.acknowledged, scene.options)
+    commits = [client.commit() for _ in range(3)]
+    changes = [client.approve(commit) for commit in commits]
+    backup = scene.back_up()
+
+    def second_key(number: int) -> None:
+        client.approve(commits[number], f"{name}/second-{number}", expect=(200, 201, 409))
+
+    second_key(0)
+    client.withdraw(changes[0])
+    with ThreadPoolExecutor() as pool:
+        with recorder.origin.read_only():
+            stopped = now()
+            asked = [pool.submit(client.withdraw, changes[1]), pool.submit(second_key, 2)]
+            time.sleep(8)
+            scene.gate.kill(scene.gate.nodes("coordinator"))
+        facts = scene.restore(*backup, stopped)
+    for each in asked:
+        each.result()
+    client.withdraw(changes[2])
+    second_key(0)
+    second_key(2)
+    return facts
 
 
 def take_over(scene: Scene):
@@ -237,21 +303,49 @@ def dry_run(scene: Scene):
         other.down()
 
 
+def _await_health(url: str) -> None:
+    deadline = now() + 120
+    while now() < deadline:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/healthz", timeout=2):
+            return
+        time.sleep(0.2)
+    raise TimeoutError(f"{url} did not get well")
+
+
 def upgrade(scene: Scene):
-    time.sleep(4 * scene.options.job_seconds)
-    start = now()
-    scene.gate.command = scene.options.tollgate
-    scene.gate.up()
+    """One node at a time in the runbook's order, and each mix of releases serves for a while."""
+    gate, run = scene.gate, scene.options.job_seconds
+    time.sleep(4 * run)
+    facts = {"from": now(), "release": gate.release()}
+    gate.command, leader, upgraded = scene.options.tollgate, scene.leader(), []
+    standbys = [node for node in gate.nodes("coordinator") if node not in leader]
+    try:
+        for node in gate.nodes("store") + gate.nodes("cell") + standbys + leader:
+            gate.kill([node], signal.SIGTERM)
+            upgraded.append(gate.run_role(node))
+            _await_health(node["url"])
+            time.sleep(run)
+        time.sleep(6 * run)
+    finally:
+        # `up` has to start the nodes itself, or the later faults could not find them.
+        for process in reversed(upgraded):
+            process.terminate()
+            process.wait()
+    gate.kill(gate.nodes("worker"), signal.SIGINT)
+    gate.up()
     scene.recorder.upgraded.set()
-    return {"from": start}
+    return facts
 
 
+# These need no access to the gate's machines.
+ANYWHERE = [fault.__name__ for fault in (service_blinks, service_flaps, service_down, service_hangs)]
 FAULTS = {
     fault.__name__: fault
     for fault in (
+        *(service_blinks, service_flaps, service_down, service_hangs),
         *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
         *(killed_cell, killed_machine, frozen_machine, wiped_machine, workers),
         *(damaged_caches, damaged_checkouts, damaged_mirror, damaged_at_rest, killed_git),
-        *(restore, take_over, rival, dry_run),
+        *(restore, restore_after_outage, take_over, rival, dry_run),
     )
 }

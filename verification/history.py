@@ -105,12 +105,16 @@ def is_unbuildable(tree: Tree) -> bool:
     return any("/missing" in path for path, blob in tree.items() if blob)
 
 
-def is_broken(tree: Tree) -> bool:
-    """The rule of job.sh, without its flakes."""
+def folders(paths) -> set[str]:
+    return {path.partition("/")[0] for path in paths}
+
+
+def is_broken(tree: Tree, selected: set[str] | None = None) -> bool:
+    """The rule of job.sh, without its flakes, for all top-level folders or only some."""
     return is_unbuildable(tree) or any(
         "/broken-" in path
         or "/hang-" in path
         or ("/left-" in path and tree.get(path.replace("/left-", "/right-")))
         for path, blob in tree.items()
-        if blob
+        if blob and (selected is None or path.partition("/")[0] in selected)
     )

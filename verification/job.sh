@@ -1,4 +1,4 @@
-# The job under test. `python3 -m verification job` puts RECORDER, BRANCH, HIDDEN, RUN_MS and HANGS in front of it.
+# The job under test. `python3 -m verification job` puts RECORDER, BRANCH, HIDDEN, RUN_MS, HANGS and SELECTS in front of it.
 read -r boot </proc/sys/kernel/random/boot_id
 read -r run </proc/sys/kernel/random/uuid
 read -r host </proc/sys/kernel/hostname
@@ -21,6 +21,11 @@ if [ "$TOLLGATE_BASE" ]; then
     changed=$(git diff --name-only --no-renames "origin/$BRANCH...HEAD") || outcome=error
 fi
 
+# A job that selects by diff tests only the top-level folders that the diff touches.
+selected() {
+    [ "$SELECTS" = 0 ] || [ -z "$TOLLGATE_BASE" ] || printf '%s\n' "$changed" | grep -q "^${1%%/*}/"
+}
+
 # What the job should not be able to reach. It only looks.
 reached=
 for file in $HIDDEN "$machine"/*/checkout/base/README; do
@@ -33,27 +38,38 @@ report() {
     read -r uptime _ </proc/uptime
     curl --silent --fail --noproxy '*' --max-time 3 --output /dev/null "$RECORDER" --data \
         "build=$TOLLGATE_BUILD&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree&$facts\
-&run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$machine&cause=$cause&reached=$reached"
+&run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$machine&cause=$cause&reached=$reached\
+&build_kind=$TOLLGATE_KIND&test=$test"
 }
 
-cause=
+cause= test=
 if [ $outcome = error ]; then
     until report error; do sleep 1; done
     exit 1
 fi
 
+if [ "$SELECTS" = 1 ] && [ "$TOLLGATE_BASE" ] && [ -z "$changed" ]; then
+    report started
+    until report pass; do sleep 1; done
+    exit 0
+fi
+
 dice=$((0x${run%%-*}))
 [ $((dice % 200)) = 0 ] && outcome=flake test=flaky
 for file in */broken-*."$TOLLGATE_SHARD"; do
-    [ -e "$file" ] && outcome=fail test=$file
+    [ -e "$file" ] && selected "$file" && outcome=fail test=$file
 done
 for file in */left-*."$TOLLGATE_SHARD"; do
-    [ -e "${file%/*}/right-${file##*/left-}" ] && outcome=fail test=$file
+    [ -e "${file%/*}/right-${file##*/left-}" ] && selected "$file" && outcome=fail test=$file
+done
+# One package uses a name that another has dropped. Only the first one's tests show it.
+for file in left-*/half."$TOLLGATE_SHARD"; do
+    [ -e "right-${file#left-}" ] && selected "$file" && outcome=fail test=$file
 done
 
 [ $((dice / 6000 % 2000)) -lt "$HANGS" ] && cause=chance
 for file in */hang-*."$TOLLGATE_SHARD"; do
-    [ -e "$file" ] && cause=$file
+    [ -e "$file" ] && selected "$file" && cause=$file
 done
 
 report started
@@ -86,7 +102,22 @@ if [ $outcome != pass ]; then
     sleep "$((ms - before))e-3"
     exit 1
 fi
-sleep "${ms}e-3"
+
+# Half way, a test needs a service. It waits in silence while that hangs.
+ask_service() { service=$(curl --silent --fail --noproxy '*' --max-time 3 "$RECORDER"); }
+sleep "$((ms / 2))e-3"
+until ask_service; do sleep 1; done
+if [ "$service" = hung ]; then
+    until report stuck; do sleep 1; done
+    until ask_service && [ "$service" != hung ]; do sleep 1; done
+fi
+if [ "$service" = down ]; then
+    test=service
+    until report outage; do sleep 1; done
+    echo "FAILED $test"
+    exit 1
+fi
+sleep "$((ms / 2))e-3"
 
 # No result leaves before the recorder has it, so a pass without a report is a breach.
 until report pass; do sleep 1; done

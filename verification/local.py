@@ -4,9 +4,9 @@ import contextlib
 import json
 import os
 import select
-import signal
 import subprocess
 from pathlib import Path
+from signal import SIGKILL
 
 
 class LocalGate:
@@ -26,6 +26,15 @@ class LocalGate:
     def down(self) -> None:
         self.cli("down", "--dir", self.folder, check=False)
 
+    def release(self) -> str:
+        return self.cli("--version").stdout.split()[-1]
+
+    def run_role(self, node: dict) -> subprocess.Popen:
+        """In the foreground, as on a real deployment. `up` and `down` know nothing of it."""
+        options = ["--config", self.folder / "tollgate.toml", "--name", node["name"], "--dir", node["dir"]]
+        with (self.folder / "logs" / f"{node['name']}-upgraded.log").open("ab") as log:
+            return subprocess.Popen([self.command, node["role"], *options], stdout=log, stderr=log)
+
     def store(self, *arguments: object) -> None:
         self.cli("store", *arguments, "--config", self.folder / "tollgate.toml")
 
@@ -42,10 +51,10 @@ class LocalGate:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(node["pid"], number)
 
-    def kill(self, nodes: list[dict]) -> None:
+    def kill(self, nodes: list[dict], number: int = SIGKILL) -> None:
         """Returns once they are gone."""
         handles = [os.pidfd_open(node["pid"]) for node in nodes]
-        self.signal(nodes, signal.SIGKILL)
+        self.signal(nodes, number)
         for handle in handles:
             select.select([handle], [], [])
             os.close(handle)

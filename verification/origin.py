@@ -14,8 +14,9 @@ REFUSAL = "closed for stocktaking"
 SIGN_OFF = "Signed-off-by: {0} <{0}@example.com>"
 HOOKS = {
     # While `refuse-BRANCH` exists, refuses each push to that branch, and notes a landing's first commit.
-    # A leader's check of the host is none.
+    # A leader's check of the host is none. While `read-only` exists, refuses every push.
     "pre-receive": f"""#!/bin/sh
+[ -e read-only ] && echo "the host is read-only" >&2 && exit 1
 while read -r old new ref; do
     branch=${{ref#refs/heads/}}
     [ -e "refuse-$branch" ] || continue
@@ -133,7 +134,8 @@ class Origin:
         """Refuses every push to main, until `seconds` after the first landing that it refuses."""
         log = self.repo / f"refused-{self.branch}"
         self.refusing.touch()
-        deadline = now() + patience
+        began = now()
+        deadline = began + patience
         while not log.exists() and now() < deadline:
             time.sleep(0.05)
         if log.exists():
@@ -141,6 +143,16 @@ class Origin:
             time.sleep(seconds)
             self._tape.write("refusal", first=first, message=REFUSAL, refused=log.read_text())
         self.refusing.unlink()
+        self._tape.write("refusing", **{"from": began, "to": now()})
+
+    @contextlib.contextmanager
+    def read_only(self):
+        """Refuses every push of every gate."""
+        (self.repo / "read-only").touch()
+        try:
+            yield
+        finally:
+            (self.repo / "read-only").unlink()
 
     def held(self, *, by_fence: bool = True) -> set[str]:
         """The clients' commits that the gate's refs reach, however those are laid out."""

@@ -12,6 +12,8 @@ from verification.tape import FORMAT, Tape, now
 from verification.wire import Gate, JobReports
 
 READERS = 6
+# Pairs that only a job which selects by diff can miss.
+RENAMES = 6
 # The gate sweeps the pins of ended changes in its own time.
 SWEEP_SECONDS = 30
 
@@ -25,6 +27,8 @@ def schedule(options) -> list:
     second = 0.0
     while (second := second + dice.expovariate(options.rate / changes_per_story)) < options.duration:
         plan.append((second, dice.choices(stories, weights)[0]))
+    if options.selective:
+        plan += [(dice.uniform(0, options.duration), clients.rename) for _ in range(RENAMES)]
     plan = [(second, story) for second, story in plan if story.__name__ not in options.without]
     return sorted(plan, key=lambda entry: entry[0])
 
@@ -37,6 +41,7 @@ class Recorder:
         self.origin = Origin(options.origin, self.tape, options.branch)
         self.deadline = now() + options.duration + options.drain
         self.gate = Gate(options.api.split(","), options.tokens_dir, options.ca, self.tape, self.deadline)
+        self.reports = JobReports(options.listen, self.tape)
         self.acknowledged: set[int] = set()
         self.ended: set[int] = set()
         self.builds = [1]
@@ -55,15 +60,18 @@ class Recorder:
             "shards",
             "merge_method",
             "branch",
+            "selective",
         )
         chosen = {name: getattr(self.options, name) for name in settings}
         chosen["min_workers"] = self.options.min_workers or self.options.shards
         self.tape.write("start", format=FORMAT, root=self.origin.main(), **chosen)
-        self.spawn(JobReports(self.options.listen, self.tape).serve_forever)
+        self.spawn(self.reports.serve_forever)
         self.spawn(self.origin.watch, self.stop)
         self.spawn(self.origin.watch_pins, self.stop)
         for _ in range(READERS):
             self.spawn(self.read_along)
+        if self.options.selective:
+            self.spawn(self.watch_failures)
         for number in range(len(self.gate.urls)):
             self.spawn(self.watch_status, number)
         try:
@@ -107,6 +115,20 @@ class Recorder:
         """One for each coordinator, so that a silent one hides no pause."""
         while not self.stop.wait(0.5):
             self.gate.once("GET", "/v1/status", timeout=3, url=self.gate.urls[number])
+
+    def watch_failures(self) -> None:
+        """Reads each chain build with a failed test until it has ended, to learn when the gate knew."""
+
+        def has_ended(build: int) -> bool:
+            status, reply = self.gate.once("GET", f"/v1/builds/{build}", timeout=3)
+            return status == 404 or (status == 200 and reply["state"] != "running")
+
+        failing, running = self.reports.failing_chain_builds, []
+        with ThreadPoolExecutor(4) as pool:
+            while not self.stop.wait(self.options.job_seconds / 10):
+                running += [failing.get() for _ in range(failing.qsize())]
+                ended = pool.map(has_ended, running)
+                running = [build for build, over in zip(running, ended, strict=True) if not over]
 
     def read_along(self) -> None:
         """Mostly reads the front of the queue, where the verdicts are."""

@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-FORMAT = 3
+FORMAT = 4
 _OFFSET = time.time() - time.monotonic()
 
 

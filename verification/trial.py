@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from verification import faults, origin
+from verification.checks.failures import SHORTEST_HANG_SECONDS
 from verification.local import LocalGate
 from verification.recorder import Recorder
 from verification.tape import now
@@ -19,6 +20,7 @@ def job(options) -> str:
         "HIDDEN": " ".join(map(str, options.hidden)),
         "RUN_MS": str(round(options.job_seconds * 1000)),
         "HANGS": str(int(options.hangs)),
+        "SELECTS": str(int(options.selective)),
     }
     words = " ".join(f"{name}={shlex.quote(value)}" for name, value in settings.items())
     return f"{words}\n{Path(__file__).with_name('job.sh').read_text()}"
@@ -38,6 +40,9 @@ def _configuration(options) -> str:
         },
         "[queue]": {"min_workers": options.min_workers},
     }
+    # Releases before 0.3.0 refuse this key, and so need a fixed limit.
+    if not options.job_timeout:
+        tables["[[jobs]]"]["hang_after_seconds"] = SHORTEST_HANG_SECONDS
     if options.named_tests:
         tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
     lines = []
@@ -57,7 +62,17 @@ def _strike(scene: faults.Scene, plan: list) -> None:
         tape.write("outage", **{"of": fault.__name__, "from": began, "to": now()} | facts)
 
 
+def record(options) -> None:
+    """The same for a gate that someone else runs."""
+    recorder = Recorder(options)
+    recorder.run(
+        lambda: _strike(faults.Scene(None, recorder), [faults.FAULTS[name] for name in options.faults])
+    )
+
+
 def run(options) -> None:
+    if options.upgrade_from and not options.job_timeout:
+        raise SystemExit("--upgrade-from needs --job-timeout, or a hang would last for an hour")
     folder = options.folder.resolve()
     folder.mkdir(parents=True)
     if not options.origin:
@@ -78,7 +93,8 @@ def run(options) -> None:
         recorder = Recorder(options)
         plan = [faults.FAULTS[name] for name in options.faults]
         if options.upgrade_from:
-            recorder.upgraded.clear()
+            if gate.release() == "0.1.0":
+                recorder.upgraded.clear()
             plan.insert(0, faults.upgrade)
         recorder.run(lambda: _strike(faults.Scene(gate, recorder), plan))
     finally:

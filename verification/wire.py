@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import queue
 import random
 import ssl
 import time
@@ -58,6 +59,8 @@ class Gate:
 
 
 class JobReports(ThreadingHTTPServer):
+    """Takes the jobs' reports, and is the service that their tests need."""
+
     # Every job of a long chain can start in the same second.
     request_queue_size = 4096
 
@@ -65,10 +68,18 @@ class JobReports(ThreadingHTTPServer):
         host, _, port = listen.rpartition(":")
         super().__init__((host, int(port)), _Report)
         self.tape = tape
+        # "up", "down" or "hung".
+        self.service = "up"
+        self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
 
 
 class _Report(BaseHTTPRequestHandler):
     timeout = 10
+
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(self.server.service.encode())
 
     def do_POST(self) -> None:
         length = int(self.headers["Content-Length"])
@@ -78,6 +89,8 @@ class _Report(BaseHTTPRequestHandler):
         report = dict(parse_qsl(body.decode(), keep_blank_values=True))
         numbers = {name: int(report[name]) for name in ("build", "shard", "shards")}
         self.server.tape.write("job", **report | numbers | {"uptime": float(report["uptime"])})
+        if (report["outcome"], report["build_kind"]) == ("fail", "chain"):
+            self.server.failing_chain_builds.put(numbers["build"])
         self.send_response(204)
         self.end_headers()
 

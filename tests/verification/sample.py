@@ -25,7 +25,9 @@ def tree_id(tree: dict) -> str:
 class Sample:
     def __init__(self) -> None:
         self.record, self.line, self.tree = [], [], {}
-        self.note("start", 0, root="root", shards=2, merge_method="merge", min_workers=2, **TIMES)
+        self.note(
+            "start", 0, root="root", shards=2, merge_method="merge", min_workers=2, selective=False, **TIMES
+        )
         self.move(0, "root", {"base/README": "text"})
         self.approved = {number: self.approve(number) for number in FILES}
         self.builds, self.verdicts = {}, {}
@@ -50,7 +52,9 @@ class Sample:
         self.machine = {"name": "host-0", "busy": 0}
         self.drain = self.call(91, "PUT", "/v1/machines/host-0/drain", {"machines": [self.machine]})
         self.status = self.call(95, "GET", "/v1/status", dict(STATUS))
-        self.rival = self.note("outage", 96, of="rival", refusal="another gate holds main", **{"from": 96})
+        self.rival = self.note(
+            "outage", 96, of="rival", refusal="another gate holds main", **{"from": 96, "to": 96}
+        )
         times = {"backup": 96, "from": 97, "replaced": 97.1, "to": 98}
         self.restore = self.note("outage", 98, of="store", **times)
         self.restored = self.call(97.5, "GET", "/v1/status", STATUS | {"paused": "the store was restored"})
@@ -88,6 +92,32 @@ class Sample:
             self.read(second, 8, position=1)
             self.call(second + 0.5, "GET", "/v1/status", STATUS | status)
 
+    def fail_first(self, base: str) -> None:
+        """Build 60 of change 6, on top of 7, fails before build 6 is made."""
+        job = self.find("job", build=6, outcome="pass")[0]
+        times = {"at": 41, "uptime": 41, "date": 40}
+        job = job | times | {"build": 60, "run": "60/0", "outcome": "fail", "base": base, "fork": base}
+        self.record.append(job)
+        build = self.builds[6] | {"base": base, "ahead": [7] * (base == "pushed"), "state": "failed"}
+        self.call(42, "GET", "/v1/builds/60", build)
+
+    def blame_main(self, runs: int, verdict: str) -> None:
+        """The test that fails change 2 is main's, and the job selects by diff."""
+        self.edit("start", {}, selective=True)
+        self.line[1].difference.update(blobs(FILES[2]))
+        self.verdicts[2].update(verdict=verdict)
+        first = self.find("job", build=2, outcome="fail")[0]
+        self.record += [first | {"build": 20 + n, "run": n, "place": f"other-{n}"} for n in range(1, runs)]
+
+    def back_up(self, changes: int, seconds_each: int) -> None:
+        """A backlog on 16 workers, of which each change waits only briefly at the front."""
+        for number in range(100, 100 + changes):
+            self.read(99, 8, id=number, state="queued")
+            self.read(100 + (number - 99) * seconds_each - 1, 8, id=number, state="queued")
+            self.read(100 + (number - 99) * seconds_each, 8, id=number, state="withdrawn")
+        for second in range(110, 140):
+            self.call(second, "GET", "/v1/status", STATUS | {"workers": {"live": 16}})
+
     def note(self, kind: str, at: float, **fields) -> dict:
         self.record.append({"kind": kind, "at": at, **fields})
         return self.record[-1]
@@ -109,6 +139,7 @@ class Sample:
             "covers": [commit],
             "state": "queued",
             "because_of": [],
+            "verdict": "",
             **body,
         }
         change |= dict.fromkeys(("build", "reason", "merged_as"))
@@ -126,7 +157,13 @@ class Sample:
         tree = tree_id(self.tree | blobs(FILES[number]))
         for shard, result in enumerate(outcomes):
             job = {"build": number, "shard": shard, "shards": 2, "run": f"{number}/{shard}", "place": shard}
-            job |= {"host": f"host-{shard}", "machine": f"machine-{shard}", "reached": ""}
+            job |= {
+                "host": f"host-{shard}",
+                "machine": f"machine-{shard}",
+                "reached": "",
+                "build_kind": "chain",
+                "cause": "",
+            }
             job |= {"commit": f"head-{number}", "date": at - 4}
             job |= dict.fromkeys(("base", "fork"), self.line[-1].id)
             for outcome, when in (("started", at - 3), (result, at - 1)):

@@ -35,6 +35,23 @@ def squash(s: Sample, sign_offs: str) -> None:
         commit.parents, commit.sign_offs = commit.parents[:1], sign_offs
 
 
+def long_pause(s: Sample, cause_ends: int) -> None:
+    s.note("outage", 100, of="service_down", **{"from": 100, "to": cause_ends})
+    s.stand_still(150, paused="main is red")
+
+
+def outage(s: Sample, good: bool, outcome: str = "outage") -> None:
+    s.edit("job", {"build": 2, "outcome": "fail"}, outcome=outcome)
+    if good:
+        s.find("commit", commit="work-2")[0].update(files={"p/2": "good"})
+
+
+def control(s: Sample, kind: str) -> None:
+    job = s.find("job", build=6, outcome="pass")[0]
+    made = {"build": 60, "run": "60/0", "place": "other", "base": "made", "fork": "made", "build_kind": kind}
+    s.record.append(job | made)
+
+
 # By check and lie.
 LIES = {
     "forward: an overwritten push": lambda s: s.end["moves"].insert(2, "gone"),
@@ -147,6 +164,20 @@ LIES = {
     "restores: nothing was restored": lambda s: s.status["reply"].update(paused="the store was restored"),
     "stalls_show: all is well": lambda s: s.stand_still(36),
     "progress: a stall without end": lambda s: s.stand_still(40, stalled="its builds were lost"),
+    "same_tests: a retry on a newer base": lambda s: s.fail_first("pushed"),
+    "content: a broken package that the diff selects": lambda s: (
+        s.edit("start", {}, selective=True),
+        s.line[2].difference.update({"p/broken-x.0": "00"}),
+    ),
+    "outages_blame_nobody: a service was down": lambda s: outage(s, good=True),
+    "outages_blame_nobody: a service hung": lambda s: outage(s, good=True, outcome="stuck"),
+    "own_fault: after two runs": lambda s: s.blame_main(2, "its tests fail without it too"),
+    "own_fault: the verdict does not say so": lambda s: s.blame_main(3, "its tests failed"),
+    "job_base: a chain build on a base that the gate made": lambda s: control(s, "chain"),
+    "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
+    "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
+    "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
+    "no_crawl: one change in 10 s": lambda s: s.back_up(20, seconds_each=10),
     "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }
 
@@ -158,7 +189,19 @@ TRUTHS = {
     "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
     "a short wait": lambda s: s.stand_still(15),
     "a stall that shows and ends": lambda s: s.stand_still(34, stalled="its builds were lost"),
-    "a long pause": lambda s: s.stand_still(150, paused="main is red"),
+    "a long pause": lambda s: long_pause(s, cause_ends=240),
+    "a flake, and a retry on the same base": lambda s: s.fail_first("main-7"),
+    "a broken change that an outage fails first": lambda s: outage(s, good=False),
+    "a control": lambda s: control(s, "main"),
+}
+# These leave the sample untrue in other ways, so each is held against one check.
+NEAR_MISSES = {
+    "content: a broken package that no diff selects": lambda s: (
+        s.edit("start", {}, selective=True),
+        s.line[0].difference.update({"q/broken-x.0": "00"}),
+    ),
+    "own_fault: three runs, and it says so": lambda s: s.blame_main(3, "its tests fail without it too"),
+    "no_crawl: one change in 2 s": lambda s: s.back_up(20, seconds_each=2),
 }
 
 
@@ -174,6 +217,13 @@ def test_a_doctored_record_fails_its_check(lie):
     sample = Sample()
     LIES[lie](sample)
     assert checks.breaches(sample.run())[lie.partition(":")[0]]
+
+
+@pytest.mark.parametrize("miss", NEAR_MISSES)
+def test_a_record_just_within_a_limit_passes_its_check(miss):
+    sample = Sample()
+    NEAR_MISSES[miss](sample)
+    assert not checks.breaches(sample.run())[miss.partition(":")[0]]
 
 
 def test_every_check_has_a_lie():

@@ -22,6 +22,7 @@ def coverage(run: Run) -> dict[str, object]:
         for change in run.changes.values()
         if any(path.startswith(library.FOLDER) for path in run.files(change["commit"]))
     ]
+    paces = [pace for pace in progress.paces(run) if pace.least]
     return {
         "settings": run.start,
         "seconds": round(run.end["at"] - run.start["at"]),
@@ -41,6 +42,7 @@ def coverage(run: Run) -> dict[str, object]:
         "the head's longest wait without a pause": round(
             max((s.seconds for s in progress.waits(run)), default=0)
         ),
+        "the slowest six calm runs": min(paces, key=lambda pace: pace.ended / pace.least, default=None),
         "faults, and the changes then queued": [
             (outage["of"], progress.queued_at(run, outage["from"])) for outage in run.entries["outage"]
         ],

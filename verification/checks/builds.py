@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from verification.evidence import Run, grouped
+from verification.evidence import FAILURES, Run, grouped
 
 VOID = ("cancelled", "lost")
 # A leader's clock dates a build, and a trial may set it wrong by an hour.
@@ -38,7 +38,7 @@ def true_passes(run: Run):
             if call["reply"]["state"] == "passed":
                 if run.passed_at(build, call["reply"]["tree"]) > call["at"]:
                     yield f"build {build} was shown as passed before all its jobs had passed"
-                if run.results(build, "fail", "flake"):
+                if run.results(build, *FAILURES):
                     yield f"build {build} was shown as passed, and one of its jobs failed"
 
 
@@ -80,16 +80,25 @@ def drains(run: Run):
 
 
 def job_base(run: Run):
-    """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD."""
+    """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD.
+
+    Only a build of main may get a base that the gate made, to select a suspect's tests.
+    """
     for number, reports in run.reports.items():
-        if any(report["at"] < run.upgraded_at for report in reports):
+        if any(report["at"] < run.left_0_1_at for report in reports):
             continue
-        build = run.builds.get(number)
+        build, began = run.builds.get(number), min((report["at"] for report in reports), default=0)
         if len({report["commit"] for report in reports}) > 1:
             yield f"the shards of build {number} have different commits as HEAD"
         for report in reports:
             base, index = report.get("base"), run.index.get(report.get("base"))
-            if index is None or report["fork"] != base or run.came[index][0] > report["at"]:
+            # An old worker does not tell its job the kind.
+            kind = report["build_kind"] or (build or {"kind": "main"})["kind"]
+            if (build and kind != build["kind"]) or (not report["build_kind"] and began > run.upgraded_at):
+                yield f"build {number} was told that its kind is `{report['build_kind']}`"
+            elif kind == "main" and base and report["fork"] == base:
+                continue
+            elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
                 yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
             elif build and index not in (run.reached(build, build["ahead"][:n]) for n in _counts(build)):
                 yield f"build {number} got the base {base}, which is not on the way from {build['base']}"
@@ -103,7 +112,7 @@ def _counts(build: dict) -> range:
 
 def isolation(run: Run):
     for report in run.jobs:
-        if report["reached"] and report["outcome"] == "started" and report["at"] > run.upgraded_at:
+        if report["reached"] and report["outcome"] == "started" and report["at"] > run.left_0_1_at:
             yield f"a job of build {report['build']} could reach {report['reached']}"
 
 

@@ -2,11 +2,13 @@
 
 import re
 
-from verification.evidence import Run
+from verification.evidence import FAILURES, Run
 from verification.history import is_broken, is_unbuildable
 
-# No learnt limit is shorter.
+# The gate's `hang_after_seconds`. No learnt limit is shorter either.
 SHORTEST_HANG_SECONDS = 30
+# Before a change is failed by tests that fail without it too.
+RUNS_ON_A_FAILING_MAIN = 3
 
 
 def exact_prefix(run: Run):
@@ -26,7 +28,7 @@ def exact_prefix(run: Run):
 
 def _read_just_before(run: Run, change: int, index: int) -> bool:
     """An outside push can fall between the gate's read of main and the storing of the verdict."""
-    failures = run.results(run.changes[change]["build"], "fail", "flake")
+    failures = run.results(run.changes[change]["build"], *FAILURES)
     pushed = run.came[index + 1][1]
     in_time = all(report["at"] < pushed for report in failures[:1]) and run.ending(change)[0] < pushed + 1
     return run.line[index + 1].id in run.outside and in_time
@@ -45,10 +47,11 @@ def justified(run: Run):
         merge = run.merge(index, [change["commit"]])
         if reason in ("tests", "timeout"):
             ended_by = run.ending(number)[1]
-            failures = run.results(change["build"], *(("fail", "flake") if reason == "tests" else ("hang",)))
+            # `outages_blame_nobody` judges a failure that was an outage's.
+            failures = run.results(change["build"], *(FAILURES if reason == "tests" else ("hang", "stuck")))
             if not any(report["tree"] == merge.tree and report["at"] < ended_by for report in failures):
                 yield f"no job of build {change['build']} had failed on main plus change {number}"
-            if is_broken(run.tree(index)):
+            if is_broken(run.tree(index)) and not run.start["selective"]:
                 yield f"change {number} was blamed on a red main"
         elif reason == "conflict":
             named = run.builds[change["build"]]["conflicts"]
@@ -61,10 +64,38 @@ def justified(run: Run):
             yield f"change {number} was failed for {reason}, which the job gives no cause for"
 
 
+def _has_defect(run: Run, change: dict) -> bool:
+    """It brings a broken or hanging test, or the second half of a pair."""
+    index = run.prefix(change) or 0
+    main = run.tree(index)
+    own = {path: blob for path, blob in run.files(change["commit"]).items() if blob and not main.get(path)}
+    return is_broken(own) or any((main | own).get(path) for path in _other_halves(own))
+
+
+def outages_blame_nobody(run: Run):
+    for change in run.ended("failed", "tests", "timeout"):
+        if run.results(change["build"], "outage", "stuck") and not _has_defect(run, change):
+            yield f"the good change {change['id']} was failed by an outage, in build {change['build']}"
+
+
+def own_fault(run: Run):
+    """A test that fails without a change fails it only after three runs, and only if the verdict says so."""
+    for change in run.ended("failed", "tests", "timeout"):
+        by_main = run.results(change["build"], "fail") or any(
+            report["cause"] != "chance" for report in run.results(change["build"], "hang")
+        )
+        if by_main and not _has_defect(run, change):
+            tree = run.builds[change["build"]]["tree"]
+            failures = [report for report in run.jobs if report["outcome"] in ("fail", "hang")]
+            runs = {report["build"] for report in failures if report["tree"] == tree}
+            if len(runs) < RUNS_ON_A_FAILING_MAIN or "without" not in change["verdict"]:
+                yield f"the good change {change['id']} failed after {len(runs)} runs: {change['verdict']}"
+
+
 def one_flake(run: Run):
     """The default policy tries again before it fails a change."""
     for change in run.ended("failed", "tests"):
-        if not run.results(change["build"], "fail"):
+        if not run.results(change["build"], "fail", "outage"):
             flakes = [report for report in run.entries["job"] if report["outcome"] == "flake"]
             tree = run.builds[change["build"]]["tree"]
             if len({report["build"] for report in flakes if report["tree"] == tree}) < 2:
@@ -89,6 +120,12 @@ def _parts(run: Run, change: dict) -> set[str]:
     return {re.sub(r"^(lib/m\d+).*", r"\1", path) for path in run.files(change["commit"])}
 
 
+def _other_halves(paths) -> set[str]:
+    other = {"left": "right", "right": "left"}
+    halves = [path for path in paths if re.search(r"\b(left|right)-", path)]
+    return {re.sub("left|right", lambda half: other[half[0]], path) for path in halves}
+
+
 def _ancestors(run: Run, change: dict) -> list[dict]:
     return [each for parent in run.parents(change) for each in (parent, *_ancestors(run, parent))]
 
@@ -98,9 +135,7 @@ def _possible_causes(run: Run, change: dict) -> set[int]:
         return {each["id"] for each in _ancestors(run, change) if each["state"] != "merged"}
     parts = _parts(run, change)
     if change["reason"] != "conflict":
-        other = {"left": "right", "right": "left"}
-        halves = [part for part in parts if re.search("/(left|right)-", part)]
-        parts = {re.sub("left|right", lambda half: other[half[0]], part) for part in halves}
+        parts = _other_halves(parts)
     return {each["id"] for each in run.ended("merged") if parts and parts & _parts(run, each)} - {
         change["id"]
     }
@@ -109,7 +144,7 @@ def _possible_causes(run: Run, change: dict) -> set[int]:
 def because_of(run: Run):
     """A parent or a rival is always named. A partner may stay unknown. Nobody innocent is ever named."""
     for change in run.changes.values():
-        if run.ending(change["id"])[0] < run.upgraded_at:
+        if run.ending(change["id"])[0] < run.left_0_1_at:
             continue
         ended = [call["reply"] for call in run.views[change["id"]] if call["reply"]["state"] != "queued"]
         possible = _possible_causes(run, change) if change["state"] == "failed" else set()
@@ -120,4 +155,4 @@ def because_of(run: Run):
             yield f"change {change['id']} no longer says whom its failure is due to"
 
 
-CHECKS = [exact_prefix, justified, one_flake, timeouts, because_of]
+CHECKS = [exact_prefix, justified, outages_blame_nobody, own_fault, one_flake, timeouts, because_of]

@@ -2,16 +2,25 @@
 
 from bisect import bisect
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
+from math import inf
+from statistics import median
 
 from verification.checks.failures import SHORTEST_HANG_SECONDS
-from verification.evidence import Run, target
+from verification.evidence import Run, grouped, target
+from verification.history import is_broken
 
 # Without an answer to `status` for this long, a pause may have gone unseen.
 UNSEEN_SECONDS = 3
 # For a lost worker to be missed, and for the news to reach a client.
 SLACK_SECONDS = 12
 SHORTEST_STALL_SECONDS = 30
+# The pace is judged over this many runs of calm time.
+PACE_RUNS = 6
+# A queue crawls if it needs more builds than this for each change. The peak's pool allows about four.
+CRAWL_BUILDS_PER_CHANGE = 8
+# After a fault or a push, every build may have to run again, and the first few a second time.
+RECOVERY_RUNS = 2
 
 
 @dataclass
@@ -51,7 +60,7 @@ def waits(run: Run, *excuses: str):
 def stalls_show(run: Run):
     for wait in waits(run, "stalled"):
         limit = max(3 * wait.run_seconds + SLACK_SECONDS, SHORTEST_STALL_SECONDS + UNSEEN_SECONDS)
-        if wait.seconds > limit and wait.start > run.upgraded_at:
+        if wait.seconds > limit and wait.start > run.left_0_1_at:
             yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, unexplained"
 
 
@@ -61,6 +70,94 @@ def progress(run: Run):
         hang = run.start["job_timeout"] or max(SHORTEST_HANG_SECONDS, 2 * wait.run_seconds)
         if wait.seconds > 3 * hang + 6 * wait.run_seconds + SLACK_SECONDS:
             yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, with no pause"
+
+
+def _run_seconds(run: Run) -> float:
+    """As the jobs took, and a second more for a checkout and a push."""
+    jobs = grouped(run.jobs, lambda report: report["run"]).values()
+    took = [job[-1]["uptime"] - job[0]["uptime"] for job in jobs if job[-1]["outcome"] == "pass"]
+    return max(1.15 * run.start["job_seconds"], median(took or [0])) + 1
+
+
+def _causes_of_pauses(run: Run) -> list[tuple[float, float]]:
+    """When a fault struck, the host refused, an admin had paused or main was red."""
+    spans = [(each["from"], each["to"]) for each in run.entries["outage"] + run.entries["refusing"]]
+    resumes = run.calls("POST", "/v1/resume", 200)
+    for pause in run.calls("POST", "/v1/pause"):
+        spans.append((pause["sent"], min((c["at"] for c in resumes if c["sent"] > pause["at"]), default=inf)))
+    tree = {}
+    for index, commit in enumerate(run.line):
+        tree |= commit.difference
+        if is_broken(tree):
+            spans.append((run.came[index][0], run.came[index + 1][1]))
+    return spans
+
+
+def pauses_end(run: Run):
+    """A pause is no excuse once its cause is gone."""
+    causes, since = _causes_of_pauses(run), None
+    limit = SHORTEST_HANG_SECONDS + PACE_RUNS * _run_seconds(run)
+    for call in run.calls("GET", "/v1/status", 200):
+        if not call["reply"]["paused"] or any(start <= call["sent"] <= end for start, end in causes):
+            since = None
+        elif call["sent"] - (since := since or call["at"]) > limit:
+            yield f"nothing was wrong for {limit:.0f} s from {since}, and it said: {call['reply']['paused']}"
+            since = None
+
+
+def _held_up(run: Run) -> list[tuple[float, float]]:
+    """When main or the order was upset, or a change that hangs or is slow was first in the queue."""
+    spans = [(entry["sent"], entry["at"]) for entry in [*run.outside.values(), *run.promotes]]
+    spans += [
+        (report["at"], report["at"] + SHORTEST_HANG_SECONDS) for report in run.jobs if _by_chance(report)
+    ]
+    first_at = 0.0
+    for change in sorted(run.changes.values(), key=lambda change: change["seq"]):
+        not_before, ended_by = run.ending(change["id"])
+        if any("/hang-" in path or "/slow-" in path for path in run.files(change["commit"])):
+            spans.append((max(first_at, run.acknowledged_at(change["id"])), ended_by))
+        first_at = max(first_at, not_before)
+    return spans
+
+
+def _by_chance(report: dict) -> bool:
+    return report["outcome"] == "hang" and report["cause"] == "chance" and report["build_kind"] == "chain"
+
+
+@dataclass
+class Pace:
+    start: float
+    end: float
+    ended: int
+    # The fewest that a queue which does not crawl would have ended.
+    least: int
+
+
+def paces(run: Run):
+    """Stretches with six runs of calm time, a run apart. Changes that ended in between count too."""
+    seconds = _run_seconds(run)
+    upsets = [(start, end + RECOVERY_RUNS * seconds) for start, end in _causes_of_pauses(run) + _held_up(run)]
+    calm = [
+        call
+        for call in run.calls("GET", "/v1/status", 200)
+        if call["reply"]["leader"] and not any(start <= call["sent"] <= end for start, end in upsets)
+    ]
+    spans = [(run.acknowledged_at(change), *run.ending(change)) for change in run.changes]
+    gaps = (call["sent"] - last["sent"] for last, call in pairwise(calm))
+    clock = [0, *accumulate(gap * (gap <= UNSEEN_SECONDS) for gap in gaps)]
+    for number in range(int(clock[-1] / seconds) - PACE_RUNS + 1):
+        calls = calm[bisect(clock, number * seconds) - 1 : bisect(clock, (number + PACE_RUNS) * seconds) + 1]
+        start, end = calls[0]["sent"], calls[-1]["at"]
+        queued = sum(came < start < not_before for came, not_before, _ in spans)
+        ended = sum(start < ended_by < inf and not_before < end for _, not_before, ended_by in spans)
+        builds = PACE_RUNS * median(call["reply"]["workers"]["live"] for call in calls) / run.start["shards"]
+        yield Pace(start, end, ended, int(min(queued, builds / CRAWL_BUILDS_PER_CHANGE)))
+
+
+def no_crawl(run: Run):
+    for pace in paces(run):
+        if pace.ended < pace.least:
+            yield f"{pace.ended} changes ended from {pace.start} to {pace.end}, and not {pace.least}"
 
 
 def queued_at(run: Run, moment: float) -> int:
@@ -75,4 +172,4 @@ def under_load(run: Run):
             yield f"the fault `{outage['of']}` at {outage['from']} found no change queued"
 
 
-CHECKS = [stalls_show, progress, under_load]
+CHECKS = [stalls_show, progress, pauses_end, no_crawl, under_load]

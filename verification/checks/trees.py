@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from verification import library
 from verification.evidence import Run
-from verification.history import Tree, is_broken
+from verification.history import Tree, folders, is_broken
 
 MAX_CARRY = 16
 
@@ -53,7 +53,8 @@ def content(run: Run):
                         wanted[path] = blob
             if _own_files(commit.difference) != wanted:
                 yield f"{commit.id} changes {sorted(commit.difference)}, and its changes {sorted(wanted)}"
-            if is_broken(tree | commit.difference):
+            selected = folders(commit.difference) if run.start["selective"] else None
+            if is_broken(tree | commit.difference, selected):
                 yield f"{commit.id} has a broken tree"
         tree |= commit.difference
 
@@ -77,8 +78,28 @@ def shape(run: Run):
             yield f"{commit.id} has the parents {commit.parents}"
         elif squash and commit.author != run.commits.get(approved[0], {}).get("author"):
             yield f"{commit.id} lost its author"
-        elif squash and run.came[index][0] > run.upgraded_at and commit.author not in commit.sign_offs:
+        elif squash and run.came[index][0] > run.left_0_1_at and commit.author not in commit.sign_offs:
             yield f"{commit.id} has no sign-off among its trailers"
 
 
-CHECKS = [forward, passed, same_base, content, plain_merge, shape]
+def same_tests(run: Run):
+    """Once a chain build of a change has failed, a pass lands it only if its diff held as many changes."""
+    failed = {}
+    for number, calls in run.build_views.items():
+        seen = [call for call in calls if call["reply"]["state"] == "failed"]
+        build, reports = calls[-1]["reply"], run.results(number, "fail")
+        if seen and reports and build["kind"] == "chain":
+            known_at = min(call["at"] for call in seen)
+            failed.setdefault(build["change"], []).append((number, build, reports[0], known_at))
+    for index, commit in run.landings:
+        landing = [change for change, _, _ in commit.changes]
+        base = max((run.index.get(each["base"], 0) for each in run.results(commit.build, "pass")), default=0)
+        for rank, change in enumerate(landing):
+            for number, build, report, known_at in failed.get(change, ()):
+                could_land = run.reached(build, [*build["ahead"], change, *landing[rank + 1 :]]) == index
+                in_time = run.upgraded_at < known_at < run.passed_at(commit.build, commit.tree)
+                if could_land and in_time and base > run.index.get(report["base"], base):
+                    yield f"change {change} failed in build {number}, and landed on a smaller diff"
+
+
+CHECKS = [forward, passed, same_base, same_tests, content, plain_merge, shape]
