@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -14,22 +15,18 @@ from tollgate.lab.workloads.workload import Approve, Header, Workload, save_work
 BENCHMARKS = ROOT / "benchmarks"
 
 
-@pytest.fixture
-def run(tmp_path):
-    def run(name: str, *arguments: object, **constants: object) -> str:
-        """`constants` replace the module's own, such as the number of repeats."""
-        script = f"import {name} as it; vars(it).update({constants!r}); it.main()"
-        env = os.environ | {"PYTHONPATH": str(BENCHMARKS), "TMPDIR": str(tmp_path)}
-        command = [sys.executable, "-c", script, *map(str, arguments)]
-        with subprocess.Popen(command, cwd=ROOT, env=env, stdout=subprocess.PIPE, text=True) as process:
-            try:
-                output, _ = process.communicate()
-            finally:
-                process.terminate()  # After a timeout, this lets it stop its cluster.
-        assert process.returncode == 0, output
-        return output
-
-    return run
+def run(name: str, *arguments: object, **constants: object) -> str:
+    """`constants` replace the module's own, such as the number of repeats."""
+    script = f"import {name} as it; vars(it).update({constants!r}); it.main()"
+    env = os.environ | {"PYTHONPATH": str(BENCHMARKS)}
+    command = [sys.executable, "-c", script, *map(str, arguments)]
+    with subprocess.Popen(command, cwd=ROOT, env=env, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            output, _ = process.communicate()
+        finally:
+            process.terminate()  # After a timeout, this lets it stop its cluster.
+    assert process.returncode == 0, output
+    return output
 
 
 @pytest.fixture
@@ -45,28 +42,28 @@ def test_every_benchmark_has_a_run():
     assert programs - {"policies"} == {name.removeprefix("test_") for name in globals()} & programs
 
 
-def test_forecast(run):
+def test_forecast():
     assert "| smoke, mean |" in run("forecast", "smoke", "--seeds=1", "--processes=1")
 
 
-def test_github(run, three_changes):
-    assert json.loads(run("github", three_changes, "--hour=0", "--speed=60"))
+def test_github(three_changes):
+    assert not json.loads(run("github", three_changes, "--hour=0", "--speed=60"))["promises broken"]
 
 
-def test_history(run):
+def test_history():
     output = run("history", "--store=sqlite", "--changes=100", STARTS=1, TIMINGS=1, LOOKUPS=100)
     assert "100 ended changes: start-up" in output
 
 
-def test_large_approval(run):
+def test_large_approval():
     assert json.loads(run("large_approval", "--megabytes=1", BEFORE=1, AFTER=5))["large"]["verdict"] > 0
 
 
-def test_latency(run):
+def test_latency():
     assert "tollgate status" in run("latency", "--queued=2", "--workers=2", RUNS=1)
 
 
-def test_real_suite(run):
+def test_real_suite():
     """One quick file stands in for the suite, so the planted defects go unseen."""
     quick = "-m pytest -p no:cacheprovider tests/test_utils.py"
     program = Path(sys.executable).with_name("tollgate")
@@ -75,24 +72,26 @@ def test_real_suite(run):
     assert (figures["changes"], figures["unfinished"], figures["audit_passed"]) == (20, 0, True)
 
 
-def test_store_busy(run):
+def test_store_busy():
     assert "records a second" in run("store_busy", "--store=sqlite", "--seconds=1")
 
 
-def test_store_scale(run):
+def test_store_scale():
     assert "restore over it" in run("store_scale", "archive", "--store=sqlite", "--rows=1000")
 
 
-def test_store_torture(run):
-    assert "lost 0 of" in run("store_torture", "random", "--rounds=1")
+def test_store_torture():
+    logs, *_, tally = run("store_torture", "random", "--rounds=1").splitlines()
+    assert "lost 0 of" in tally
+    shutil.rmtree(logs.removeprefix("logs: "))
 
 
-def test_storm(run):
+def test_storm():
     sizes = ("--files=400", "--workers=8", "--shards=1", "--depth=5", "--workers-per-machine=4")
     figures = json.loads(run("storm", "storm", *sizes, "--run-seconds=1", "--traffic", STEADY_SECONDS=1))
     assert (figures["merged"], figures["failed"], figures["packs"]["machines"]) == (13, 1, 2)
 
 
-def test_tenfold(run, three_changes):
+def test_tenfold(three_changes):
     figures = json.loads(run("tenfold", f"--workload={three_changes}", "--branches=5", "--speed=60"))
     assert figures["merged"] == 3 and figures["sim_p50"] > 0

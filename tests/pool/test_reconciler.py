@@ -202,3 +202,12 @@ def test_a_build_that_started_before_anything_was_learnt_gets_the_limit_though_t
     world.heard.limit = HangLimit(101, 10)
     world.end(2, 0)
     assert not world.orders
+
+
+def test_workers_that_restart_lose_their_build_once_and_not_after_their_result():
+    world = World()
+    world.dispatch(1, 2)
+    world.end(2, 0)
+    for name in (world.worker(1, 0), world.worker(1, 1), world.worker(2, 0)):
+        world.report(name, boot="2", held=None)
+    assert list(world.heard.lost) == [1]

@@ -26,7 +26,7 @@ RETURN_SHARE = 0.25
 Send = Callable[[str, str, Order], None]
 
 
-class Reconciler:
+class WorkerReconciler:
     def __init__(
         self,
         config: Config,

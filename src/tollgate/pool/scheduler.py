@@ -8,14 +8,14 @@ from tollgate.packs.ticket import Ticket
 from tollgate.pool.choice import choose_workers, waits_for_another_machine
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
-from tollgate.pool.reconciler import Reconciler, Send
+from tollgate.pool.reconciler import WorkerReconciler, Send
 
 BUILDS_PER_CALL = 200
 
 
 class Scheduler:
     def __init__(self, config: Config, epoch: int, listener: PoolListener, send: Send) -> None:
-        self.reconciler = Reconciler(config, epoch, listener, send, requeue=self._enqueue)
+        self.reconciler = WorkerReconciler(config, epoch, listener, send, requeue=self._enqueue)
         self.roster = self.reconciler.roster
         self._queued: dict[int, Request] = {}
         # (priority, build). An entry that no longer matches `_queued` is skipped.
