@@ -8,7 +8,7 @@ from tollgate.packs.ticket import Ticket
 from tollgate.pool.choice import choose_workers, waits_for_another_machine
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
-from tollgate.pool.reconciler import WorkerReconciler, Send
+from tollgate.pool.reconciler import Send, WorkerReconciler
 
 BUILDS_PER_CALL = 200
 
