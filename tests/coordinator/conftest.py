@@ -18,7 +18,7 @@ def pin_layout(request, monkeypatch):
     """As in a short queue, and as in a long one, where pins share refs."""
     if request.param == "grouped":
         monkeypatch.setattr(pins, "FEW", 1)
-        monkeypatch.setattr(pins, "PATIENCE", 1)
+        monkeypatch.setattr(pins, "OWN_PUSH_FACTOR", 1)
 
 
 @pytest.fixture

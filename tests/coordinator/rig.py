@@ -24,7 +24,6 @@ from tollgate.base.config import Cluster, Config, Job, Queue, Repo
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.leadership.metrics import Metrics
-from tollgate.coordinator.leadership.service import GateService
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.git.merge.merger import Merger
@@ -247,6 +246,16 @@ class FakePool:
 
 
 @dataclass
+class Service:
+    """A leader's approvals, commands and queries under one name."""
+
+    leader: Leader
+
+    def __getattr__(self, name: str) -> Any:
+        return next(getattr(part, name) for part in self.leader.service if hasattr(part, name))
+
+
+@dataclass
 class Coordinator:
     leader: Leader
     term: Term
@@ -254,8 +263,8 @@ class Coordinator:
     task: asyncio.Task[None]
 
     @property
-    def service(self) -> GateService:
-        return self.leader.service
+    def service(self) -> Service:
+        return Service(self.leader)
 
     def trap(self, point: str, *, alone: bool = False) -> Trap:
         self.checkpoints.traps.append(trap := Trap(point, alone=alone))
@@ -330,7 +339,7 @@ class Site:
         self.configure("cluster", sqlite_file=str(path))
         self._term = None
 
-    async def ask(self, request: Callable[[GateService], Awaitable[T]]) -> T:
+    async def ask(self, request: Callable[[Service], Awaitable[T]]) -> T:
         """As a client does: the same request again, to whoever leads, until one of them answers."""
         async with asyncio.timeout(PATIENCE_SECONDS):
             while True:

@@ -55,7 +55,7 @@ async def test_a_leader_that_freezes_there_and_wakes_later_changes_nothing(site,
         tasks.create_task(day(site))
         await until(lambda: trap.sprung)
         new = await site.elect()
-        await until(lambda: not new.leader.engine.gate.pauses.find("main_unread"))
+        await until(lambda: not new.leader.engine.view.pauses.find("main_unread"))
         await old.wake()
     await check_day(site)
 

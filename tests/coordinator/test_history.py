@@ -9,6 +9,7 @@ from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tollgate.base.errors import Conflict, NotFound, TollgateError
 from tollgate.coordinator.storage import snapshots
+from tollgate.core.requests import Requests
 
 
 async def three_endings(site):
@@ -119,7 +120,7 @@ async def test_a_snapshot_holds_nothing_that_is_not_stored(site, monkeypatch):
     async def pause_once_stored():
         await stored()
         if asyncio.current_task() is saving:
-            engine.gate.requests.pause(engine.now(), "never stored")
+            engine.request(Requests.pause, "never stored")
 
     monkeypatch.setattr(engine, "stored", pause_once_stored)
     await leader._snapshots.save()

@@ -7,7 +7,7 @@ import pytest
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tests.git.rig import PINS
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.leadership import service
+from tollgate.coordinator.service import commands
 from tollgate.git.merge.merger import Merger
 
 REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
@@ -37,7 +37,7 @@ async def test_a_withdrawal_during_a_push_is_refused_once_the_push_succeeds(site
 
 
 async def test_a_withdrawal_is_refused_while_the_outcome_of_a_push_stays_unknown(site, monkeypatch):
-    monkeypatch.setattr(service, "LANDING_SECONDS", 0.1)
+    monkeypatch.setattr(commands, "LANDING_SECONDS", 0.1)
     change, _ = await about_to_push(site)
     with pytest.raises(Conflict, match="being pushed"):
         await site.current.service.withdraw(change.id)

@@ -7,7 +7,7 @@ import pytest
 from tests.coordinator.rig import until
 from tests.git.rig import LINES
 from tollgate.base.errors import Conflict, NotFound
-from tollgate.coordinator.leadership.service import THE_GATE
+from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.runtime.tokens import Caller, Forbidden
 
 
@@ -127,7 +127,7 @@ async def test_asking_twice_makes_one_revert_and_a_withdrawn_one_can_be_made_aga
 async def test_with_a_forge_only_an_admin_may_revert(site):
     leader = await site.elect()
     id = await landed(site, site.host.change("A"))
-    leader.service.vet = pytest.fail
+    leader.leader.service.approvals._vet = pytest.fail
     with pytest.raises(Forbidden, match="needs an admin"):
         await leader.service.revert(id, Caller("Ada", "approver"))
     await revert(site, id)

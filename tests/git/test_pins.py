@@ -14,7 +14,7 @@ LOSE_REPLY = '[ "$1" != committed ] || kill -9 $PPID'
 
 @pytest.fixture(autouse=True)
 def small_groups(monkeypatch):
-    for name, value in {"FEW": 2, "PATIENCE": 2, "SMALL_GROUP": 5, "LARGEST_GROUP": 8}.items():
+    for name, value in {"FEW": 2, "OWN_PUSH_FACTOR": 2, "SMALL_GROUP": 5, "LARGEST_GROUP": 8}.items():
         monkeypatch.setattr(pins_module, name, value)
 
 

@@ -136,7 +136,7 @@ LISTED = {
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
         ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
     ],
-    "coordinator/leadership/service.py": [
+    "coordinator/service/guard.py": [
         ("an answer waits for the store", "await self._engine.stored()", "pass"),
     ],
     "coordinator/storage/engine.py": [
@@ -163,14 +163,13 @@ LISTED = {
     "coordinator/landing/lander.py": [
         (
             "a push with no answer is looked into",
-            "new leader.\n            self._holds_branch = False",
-            "\n            gate.not_landed(now(), '')",
+            "self._takeover.retake()",
+            "submit(Gate.not_landed, '')",
         ),
         ("late pins are swept, and deleted ones put back", "await self._pins.sweep()", "pass"),
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
         ("a landing that was called off is not pushed", " and landing == self._state.landing", ""),
         ("a landing on its way is not called off", " or self._is_landing:", ":"),
-        ("a deleted fence is put back", "not isinstance(error, FenceLost)", "True"),
     ],
     "coordinator/landing/queue_pins.py": [
         (
@@ -193,11 +192,21 @@ LISTED = {
         ("main says so if the fence is gone", "await self._found_on_main(landing)", "()"),
         ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
         ("an old store is noticed", "epoch >= self._term.epoch or index > self._last_index", "False"),
-        ("its own fence is no sign of a restore", "self._compared = True", "pass"),
+        ("its own fence is no sign of a restore", "if self._branch in UNCOMPARED:", "if True:"),
+        ("a deleted fence is put back", "if isinstance(error, FenceLost):", "if False:"),
+        (
+            "an older copy does not answer",
+            "if self._branch in NOT_IN_DOUBT:",
+            "if self._branch not in UP_TO_DATE:",
+        ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
         ("pins say whose they are", "if pin.gate != own.gate", "if False"),
         ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
-        ("only a restored copy replaces its original", "self._restored and holder.gate", "holder.gate"),
+        (
+            "only a restored copy replaces its original",
+            "await self._is_restored() and holder.gate",
+            "holder.gate",
+        ),
     ],
     "coordinator/landing/recovery.py": [
         ("a restore has a pause of its own", ", restored=True", ""),

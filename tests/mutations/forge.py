@@ -11,7 +11,7 @@ NEWER = "tests/forge/test_newer_gitea.py"
 # The file, the check's name, its code, what stands there without it, and the test that answers for it.
 LISTED = (
     (
-        "coordinator/leadership/service.py",
+        "coordinator/service/approvals.py",
         "a token's approval is vetted",
         "pull = await self._vet(request)",
         "pass",

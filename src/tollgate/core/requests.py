@@ -6,6 +6,7 @@ from tollgate.base.errors import Conflict
 from tollgate.core import records as r
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Approval, Change
+from tollgate.core.state import State
 
 
 class LandingUnderWay(Conflict):
@@ -26,36 +27,14 @@ class Requests:
         state = self._state
         if key in state.keys:
             return same_approval(state.changes[state.keys[key]], commit)
-        if change := self.queued_as(commit):
+        if change := queued_as(state, commit):
             self._write(r.KeyAdded(now, change.id, key, by))
         return change
-
-    def queued_as(self, commit: str) -> Change | None:
-        """The queued change of exactly this commit. Raises if the commit is inside another."""
-        holders = [self._state.changes[id] for id in self._state.holders.get(commit, ())]
-        for change in holders:
-            if change.commit == commit:
-                return change
-        if holders:
-            raise Conflict(f"commit {commit} is already inside queued change {holders[0].id}")
-        return None
-
-    def needs(self, approval: Approval) -> tuple[int, ...]:
-        """Its own `needs` and `after`, unless they have merged, and the queued changes that it contains.
-
-        For an `after` that is archived, the caller puts it in `needs` if it did not merge.
-        """
-        changes, needs = self._state.changes, set(approval.needs)
-        if approval.after is not None and approval.after in changes:
-            needs.add(approval.after)
-        for commit in approval.covers:
-            needs.update(id for id in self._state.holders.get(commit, ()) if changes[id].commit == commit)
-        return tuple(sorted(id for id in needs if id not in changes or changes[id].state != "merged"))
 
     @fatal_errors
     def approve(self, now: float, approval: Approval) -> Change:
         """`repeat` must have found nothing."""
-        self._write(r.Approved(now, msgspec.structs.replace(approval, needs=self.needs(approval))))
+        self._write(r.Approved(now, msgspec.structs.replace(approval, needs=needs_of(self._state, approval))))
         return self._state.changes[approval.id]
 
     @fatal_errors
@@ -93,6 +72,30 @@ class Requests:
     def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:
         if drained != (machine in self._state.drained):
             self._write(r.Drained(now, machine, drained, by))
+
+
+def queued_as(state: State, commit: str) -> Change | None:
+    """The queued change of exactly this commit. Raises if the commit is inside another."""
+    holders = [state.changes[id] for id in state.holders.get(commit, ())]
+    for change in holders:
+        if change.commit == commit:
+            return change
+    if holders:
+        raise Conflict(f"commit {commit} is already inside queued change {holders[0].id}")
+    return None
+
+
+def needs_of(state: State, approval: Approval) -> tuple[int, ...]:
+    """Its own `needs` and `after`, unless they have merged, and the queued changes that it contains.
+
+    For an `after` that is archived, the caller puts it in `needs` if it did not merge.
+    """
+    changes, needs = state.changes, set(approval.needs)
+    if approval.after is not None and approval.after in changes:
+        needs.add(approval.after)
+    for commit in approval.covers:
+        needs.update(id for id in state.holders.get(commit, ()) if changes[id].commit == commit)
+    return tuple(sorted(id for id in needs if id not in changes or changes[id].state != "merged"))
 
 
 def same_approval(change: Change, commit: str) -> Change:

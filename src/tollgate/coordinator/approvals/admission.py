@@ -16,7 +16,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
-from tollgate.core.requests import same_approval
+from tollgate.core.requests import Requests, needs_of, queued_as, same_approval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Mirror
@@ -86,7 +86,7 @@ class Admission:
         pins: QueuePins,
         lander: Lander,
     ) -> None:
-        self._engine, self._state, self._requests = engine, engine.state, engine.gate.requests
+        self._engine, self._state = engine, engine.state
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander = pins, lander
         self._to_fetch, self._to_admit = _Line(), _Line()
@@ -119,8 +119,8 @@ class Admission:
         """Gets the next batch's commits while the last one is pinned, but does not wait out a slow fetch."""
         while True:
             batch, began = await self._to_fetch.take(), time.monotonic()
-            patience = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
-            await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=patience)
+            timeout_seconds = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
+            await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=timeout_seconds)
             if 1 < len(self._unanswered.difference(self._fetching)) < CROWD:
                 await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
 
@@ -150,7 +150,7 @@ class Admission:
             self._to_admit.join(ready)
 
     def _require_known_main(self) -> None:
-        if pause := self._engine.gate.pauses.find(*MAIN_IN_DOUBT):
+        if pause := self._engine.view.pauses.find(*MAIN_IN_DOUBT):
             raise Unavailable(pause_in_words(pause))
 
     async def _fetch_one(self, applicant: _Applicant) -> None:
@@ -173,14 +173,13 @@ class Admission:
             batch = await self._to_admit.take()
             while batch := [each for each in batch if not each.answer.done()]:
                 try:
-                    async with self._mirror.pace.turn(), self._lander.main_turn:
+                    async with self._mirror.pace.turn(), self._lander.main_lock:
                         # Those that came while it waited for its turn share the push.
                         batch += self._to_admit.take_ready(BATCH - len(batch))
                         await self._admit(batch)
                 except TollgateError as error:
                     for applicant in batch:
                         applicant.refuse(error)
-                self._engine.wake()
 
     async def _admit(self, batch: list[_Applicant]) -> None:
         """Those left without an answer overlap with another of the batch, and go in the next.
@@ -228,7 +227,7 @@ class Admission:
                 elif request.after is not None and request.after not in parents:
                     raise TollgateError(f"`after` names change {request.after}, which does not exist")
                 else:
-                    applicant.queued_as = self._requests.queued_as(request.commit)
+                    applicant.queued_as = queued_as(self._state, request.commit)
                     if applicant.obstacle:
                         raise applicant.obstacle
             except TollgateError as error:
@@ -258,7 +257,7 @@ class Admission:
         ids = {approval.commit: approval.id for approval in approvals}
         return [
             msgspec.structs.replace(
-                each, needs=(*self._requests.needs(each), *(ids[c] for c in each.covers[1:] if c in ids))
+                each, needs=(*needs_of(self._state, each), *(ids[c] for c in each.covers[1:] if c in ids))
             )
             for each in approvals
         ]
@@ -271,12 +270,12 @@ class Admission:
         for applicant, (change, key) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
             if change.state == "queued":
-                self._requests.repeat(self._engine.now(), change.commit, key, applicant.by)
+                self._engine.request(Requests.repeat, change.commit, key, applicant.by)
                 applicant.accept(change, created=False)
         for applicant, approval in accepted:
             # The parent may have landed while the pins were pushed.
             current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))
-            applicant.accept(self._requests.approve(self._engine.now(), current), created=True)
+            applicant.accept(self._engine.request(Requests.approve, current), created=True)
 
 
 def _unmet(parent: Change | None) -> tuple[int, ...]:

@@ -20,7 +20,7 @@ class Reverts:
     def __init__(self, archive: Archive, assembler: Assembler, mirror: Mirror, merger: Merger) -> None:
         self._archive, self._assembler, self._mirror, self._merger = archive, assembler, mirror, merger
         # Held until the approval is answered, so that two requests make one revert.
-        self.turn = asyncio.Lock()
+        self.lock = asyncio.Lock()
 
     async def prepare(self, change: Change, author: str) -> ApprovalRequest:
         """While a revert of it is queued, this repeats that approval."""

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tollgate.api import schemas as views
-from tollgate.coordinator.leadership.service import GateService
+from tollgate.coordinator.service.gate_service import GateService
 from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
 from tollgate.runtime.tokens import Caller, Right
@@ -101,7 +101,7 @@ def route(request: str, rights: tuple[Right, ...], reply: type) -> Callable[[Ans
 @route("POST /v1/changes", APPROVE, views.ChangeView)
 async def approve(service: GateService, _: Parameters, body: views.ApprovalRequest, by: Caller) -> object:
     """Approve a commit. 201 is the acknowledgement; 200 is for a key or a queued commit seen before."""
-    change, created = await service.approve(body, by)
+    change, created = await service.approvals.approve(body, by)
     return Created(change) if created else change
 
 
@@ -109,121 +109,121 @@ async def approve(service: GateService, _: Parameters, body: views.ApprovalReque
 async def list_changes(service: GateService, page: Page, _: None) -> object:
     """Search the queue, front first, or all that ever ended, latest first, or one and then the other."""
     ended = {"queued": False, "ended": True, "all": None}[page.state]
-    return await service.changes(page.author, page.offset, page.limit, ended, page.q)
+    return await service.queries.changes(page.author, page.offset, page.limit, ended, page.q)
 
 
 @route("POST /v1/retries", APPROVE, views.Retried)
 async def retry(service: GateService, _: Parameters, body: views.RetryRequest, by: Caller) -> object:
     """Approve ended changes again, with their failed parents and the changes that failed because of them."""
-    return await service.retry(body, by)
+    return await service.approvals.retry(body, by)
 
 
 @route("GET /v1/changes/{id}", READ, views.ChangeView)
 async def get_change(service: GateService, path: Id, _: None) -> object:
     """One change."""
-    return await service.change(path.id)
+    return await service.queries.change(path.id)
 
 
 @route("DELETE /v1/changes/{id}", APPROVE, views.ChangeView)
 async def withdraw(service: GateService, path: Id, _: None, by: Caller) -> object:
     """Withdraw a change. 200 once it can no longer land; 409 if it is too late."""
-    return await service.withdraw(path.id, by=by)
+    return await service.commands.withdraw(path.id, by=by)
 
 
 @route("POST /v1/changes/{id}/revert", APPROVE, views.ChangeView)
 async def revert(service: GateService, path: Id, _: None, by: Caller) -> object:
     """Make and approve the commit that undoes a merged change. 200 if that is queued; 409 if it conflicts."""
-    change, created = await service.revert(path.id, by)
+    change, created = await service.approvals.revert(path.id, by)
     return Created(change) if created else change
 
 
 @route("GET /v1/changes/{id}/story", READ, views.Story)
 async def get_story(service: GateService, path: Id, _: None) -> object:
     """A change with its builds, the cause of each, and the evidence against it."""
-    return await service.story(path.id)
+    return await service.queries.story(path.id)
 
 
 @route("POST /v1/changes/{id}/promote", ADMIN, views.ChangeView)
 async def promote(service: GateService, path: Id, body: views.PromoteRequest, by: Caller) -> object:
     """Move a change and its queued parents to the front."""
-    return await service.promote(path.id, urgent=body.urgent, by=by)
+    return await service.commands.promote(path.id, urgent=body.urgent, by=by)
 
 
 @route("GET /v1/builds/{id}", READ, views.BuildView)
 async def get_build(service: GateService, path: Id, _: None) -> object:
     """One build."""
-    return await service.build(path.id)
+    return await service.queries.build(path.id)
 
 
 @route("GET /v1/builds/{id}/log", READ, LogChunk)
 async def get_log(service: GateService, place: LogPlace, _: None) -> object:
     """A piece of one shard's log. Ask again from `next` until `done`."""
-    return await service.log(place.id, place.shard, place.offset)
+    return await service.queries.log(place.id, place.shard, place.offset)
 
 
 @route("GET /v1/status", READ, views.Status)
 async def get_status(service: GateService, _: Parameters, __: None) -> object:
     """The state of the gate. It is answered without a leader too, and says why there is none."""
-    return await service.status()
+    return await service.queries.status()
 
 
 @route("POST /v1/pause", ADMIN, views.Status)
 async def pause(service: GateService, _: Parameters, body: views.PauseRequest, by: Caller) -> object:
     """Stop landings and verdicts. Approvals and builds go on."""
-    return await service.pause(body.reason, by)
+    return await service.commands.pause(body.reason, by)
 
 
 @route("POST /v1/resume", ADMIN, views.Status)
 async def resume(service: GateService, _: Parameters, __: None, by: Caller) -> object:
     """End a pause that waits for an admin."""
-    return await service.resume(by)
+    return await service.commands.resume(by)
 
 
 @route("POST /v1/take-over", ADMIN, views.Status)
 async def take_over(service: GateService, _: Parameters, __: None) -> object:
     """Take the branch from a gate that is gone, and adopt its queue. It does nothing if no other holds it."""
-    return await service.take_over()
+    return await service.commands.take_over()
 
 
 @route("GET /v1/machines", READ, Machines)
 async def list_machines(service: GateService, _: Parameters, __: None) -> object:
     """The machines of the pool."""
-    return Machines(await service.machines())
+    return Machines(await service.queries.machines())
 
 
 @route("PUT /v1/machines/{name}/drain", ADMIN, Machines)
 async def drain(service: GateService, path: Name, _: None, by: Caller) -> object:
     """Let a machine finish its shards, and give it no more."""
-    await service.drain(path.name, drained=True, by=by)
-    return Machines([each for each in await service.machines() if each.name == path.name])
+    await service.commands.drain(path.name, drained=True, by=by)
+    return Machines([each for each in await service.queries.machines() if each.name == path.name])
 
 
 @route("DELETE /v1/machines/{name}/drain", ADMIN, Machines)
 async def undrain(service: GateService, path: Name, _: None, by: Caller) -> object:
     """Put a drained machine back in service."""
-    await service.drain(path.name, drained=False, by=by)
-    return Machines([each for each in await service.machines() if each.name == path.name])
+    await service.commands.drain(path.name, drained=False, by=by)
+    return Machines([each for each in await service.queries.machines() if each.name == path.name])
 
 
 @route("GET /v1/trends", READ, views.Trends)
 async def get_trends(service: GateService, _: Parameters, __: None) -> object:
     """Verdicts, waits and worker time over the last day."""
-    return await service.trends()
+    return await service.queries.trends()
 
 
 @route("GET /v1/flakes", READ, views.Flakes)
 async def list_flakes(service: GateService, top: Top, _: None) -> object:
     """The flaky tests, worst first."""
-    return await service.flakes(top.limit)
+    return await service.queries.flakes(top.limit)
 
 
 @route("GET /v1/report", READ, views.Report)
 async def get_report(service: GateService, span: Span, _: None) -> object:
     """Why the queue is slow now, and waits and worker time by day and by project."""
-    return await service.report(span.days, span.limit)
+    return await service.queries.report(span.days, span.limit)
 
 
 @route("GET /v1/events", READ, views.EventPage)
 async def list_events(service: GateService, place: EventPlace, _: None) -> object:
     """The record, in pages. An empty page is its end."""
-    return await service.events(place.after, place.limit)
+    return await service.queries.events(place.after, place.limit)

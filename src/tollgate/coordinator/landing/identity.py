@@ -1,7 +1,6 @@
-"""Which gate this is, and whether the branch is its own. The store keeps the answer, and the fence a copy."""
+"""Which gate this is. The store keeps the answer, and the fence a copy."""
 
 import secrets
-from typing import Self
 
 import msgspec
 from msgspec import Struct
@@ -10,28 +9,42 @@ from tollgate.git.origin.fence import Owner
 from tollgate.store.interface import Store, Term
 
 _KEY = "identity"
-# A store of format 1 had no identity. All get this one, so that a backup from then still finds its refs.
-FORMAT_1_GATE = "format-1"
 
 
-class Identity(Struct, frozen=True):
+class _Row(Struct, frozen=True):
     owner: Owner
-    # Set until the first takeover of a store or an origin of format 1 is done.
     upgrading: bool = False
 
-    @classmethod
-    def of(cls, gate: str, *, upgrading: bool) -> Self:
-        """As a new copy of `gate`."""
-        return cls(Owner(gate, secrets.token_hex(8)), upgrading)
 
-    @classmethod
-    async def load(cls, store: Store, term: Term, *, has_records: bool) -> Self:
-        """Call before the term stores any record: records without an identity are of format 1."""
-        if row := (await store.get([_KEY]))[0]:
-            return msgspec.json.decode(row, type=cls)
-        identity = cls.of(FORMAT_1_GATE if has_records else secrets.token_hex(8), upgrading=has_records)
-        await identity.save(store, term)
-        return identity
+class Identity:
+    def __init__(self, store: Store, term: Term) -> None:
+        self._store, self._term = store, term
+        self._row = _Row(Owner())
 
-    async def save(self, store: Store, term: Term) -> None:
-        await store.put(term, {_KEY: msgspec.json.encode(self)})
+    @property
+    def owner(self) -> Owner:
+        return self._row.owner
+
+    @property
+    def upgrading(self) -> bool:
+        """Whether the upgrade from format 1 is under way."""
+        return self._row.upgrading
+
+    async def load(self) -> bool:
+        """Returns whether the store has an identity."""
+        if row := (await self._store.get([_KEY]))[0]:
+            self._row = msgspec.json.decode(row, type=_Row)
+        return bool(row)
+
+    async def become_new_gate(self) -> None:
+        await self.become_copy_of(secrets.token_hex(8))
+
+    async def become_copy_of(self, gate: str, *, upgrading: bool = False) -> None:
+        await self._save(_Row(Owner(gate, secrets.token_hex(8)), upgrading or self.upgrading))
+
+    async def end_upgrade(self) -> None:
+        await self._save(_Row(self.owner))
+
+    async def _save(self, row: _Row) -> None:
+        await self._store.put(self._term, {_KEY: msgspec.json.encode(row)})
+        self._row = row

@@ -9,14 +9,17 @@ import structlog
 
 from tollgate.base.config import Repo
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.queue_pins import PACED_TURNS, QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.gate import Gate
 from tollgate.core.model import Change, Landing, Pause
 from tollgate.git.mirror.inspection import Span
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.origin.origin import Fenced, FenceLost, LandingStep, MainMoved, Origin, PushRefused
+from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
+from tollgate.runtime.notifier import Notifier
 
 log = structlog.get_logger()
 
@@ -39,19 +42,18 @@ class Lander:
         assembler: Assembler,
         takeover: Takeover,
         pins: QueuePins,
+        due: asyncio.Event,
         may_land: LandingCheck | None,
     ) -> None:
-        self._repo, self._engine, self._gate, self._state = repo, engine, engine.gate, engine.state
+        self._repo, self._engine, self._state = repo, engine, engine.state
         self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
         self._pins, self._may_land = pins, may_land
         # Held while approvals are compared with main, so that none slips past a move of it.
-        self.main_turn = asyncio.Lock()
-        # Pulses when the outcome of a push becomes known.
-        self.outcome_known = asyncio.Event()
-        self._due = asyncio.Event()
-        pins.on_wait = self._due.set
-        # False until the takeover is done, and again whenever the fence must be moved anew.
-        self._holds_branch = False
+        self.main_lock = asyncio.Lock()
+        # Notified when the outcome of a push becomes known.
+        self.outcome_known = Notifier()
+        # Set for a turn that must not wait for the next poll.
+        self._due = due
         # The latest landing whose intent is stored, and whether its push has begun.
         self._to_push: Landing | None = None
         self._is_landing = False
@@ -59,8 +61,12 @@ class Lander:
         self._intended_index = 0
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
-        self._main_heard = asyncio.Event()
+        self._main_heard = Notifier()
         self._turn_began = time.monotonic()
+
+    @property
+    def _holds_branch(self) -> bool:
+        return self._takeover.branch is BranchState.HOLDING
 
     @property
     def is_stuck(self) -> bool:
@@ -79,7 +85,7 @@ class Lander:
         """A landing that only waits for its turn must not hold up a request. It is proposed again."""
         if not (self._state.landing and self._holds_branch) or self._is_landing:
             return False
-        self._gate.not_landed(self._engine.now(), why)
+        self._engine.submit(Gate.not_landed, why)
         self._settled(reread=False)
         return True
 
@@ -89,27 +95,21 @@ class Lander:
             self._turn_began = time.monotonic()
             try:
                 await self._turn()
-                pause = self._repo.poll_seconds
+                rest = self._repo.poll_seconds
             except Fenced:
                 raise
             except Unavailable as error:
-                if self._gate.pauses.find("origin") != Pause("origin", str(error)):
+                if self._engine.view.pauses.find("origin") != Pause("origin", str(error)):
                     log.warning("trouble with the origin", error=str(error))
-                self._holds_branch &= not isinstance(error, FenceLost)
-                self._gate.origin_failed(str(error))
-                self._engine.wake()
-                self._takeover.go_on_without_origin()
-                pause = REFUSED_SECONDS if self._takeover.refusal else RETRY_SECONDS
+                self._takeover.origin_failed(error)
+                rest = REFUSED_SECONDS if self._takeover.branch is BranchState.REFUSED else RETRY_SECONDS
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(pause):
+                async with asyncio.timeout(rest):
                     await self._due.wait()
 
     async def _turn(self) -> None:
         if not self._holds_branch:
-            await self._takeover.run()
-            await self._read()
-            self._holds_branch = True
-            self._takeover.may_answer.set()
+            await self._takeover.run(self._read)
             self._settled(reread=False)
             return
         is_urgent = self._to_push or (self._pins.is_awaited and self._pins.needs_push)
@@ -165,7 +165,7 @@ class Lander:
         if main.commit == self._state.main:
             self._report(main, [], {})
             return
-        async with self.main_turn:
+        async with self.main_lock:
             queued = [self._state.changes[id] for id in self._state.queue]
             found = await self._mirror.spans([change.commit for change in queued], main)
             arrived = [change.id for change in queued if isinstance(found[change.commit], Conflict)]
@@ -179,7 +179,7 @@ class Lander:
             self._report(main, arrived, covers)
 
     def _report(self, main: Main, arrived: list[int], covers: dict[int, tuple[str, ...]]) -> None:
-        self._gate.main_read(self._engine.now(), main.commit, main.tree, arrived, covers)
+        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, covers)
         self._heed(main)
         self._engine.step()
 
@@ -187,14 +187,14 @@ class Lander:
         if main.commit == self._state.main:
             self._assembler.set_main(main)
             self._last_heeded_read = self._reads
-        _pulse(self._main_heard)
+        self._main_heard.notify()
 
     async def _land(self, landing: Landing) -> None:
-        state, gate, now = self._state, self._gate, self._engine.now
+        state, submit = self._state, self._engine.submit
         try:
             steps = await self._steps(landing)
         except TollgateError as error:
-            gate.not_landed(now(), str(error))
+            submit(Gate.not_landed, str(error))
             self._settled(reread=True)
             await self._check_trees(landing)
             return
@@ -209,14 +209,14 @@ class Lander:
         except Fenced:
             raise
         except PushRefused as refusal:
-            gate.not_landed(now(), str(refusal), refused=not isinstance(refusal, MainMoved))
+            submit(Gate.not_landed, str(refusal), refused=not isinstance(refusal, MainMoved))
             self._settled(reread=isinstance(refusal, MainMoved))
         except Unavailable:
             # It may yet happen. Moving the fence settles that, just as for a new leader.
-            self._holds_branch = False
+            self._takeover.retake()
             raise
         else:
-            gate.landed(now(), commits)
+            submit(Gate.landed, commits)
             self._pins.cleaned(cleanup)
             self._heed(main)
             self._settled(reread=main.commit != state.main)
@@ -233,7 +233,7 @@ class Lander:
             self._is_asking_forge, self._is_landing = False, True
             self._turn_began = time.monotonic()
         if landing == self._state.landing and not may_land:
-            self._gate.not_landed(self._engine.now(), "the forge did not clear every pull request in it")
+            self._engine.submit(Gate.not_landed, "the forge did not clear every pull request in it")
             self._settled(reread=False)
         return landing == self._state.landing
 
@@ -252,13 +252,7 @@ class Lander:
 
     def _settled(self, *, reread: bool) -> None:
         if reread:
-            self._gate.doubt_main()
+            self._engine.submit(lambda gate, _: gate.doubt_main())
             self._due.set()
-        _pulse(self.outcome_known)
-        _pulse(self._main_heard)
-        self._engine.wake()
-
-
-def _pulse(event: asyncio.Event) -> None:
-    event.set()
-    event.clear()
+        self.outcome_known.notify()
+        self._main_heard.notify()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import structlog
@@ -16,6 +16,7 @@ from tollgate.core.model import Approval, Change, Ending, Landing
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.pins import OtherKey, Pin, pin_name
+from tollgate.runtime.notifier import Notifier
 
 log = structlog.get_logger()
 
@@ -39,7 +40,9 @@ class Cleanup(NamedTuple):
 class QueuePins:
     """Nothing else adds or drops a pin. In a dry run it writes nothing, and makes nobody wait."""
 
-    def __init__(self, engine: Engine, archive: Archive, mirror: Mirror, origin: Origin) -> None:
+    def __init__(
+        self, engine: Engine, archive: Archive, mirror: Mirror, origin: Origin, lander_is_due: asyncio.Event
+    ) -> None:
         self._engine, self._state, self._archive = engine, engine.state, archive
         self._mirror, self._origin, self._dry_run = mirror, origin, mirror.repo.dry_run
         # The changes, queued or ended, whose ending the origin does not have.
@@ -50,14 +53,13 @@ class QueuePins:
         self._saved_withdrawals: set[int] = set()
         # The pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
-        self._saved = asyncio.Event()
+        self._saved = Notifier()
         self._waiting = 0
         # Set when an answer has waited in vain. No other waits until an ending has been saved again.
         self._overdue = False
         self._retry_at = self._unpin_at = 0.0
         self._sweep_at, self._sweep_gap = time.monotonic() + FIRST_SWEEP_SECONDS, FIRST_SWEEP_SECONDS
-        # Called when an answer begins to wait.
-        self.on_wait: Callable[[], None] = lambda: None
+        self._lander_is_due = lander_is_due
 
     async def add(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
         """Record the approvals and the keys as soon as it returns, with no wait in between."""
@@ -136,7 +138,7 @@ class QueuePins:
 
     @property
     def notice(self) -> str | None:
-        if not self._adopted and self._engine.gate.pauses.find("origin"):
+        if not self._adopted and self._engine.view.pauses.find("origin"):
             return "the origin may lack the latest endings, and a restore would then lose them"
         if not (self._overdue and (ended := self._ended())):
             return None
@@ -177,8 +179,7 @@ class QueuePins:
             if saved.state == "withdrawn":
                 self._saved_withdrawals.add(saved.id)
         self._overdue = False
-        self._saved.set()
-        self._saved.clear()
+        self._saved.notify()
 
     async def clean_up(self) -> None:
         """In a push of its own."""
@@ -217,7 +218,7 @@ class QueuePins:
         except TimeoutError:
             raise Unavailable(self._engine.trouble or "the store does not answer") from None
         self._waiting += 1
-        self.on_wait()
+        self._lander_is_due.set()
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(ENDING_SECONDS + PACED_TURNS * self._mirror.pace.gap_seconds):

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
+from tollgate.core.gate import Gate
 from tollgate.core.model import Approval, Change, Ending
+from tollgate.core.requests import Requests
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
 from tollgate.git.origin.fence import Fence
@@ -29,17 +31,20 @@ MOST_LISTED = 50
 class Recovery:
     def __init__(self, store: Store, term: Term, engine: Engine, archive: Archive, origin: Origin) -> None:
         self._store, self._term, self._archive, self._origin = store, term, archive, origin
-        self._engine, self._gate, self._state, self._now = engine, engine.gate, engine.state, engine.now
+        self._engine, self._state, self._now = engine, engine.state, engine.now
+
+    def _write(self, record: r.Restored | r.Paused | r.CaughtUp) -> None:
+        self._engine.submit(lambda gate, _: gate.write(record))
 
     def skip_ids(self, fence: Fence, pins: Sequence[Pin], *, fence_is_missing: bool) -> None:
         state = self._state
         next_change = max([fence.mark.next_change, state.next_change, *(pin.approval.id + 1 for pin in pins)])
         next_build = max(fence.mark.next_build, state.next_build) + BUILD_ID_GAP
         gap = CHANGE_ID_GAP if fence_is_missing else 0
-        self._gate.write(r.Restored(self._now(), next_change + gap, next_build))
+        self._write(r.Restored(self._now(), next_change + gap, next_build))
 
     async def catch_up(self, pins: Sequence[Pin], *, unpinned_have_ended: bool) -> None:
-        """Safe to repeat. Format 1 kept no endings, so there a missing pin is the only sign of one."""
+        """Safe to repeat. `unpinned_have_ended` is for an origin that kept no endings."""
         state, origin = self._state, self._origin
         lost_ids = range(state.known_below or state.next_change, state.next_change)
         await self._recover(await origin.read_endings(min([lost_ids.start, *state.queue])))
@@ -61,17 +66,17 @@ class Recovery:
         if unpinned_have_ended:
             note = "it failed or was withdrawn in records that the restored store lacks: approve it again"
             for id in unpinned:
-                self._gate.requests.withdraw(self._now(), state.changes[id], note)
+                self._engine.request(Requests.withdraw, state.changes[id], note)
             unpinned, unknown = [], sorted(unpinned + unknown)
         await self.approve(pins)
         # A new gate on a branch that an earlier one left in order has nothing to ask.
         if state.main or state.queue:
             reason = _pause_reason(state.queue, unpinned, unknown)
-            self._gate.write(r.Paused(self._now(), reason, restored=True))
+            self._write(r.Paused(self._now(), reason, restored=True))
         log.warning("caught up from the origin", queued=_listed(state.queue), unknown=_listed(unknown))
         await self._engine.stored()
         await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
-        self._gate.write(r.CaughtUp(self._now(), landings[-1].commit if landings else None))
+        self._write(r.CaughtUp(self._now(), landings[-1].commit if landings else None))
 
     def _endings_of(self, landed: Landed) -> Iterable[Ending]:
         """For a landing whose own ending the origin lacks. The trailers name little more than the change."""
@@ -90,7 +95,7 @@ class Recovery:
             await self._store.put(self._term, await self._deciders(batch))
             for ending in batch:
                 if (change := self._state.changes.get(ending.change.id)) is None or change.state == "queued":
-                    self._gate.recover(self._now(), ending)
+                    self._engine.submit(Gate.recover, ending)
             await self._engine.stored()
 
     async def _still_open(self, endings: Sequence[Ending]) -> list[Ending]:
@@ -128,7 +133,7 @@ class Recovery:
             elif approval.commit not in state.holders:
                 behind_it = any(new_ids.get(need, 0) > approval.id for need in approval.needs)
                 new_ids[approval.id] = state.next_change if approval.id in known or behind_it else approval.id
-                self._gate.requests.approve(self._now(), _renumbered(approval, new_ids, known))
+                self._engine.request(Requests.approve, _renumbered(approval, new_ids, known))
             await asyncio.sleep(0)
 
     async def add_keys(self, pins: Sequence[Pin]) -> None:
@@ -139,7 +144,7 @@ class Recovery:
             change = state.changes.get(state.keys.get(pin.approval.key, 0))
             is_queued = change and change.state == "queued" and change.commit == pin.approval.commit
             if is_queued and pin.other_key and pin.other_key not in known and pin.other_key not in state.keys:
-                self._gate.requests.repeat(self._now(), pin.approval.commit, pin.other_key)
+                self._engine.request(Requests.repeat, pin.approval.commit, pin.other_key)
 
 
 def _renumbered(approval: Approval, new_ids: dict[int, int], known: dict[int, Change]) -> Approval:

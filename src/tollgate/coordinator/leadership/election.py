@@ -12,6 +12,7 @@ from tollgate.coordinator.landing.takeover import EpochTooLow
 from tollgate.coordinator.leadership.connectivity import Stranded, make_way
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.storage.snapshots import load_state
+from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import StoreUnavailable, Term
 from tollgate.store.lease import keep_lease
@@ -34,8 +35,8 @@ class Election:
         # Another coordinator's term.
         self.other: Term | None = None
         self.why_leaderless = "a leader is being elected"
-        # Pulses when either of those changes.
-        self.changed = asyncio.Event()
+        # Notified when either of those changes.
+        self.changed = Notifier()
 
     async def run(self) -> None:
         while True:
@@ -45,8 +46,7 @@ class Election:
     def _announce(self, leader: Leader | None, other: Term | None) -> None:
         if (leader, other) != (self.leader, self.other):
             self.leader, self.other = leader, other
-            self.changed.set()
-            self.changed.clear()
+            self.changed.notify()
 
     async def _win(self) -> Term:
         while True:

@@ -1,7 +1,7 @@
 """One term as leader: wires the gate to the store, git and the pool, until the term is lost.
 
-approval ─> GateService ─> Admission ─> Gate ─> Engine (store) ─┬─> Assembler ─> Pool ─> results ─> Gate
-                                                         └─> Lander ─> origin
+request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Pool ─> results ─> Engine
+                                                └─> Lander ─> origin
 """
 
 import asyncio
@@ -17,16 +17,24 @@ from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.metrics import Metrics
-from tollgate.coordinator.leadership.service import GateService
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.service.approvals import Approvals
+from tollgate.coordinator.service.commands import Commands
+from tollgate.coordinator.service.gate_service import GateService, ServiceForForge
+from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.queries import Queries
+from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Clock, Engine
 from tollgate.coordinator.storage.snapshots import Snapshots
@@ -72,37 +80,31 @@ class CoordinatorContext:
 
 class _PoolReports:
     def __init__(self, engine: Engine) -> None:
-        self._engine, self._gate = engine, engine.gate
+        self._engine = engine
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
-        self._engine.wake()
-        self._gate.pool_changed(live_workers, machines)
+        self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines))
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
-        self._engine.wake()
-        return self._gate.build_started(self._engine.now(), build, seats)
+        return self._engine.submit(Gate.build_started, build, seats)
 
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
-        self._engine.wake()
-        self._gate.symptom_seen(self._engine.now(), build, symptom)
+        self._engine.submit(Gate.symptom_seen, build, symptom)
 
     def shard_ended(self, build: int, result: ShardResult) -> None:
-        self._engine.wake()
-        self._gate.shard_ended(self._engine.now(), build, result)
+        self._engine.submit(Gate.shard_ended, build, result)
 
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        self._engine.wake()
-        self._gate.build_lost(self._engine.now(), build, why, machine)
+        self._engine.submit(Gate.build_lost, build, why, machine)
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
-        self._engine.wake()
-        self._gate.build_aborted(self._engine.now(), build, why, machine)
+        self._engine.submit(Gate.build_aborted, build, why, machine)
 
     def hang_limit(self, shard: int) -> HangLimit:
-        return self._gate.hang_limit(shard)
+        return self._engine.view.hang_limit(shard)
 
     def changes_in(self, build: int) -> set[int] | None:
-        return self._gate.changes_in(build)
+        return self._engine.view.changes_in(build)
 
     async def stored(self) -> None:
         await self._engine.stored()
@@ -120,11 +122,12 @@ class Leader:
         self.publisher = Publisher(
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
-        self._origin = origin = Origin(mirror)
+        identity, lander_is_due = Identity(store, term), asyncio.Event()
+        self._origin = origin = Origin(mirror, lambda: identity.owner)
         self._assembler = Assembler(engine, mirror, context.merger, self.publisher, self.pool)
         archive = Archive(store, state)
-        self._pins = pins = QueuePins(engine, archive, mirror, origin)
-        self._takeover = Takeover(store, term, engine, mirror, origin, pins, last_epoch)
+        self._pins = pins = QueuePins(engine, archive, mirror, origin, lander_is_due)
+        self._takeover = Takeover(store, term, engine, mirror, origin, identity, pins, last_epoch)
         self._lander = Lander(
             config.repo,
             engine,
@@ -133,6 +136,7 @@ class Leader:
             self._assembler,
             self._takeover,
             pins,
+            lander_is_due,
             self._may_land if config.forge else None,
         )
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
@@ -141,26 +145,32 @@ class Leader:
         self._standbys = Standbys(config, context.session, term.name)
         self._metrics = context.metrics
         self._host_problem: str | None = None
-        self.service = GateService(
-            config,
-            term,
-            engine,
-            archive,
+        self._forecast = Forecast(engine.view)
+        self.service = self._make_service(context, term, archive)
+        self.bridge = self._make_bridge(context) if config.forge else None
+
+    def _make_service(self, context: CoordinatorContext, term: Term, archive: Archive) -> GateService:
+        config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover
+        guard = AnswerGuard(engine, archive, takeover, self._pins)
+        views = Views(config, term, engine, pool, takeover, self._forecast, self._notices, self._stall)
+        history = HistoryQueries(self._indexer)
+        queries = Queries(config, engine, guard, views, archive, history, pool)
+        approvals = Approvals(
+            guard,
+            views,
+            queries,
             self._admission,
-            self.pool,
-            HistoryQueries(self._indexer),
-            Reverts(archive, self._assembler, mirror, context.merger),
-            takeover=self._takeover,
-            lander=self._lander,
-            pins=pins,
-            notices=self._notices,
-            stall=self._stall,
-            vet=self._vet if config.forge else None,
+            Reverts(archive, self._assembler, context.mirror, context.merger),
+            lambda request: Retry(request, engine.state, archive, history),
+            self._vet if config.forge else None,
         )
-        copy_lfs = ForkLfs(mirror, context.tokens, git_credentials(config)).copy
-        self.bridge = (
-            Bridge(config, context.tokens, context.session, self.service, copy_lfs) if config.forge else None
-        )
+        commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool)
+        return GateService(approvals, commands, queries)
+
+    def _make_bridge(self, context: CoordinatorContext) -> Bridge:
+        config, tokens = context.config, context.tokens
+        copy_lfs = ForkLfs(context.mirror, tokens, git_credentials(config)).copy
+        return Bridge(config, tokens, context.session, ServiceForForge(self.service), copy_lfs)
 
     async def run(self) -> None:
         """Only ends by raising."""
@@ -189,7 +199,7 @@ class Leader:
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)
-        self.service.forecast.observe(self.engine.now())
+        self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))
         for effect in due:
@@ -223,7 +233,7 @@ class Leader:
                 await asyncio.Event().wait()
 
     def is_cut_off(self) -> bool:
-        lacks_origin = self.engine.gate.pauses.find("origin", "main_unread")
+        lacks_origin = self.engine.view.pauses.find("origin", "main_unread")
         return bool(lacks_origin) or self._lander.is_stuck or not self.pool.connected
 
     def readings(self) -> dict[str, float]:
@@ -231,17 +241,17 @@ class Leader:
         engine, state = self.engine, self.engine.state
         return {
             "leader": 1,
-            "paused": bool(engine.trouble or engine.gate.pauses.current),
+            "paused": bool(engine.trouble or engine.view.pauses.current),
             "store_up": not engine.trouble,
             "main_red": state.health == "red",
             "queued": len(state.queue),
             "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
             "stalled": bool(self._stall()),
-            "window": engine.gate.policy.window,
+            "window": engine.view.policy.window,
             "live_builds": len(state.live_builds),
             "workers_live": self.pool.live,
             "workers_busy": self.pool.busy,
-            "workers_wanted": engine.gate.workers_wanted,
+            "workers_wanted": engine.view.workers_wanted,
             "machines_slow": sum(bool(machine.slow) for machine in self.pool.summary()),
             "machines_quarantined": sum(bool(machine.quarantined) for machine in self.pool.summary()),
             "merges": self._assembler.merges,
@@ -249,7 +259,7 @@ class Leader:
         }
 
     def _stall(self) -> str | None:
-        return self.engine.gate.stall(self.engine.now(), self.engine.trouble or self._assembler.trouble)
+        return self.engine.view.stall(self.engine.now(), self.engine.trouble or self._assembler.trouble)
 
     def _notices(self) -> list[str]:
         notices = [

@@ -11,6 +11,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
+from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
@@ -41,7 +42,7 @@ class Assembler:
     def __init__(
         self, engine: Engine, mirror: Mirror, merger: Merger, publisher: Publisher, pool: Pool
     ) -> None:
-        self._engine, self._gate, self._state = engine, engine.gate, engine.state
+        self._engine, self._state = engine, engine.state
         self._mirror, self._merger, self._publisher, self._pool = mirror, merger, publisher, pool
         # Why merging or packing fails, while it does.
         self.trouble: str | None = None
@@ -134,8 +135,7 @@ class Assembler:
         if merged and candidate.id not in self._merged:
             self._save(candidate, merged)
         if merged and merged.tree != candidate.tree:
-            self._gate.assembled(self._engine.now(), candidate_id, merged.tree)
-            self._engine.wake()
+            self._engine.submit(Gate.assembled, candidate_id, merged.tree)
         return merged.tree if merged else None
 
     def require_main(self) -> Main:
@@ -178,13 +178,11 @@ class Assembler:
         history, shared = (None, None) if candidate.void else (main.history, self._shared(candidate, change))
         result = await self._merger.merge(onto, change.commit, history, shared=shared)
         self.merges += 1
-        self._engine.wake()
         if isinstance(result, Conflicted):
             rivals = await self._find_rivals(onto, candidate, change, result)
-            self._gate.conflicted(self._engine.now(), candidate.id, result.paths, rivals)
-            self._engine.wake()
+            self._engine.submit(Gate.conflicted, candidate.id, result.paths, rivals)
             return None
-        self._gate.assembled(self._engine.now(), candidate.id, result.tree)
+        self._engine.submit(Gate.assembled, candidate.id, result.tree)
         return result
 
     async def _find_rivals(
@@ -294,8 +292,7 @@ class Assembler:
         candidate = self._state.candidates.get(candidate_id)
         for build in self._state.builds_of(candidate) if candidate else ():
             if build.state == "waiting":
-                self._gate.build_lost(self._engine.now(), build.id, "its tree could not be made again", None)
-                self._engine.wake()
+                self._engine.submit(Gate.build_lost, build.id, "its tree could not be made again", None)
 
     async def _back_off(self, error: Unavailable) -> None:
         self.trouble = f"can't prepare builds: {error}"

@@ -1,9 +1,9 @@
 """Serves numbered jobs a few at a time, the most urgent first."""
 
-import asyncio
 import heapq
 from collections.abc import Awaitable, Callable
 
+from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
 
 
@@ -14,13 +14,12 @@ class Lanes:
         self._count, self._serve = count, serve
         self._waiting: list[tuple[int, int]] = []
         self._under_way: list[int] = []
-        self._added = asyncio.Event()
+        self._added = Notifier()
 
     def add(self, priority: int, job: int) -> None:
         """A lower `priority` is served first."""
         heapq.heappush(self._waiting, (priority, job))
-        self._added.set()
-        self._added.clear()
+        self._added.notify()
 
     async def run(self) -> None:
         ordinary = (self._lane(lambda _: True) for _ in range(self._count))

@@ -6,7 +6,7 @@ from tollgate.api.schemas import Backlog, Direction
 from tollgate.base.wording import duration
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build
-from tollgate.core.gate import Gate
+from tollgate.core.gate_view import GateView
 
 HOUR = 3600
 # Verdicts come in bunches about a run apart, so the rates are taken over more than one.
@@ -15,7 +15,7 @@ WINDOW_RUNS, LEAST_WINDOW_SECONDS = 2, 30
 BEHIND_RUNS = 3
 
 
-def backlog(gate: Gate, forecast: Forecast, now: float) -> Backlog | None:
+def backlog(gate: GateView, forecast: Forecast, now: float) -> Backlog | None:
     state, trend = gate.state, gate.state.trend
     if not state.queue:
         return None
@@ -43,7 +43,7 @@ def _direction(approved: int, ended: int) -> Direction:
     return "growing" if approved > ended else "shrinking"
 
 
-def _outlook(gate: Gate, forecast: Forecast, arrivals: float, now: float) -> tuple[float | None, str]:
+def _outlook(gate: GateView, forecast: Forecast, arrivals: float, now: float) -> tuple[float | None, str]:
     """`arrivals` is in changes a second."""
     state, queued = gate.state, len(gate.state.queue)
     last = forecast.expect(queued - 1, current_build(gate, state.changes[state.queue[-1]], queued - 1), now)

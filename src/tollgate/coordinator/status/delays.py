@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from tollgate.api.schemas import Delay
 from tollgate.coordinator.status.progress import current_build, overdue_at
-from tollgate.core.gate import Gate
+from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
 from tollgate.core.trend import has_hung
 
@@ -29,7 +29,7 @@ CAUSES = {
 }
 
 
-def slow_now(gate: Gate, paused: str | None, now: float) -> list[Delay]:
+def slow_now(gate: GateView, paused: str | None, now: float) -> list[Delay]:
     """A pause comes first, since nothing else matters until it ends."""
     state = gate.state
     sample = range(0, len(state.queue), len(state.queue) // MOST_CHANGES + 1)
@@ -59,7 +59,7 @@ def slow_now(gate: Gate, paused: str | None, now: float) -> list[Delay]:
     ]
 
 
-def _spans(gate: Gate, change: Change, ahead: int, now: float) -> Iterator[tuple[str, float]]:
+def _spans(gate: GateView, change: Change, ahead: int, now: float) -> Iterator[tuple[str, float]]:
     """Cuts a change's wait so far into stretches, from now backwards, each with its cause."""
     state, current = gate.state, current_build(gate, change, ahead)
     marks: list[tuple[float | None, str]] = []
@@ -88,7 +88,7 @@ def _why_repeated(build: Build) -> str:
     return {"lost": "losses", "failed": "failures"}.get(build.state, "rebuilds")
 
 
-def _why_unbuilt(gate: Gate, change: Change, ahead: int) -> str:
+def _why_unbuilt(gate: GateView, change: Change, ahead: int) -> str:
     """The record does not say why a build was not planned, so this goes by how things stand."""
     if any(each.kind == "scout" and each.started_at is not None for each in gate.state.builds_of(change)):
         return "scouting"

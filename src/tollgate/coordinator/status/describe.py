@@ -6,12 +6,14 @@ from tollgate.base.wording import failure_cause
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
-from tollgate.core.gate import Gate
+from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
 
 
-def describe_change(config: Config, gate: Gate, forecast: Forecast, change: Change, now: float) -> ChangeView:
+def describe_change(
+    config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
+) -> ChangeView:
     view = ChangeView(
         id=change.id,
         seq=change.id,
@@ -72,7 +74,7 @@ def _verdict(change: Change) -> str:
     return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
 
 
-def pause_reason(config: Config, gate: Gate) -> str | None:
+def pause_reason(config: Config, gate: GateView) -> str | None:
     reason, failure = gate.pauses.reason, main_failure(config, gate.state)
     awaits_admin = bool(gate.state.pauses)
     return f"{reason}. {failure.summary}" if reason and failure and not awaits_admin else reason

@@ -12,7 +12,7 @@ from collections import Counter, deque
 from typing import Literal, NamedTuple
 
 from tollgate.coordinator.status.progress import current_build
-from tollgate.core.gate import Gate
+from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
 
 # A change's build has ended, is running, is about to start, or has to wait its turn.
@@ -76,7 +76,7 @@ class Mark(NamedTuple):
 class Forecast:
     """Lasts for one term, and starts from the first margins."""
 
-    def __init__(self, gate: Gate) -> None:
+    def __init__(self, gate: GateView) -> None:
         self._gate, self._state = gate, gate.state
         self._margins, self._long_run_seconds = _first_margins(), 0.0
         self._samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)

@@ -3,23 +3,23 @@
 import math
 
 from tollgate.api.schemas import ChangeView, Phase
-from tollgate.core.gate import Gate
+from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
 
 # A build is overdue once it has run this many times as long as the longer of recent passes.
 OVERDUE_RUNS = 1.25
 
 
-def overdue_at(gate: Gate, started_at: float) -> float:
+def overdue_at(gate: GateView, started_at: float) -> float:
     return started_at + OVERDUE_RUNS * (gate.state.trend.long_run_seconds or math.inf)
 
 
-def current_build(gate: Gate, change: Change, ahead: int) -> Build | None:
+def current_build(gate: GateView, change: Change, ahead: int) -> Build | None:
     """The latest chain build that could still decide it."""
     return _own_build(gate, change) or _carrier(gate, change, ahead)
 
 
-def _own_build(gate: Gate, change: Change) -> Build | None:
+def _own_build(gate: GateView, change: Change) -> Build | None:
     state = gate.state
     counting = [
         build
@@ -31,7 +31,7 @@ def _own_build(gate: Gate, change: Change) -> Build | None:
     return max(counting, key=lambda build: (build.candidate, build.state != "failed", build.id), default=None)
 
 
-def _carrier(gate: Gate, change: Change, ahead: int) -> Build | None:
+def _carrier(gate: GateView, change: Change, ahead: int) -> Build | None:
     """In a short pool most changes get no build of their own, and land on the pass of one just behind."""
     state, reach = gate.state, gate.planner.max_carry
     for id in state.queue[ahead + 1 : ahead + reach]:
@@ -44,7 +44,7 @@ def _carrier(gate: Gate, change: Change, ahead: int) -> Build | None:
     return None
 
 
-def standing(gate: Gate, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
+def standing(gate: GateView, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
     state, paused, ahead = gate.state, view.paused, (view.position or 1) - 1
     if state.landing and any(change.id in step.changes for step in state.landing.steps):
         return "landing", "the push to main"

@@ -1,20 +1,30 @@
-"""Steps the gate, stores its records, and only then lets its effects and answers out."""
+"""The one way into the gate. It stores each event's records, and only then lets effects and answers out.
+
+engine.submit(Gate.landed, commits)
+engine.request(Requests.withdraw, change)
+"""
 
 import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import Concatenate, ParamSpec, TypeVar
 
 import structlog
 
 from tollgate.base.errors import Unavailable
 from tollgate.core.effects import Effect
 from tollgate.core.gate import Gate
+from tollgate.core.gate_view import GateView
 from tollgate.core.records import Record, encode_record
+from tollgate.core.requests import Requests
 from tollgate.git.origin.origin import Mark
 from tollgate.store.interface import Store, StoreUnavailable, Term
 
 log = structlog.get_logger()
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 APPEND_BYTES = 2**19
 RETRY_SECONDS = 0.2
@@ -35,7 +45,8 @@ class Clock:
 
 class Engine:
     def __init__(self, store: Store, term: Term, gate: Gate, stored_index: int, now: Clock) -> None:
-        self.gate, self.state, self.now = gate, gate.state, now
+        self._gate, self.state, self.now = gate, gate.state, now
+        self.view: GateView = gate
         self.stored_index = stored_index
         # Why the store can't be written, while it can't.
         self.trouble: str | None = None
@@ -49,46 +60,59 @@ class Engine:
         self._closed = False
         self._rest_until = 0.0
         self._woken = False
-        self.wake()
+        self._wake()
 
     @property
     def mark(self) -> Mark:
         return Mark(self._term.epoch, self.stored_index, self.state.next_change, self.state.next_build)
 
-    def wake(self) -> None:
-        """Call after telling the gate anything. Events that come close together share one step."""
+    def submit(
+        self, event: Callable[Concatenate[Gate, float, P], T], *arguments: P.args, **options: P.kwargs
+    ) -> T:
+        """Applies the event at once, with the time. Events that come close together share the next step."""
+        self._wake()
+        return event(self._gate, self.now(), *arguments, **options)
+
+    def request(
+        self, request: Callable[Concatenate[Requests, float, P], T], *arguments: P.args, **options: P.kwargs
+    ) -> T:
+        """Submits what someone asks for. It raises if the gate refuses."""
+        return self.submit(lambda gate, now: request(gate.requests, now, *arguments, **options))
+
+    def _wake(self) -> None:
         self._woken = True
         self._has_work.set()
 
     def step(self) -> None:
+        """Plans now, for a caller that can't wait for the step that `submit` has scheduled."""
         began, now = time.monotonic(), self.now()
-        ready = self.gate.step(now)
+        ready = self._gate.step(now)
         if ready.policy_error:
             log.error("the policy raised, and is made anew", exc_info=ready.policy_error)
         self._records += ready.records
         self._effects += ready.effects
         self._woken = False
         self._has_work.set()
-        self._stir_in(None if ready.wake_at is None else ready.wake_at - now)
+        self._wake_in(None if ready.wake_at is None else ready.wake_at - now)
         cost = time.monotonic() - began
         self.slowest_step_seconds = max(self.slowest_step_seconds, cost)
         self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)
 
-    def _stir_in(self, seconds: float | None) -> None:
+    def _wake_in(self, seconds: float | None) -> None:
         if self._timer:
             self._timer.cancel()
         if seconds is not None:
-            self._timer = asyncio.get_running_loop().call_later(seconds + 0.001, self.wake)
+            self._timer = asyncio.get_running_loop().call_later(seconds + 0.001, self._wake)
 
     def _advance(self) -> None:
         """Records and effects never wait for planning's rest to end."""
-        records, effects = self.gate.take_output()
+        records, effects = self._gate.take_output()
         self._records += records
         self._effects += effects
         if records or self._woken:
             self._woken = True
             if (rest := self._rest_until - time.monotonic()) > 0:
-                self._stir_in(rest)
+                self._wake_in(rest)
             else:
                 self.step()
 
@@ -118,7 +142,7 @@ class Engine:
                         waiter.set_result(None)
         finally:
             self._closed = True
-            self._stir_in(None)
+            self._wake_in(None)
             for waiter in (*waiters, *self._waiters):
                 if not waiter.done():
                     waiter.set_exception(Unavailable("this coordinator no longer leads: try again"))

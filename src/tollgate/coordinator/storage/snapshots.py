@@ -109,7 +109,7 @@ class Snapshots:
     async def _archive_ended(self) -> bool:
         """Archives one batch. Returns whether there may be another."""
         engine, state = self._engine, self._engine.state
-        batch = engine.gate.archivable(CHANGES_PER_BATCH)
+        batch = engine.submit(lambda gate, _: gate.archivable(CHANGES_PER_BATCH))
         if not (batch.changes or batch.builds):
             return False
         # A row must not tell of an ending that a crash could still undo.
@@ -125,6 +125,6 @@ class Snapshots:
                 await asyncio.sleep(0)
                 slice_ends = time.monotonic() + SLICE_SECONDS
         await self._store.put(self._term, rows)
-        engine.gate.archived(batch)
+        engine.submit(lambda gate, _: gate.archived(batch))
         engine.step()
         return len(batch.changes) == CHANGES_PER_BATCH and batch.changes[0] not in state.changes

@@ -8,7 +8,7 @@ change, so each fence is a new commit. Once a later leader has moved it, nothing
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -58,12 +58,13 @@ class FenceLost(Unavailable):
 
 
 class Origin:
-    def __init__(self, mirror: Mirror) -> None:
+    def __init__(self, mirror: Mirror, owner: Callable[[], Owner] = Owner) -> None:
+        """`owner` says in whose name to write. A takeover may change the answer."""
         self._mirror = mirror
         self._objects = mirror.objects
-        self.owner = Owner()
+        self._owner = owner
         # Reads take it too, so that none returns an older main than a landing has.
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         # The fence as last read or written. None whenever a push may have changed it unseen.
         self._seen: FenceCommit | None = None
         self._main: Main | None = None
@@ -73,30 +74,32 @@ class Origin:
 
     async def read_main(self, holder: Mark | None = None) -> Main:
         """With `holder`, it raises unless the fence is still that leader's."""
-        async with self._turn:
+        async with self._lock:
             main, seen = await self._read()
         if holder:
             self._require_holding(holder, seen)
         return main
 
     async def read_fence(self) -> Fence:
-        async with self._turn:
+        async with self._lock:
             return (await self._read())[1].fence
 
     async def has_fence(self) -> bool:
         """At the last read."""
-        async with self._turn:
+        async with self._lock:
             return (await self._recall())[1].commit is not None
 
     async def move_fence(self, mark: Mark, replacing: Owner | None = None) -> Fence:
         """Returns the fence as it was. From then on, no push sent earlier can happen."""
-        async with self._turn:
+        async with self._lock:
             main, seen = await self._recall()
             for _ in range(FENCE_TRIES):
                 self._require_leading(mark, seen, replacing)
                 kept = seen.history if seen.commit else await self._relink(mark, main, seen.history)
                 try:
-                    await self._push_fenced(seen, replace(seen.fence, mark=mark, owner=self.owner), kept, {})
+                    await self._push_fenced(
+                        seen, replace(seen.fence, mark=mark, owner=self._owner()), kept, {}
+                    )
                 except PushRefused:
                     before, (main, seen) = seen, await self._read()
                     if seen == before:
@@ -121,7 +124,7 @@ class Origin:
         The endings of the landing's own changes get their commits here.
         """
         await self._mirror.require(change.commit for step in steps for change in step.changes)
-        async with self._turn:
+        async with self._lock:
             main, seen = await self._recall()
             if main.commit != base or not self._mirror.has(main.history):
                 main, seen = await self._read()
@@ -158,7 +161,7 @@ class Origin:
         """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
         wanted = [*((approval, None) for approval in approvals), *other_keys]
         await self._mirror.require(approval.commit for approval, _ in wanted)
-        pins = [Pin(epoch, index, _facts_of(approval), self.owner.gate, key) for approval, key in wanted]
+        pins = [Pin(epoch, index, _facts_of(approval), self._owner().gate, key) for approval, key in wanted]
         if edits := self.pins.adding(pins):
             try:
                 await push(self._mirror, self.pins.refspecs(edits))
@@ -179,7 +182,7 @@ class Origin:
 
         Returns False if the host took the endings alone, as it won't delete pins.
         """
-        async with self._turn:
+        async with self._lock:
             seen, with_pins = (await self._recall())[1], True
             for _ in range(FENCE_TRIES):
                 self._require_holding(mark, seen)
@@ -200,7 +203,7 @@ class Origin:
 
     async def read_pins(self) -> list[Pin]:
         """In order of id, then of epoch."""
-        async with self._turn:
+        async with self._lock:
             self._seen = None
             await self._read()
         pins = {pin.name: pin for pin in self.pins}
@@ -326,7 +329,7 @@ class Origin:
     def _require_leading(self, mark: Mark, seen: FenceCommit, replacing: Owner | None = None) -> None:
         if seen.fence.mark.epoch > mark.epoch:
             raise Fenced(f"the origin's fence has epoch {seen.fence.mark.epoch}, above {mark.epoch}")
-        if seen.commit and seen.fence.owner not in (self.owner, replacing):
+        if seen.commit and seen.fence.owner not in (self._owner(), replacing):
             raise Fenced("the origin's fence is another gate's")
 
     def _require_holding(self, mark: Mark, seen: FenceCommit) -> None:

@@ -27,8 +27,8 @@ log = structlog.get_logger()
 
 # A batch of more than this many pins is a group at once, and a landing gathers more small refs than this.
 FEW = 12
-# Without a landing to go with, gathering takes a push of its own, which the next landing may wait for.
-PATIENCE = 4
+# Without a landing, gathering needs a push that may delay the next one. It waits for this many times FEW.
+OWN_PUSH_FACTOR = 4
 SMALL_GROUP, LARGEST_GROUP = 64, 256
 MOST_EDITED = 250
 _HOLDER = "Tollgate's hold on queued commits\n"
@@ -95,7 +95,7 @@ class Pins:
     @property
     def are_scattered(self) -> bool:
         """Whether gathering is worth a push of its own."""
-        return sum(len(group.pins) < SMALL_GROUP for group in self.groups.values()) > PATIENCE * FEW
+        return sum(len(group.pins) < SMALL_GROUP for group in self.groups.values()) > OWN_PUSH_FACTOR * FEW
 
     async def read(self, folder: str | None = None) -> dict[str, Group]:
         """As of the mirror's last `refresh`."""
@@ -126,7 +126,7 @@ class Pins:
         small = [(ref, group) for ref, group in after if group and len(group.pins) < SMALL_GROUP][
             :MOST_EDITED
         ]
-        if len(small) > (FEW if with_landing else PATIENCE * FEW):
+        if len(small) > (FEW if with_landing else OWN_PUSH_FACTOR * FEW):
             pins = {name: pin for _, group in small for name, pin in group.pins.items() if name not in names}
             edits |= {ref: None for ref, _ in small}
             edits.update(self._grouped(list(pins.values())))

@@ -1,0 +1,37 @@
+"""How far a leader has got in taking hold of the branch. Only `Takeover` changes it."""
+
+from enum import Enum, auto
+
+
+class BranchState(Enum):
+    # The store has yet to be compared with the origin.
+    COMPARING = auto()
+    # The same, but the store is known to be an older copy, or is about to take over from another gate.
+    BEHIND = auto()
+    # Another gate holds the branch.
+    REFUSED = auto()
+    # The store is up to date. The fence is being moved, and the pins adopted.
+    TAKING = auto()
+    # The same for an older copy, which also gets its lost records back from the origin.
+    CATCHING_UP = auto()
+    HOLDING = auto()
+    # The fence must be moved again: someone deleted it, or a landing got no answer.
+    RETAKING = auto()
+
+
+_B = BranchState
+# A dry run takes no fence, and so goes straight to HOLDING.
+NEXT = {
+    _B.COMPARING: {_B.BEHIND, _B.REFUSED, _B.TAKING, _B.HOLDING},
+    _B.BEHIND: {_B.REFUSED, _B.TAKING, _B.CATCHING_UP, _B.HOLDING},
+    _B.REFUSED: {_B.BEHIND, _B.TAKING, _B.CATCHING_UP},
+    _B.TAKING: {_B.HOLDING},
+    _B.CATCHING_UP: {_B.HOLDING},
+    _B.HOLDING: {_B.RETAKING},
+    _B.RETAKING: {_B.HOLDING},
+}
+UNCOMPARED = {_B.COMPARING, _B.BEHIND, _B.REFUSED}
+# The state is known not to be older than the origin.
+UP_TO_DATE = {_B.HOLDING, _B.RETAKING}
+# Nothing suggests that it is older. That is enough to answer from while the origin can't be reached.
+NOT_IN_DOUBT = {_B.COMPARING, _B.TAKING}

@@ -1,0 +1,60 @@
+"""The requests that put a commit in the queue: approve, retry and revert."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from tollgate.api.schemas import ApprovalRequest, ChangeView, Retried, RetryRequest
+from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.retry import Retry
+from tollgate.coordinator.approvals.reverts import Reverts
+from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.queries import Queries
+from tollgate.coordinator.service.views import Views
+from tollgate.runtime.tokens import Caller, Forbidden
+
+# With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
+ApprovalCheck = Callable[[ApprovalRequest], Awaitable[int]]
+
+
+@dataclass
+class Approvals:
+    _guard: AnswerGuard
+    _views: Views
+    _queries: Queries
+    _admission: Admission
+    _reverts: Reverts
+    _make_retry: Callable[[RetryRequest], Retry]
+    _vet: ApprovalCheck | None
+
+    async def approve(
+        self, request: ApprovalRequest, by: Caller = THE_GATE, pull: int | None = None
+    ) -> tuple[ChangeView, bool]:
+        """An admin's approval is not vetted. It is held to a pull request only if it names one."""
+        if self._vet and by.right != "admin" and not await self._queries.by_key(request.key):
+            pull = await self._vet(request)
+        return await self._admit(request, by.name, pull)
+
+    async def approve_pull_request(self, request: ApprovalRequest, by: str, pull: int) -> ChangeView:
+        """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
+        return (await self._admit(request, by, pull))[0]
+
+    async def _admit(self, request: ApprovalRequest, by: str, pull: int | None) -> tuple[ChangeView, bool]:
+        async with self._guard.confirmed():
+            change, created = await self._admission.submit(request, by, pull)
+            await self._guard.until_saved(change)
+            return self._views.change(change), created
+
+    async def retry(self, request: RetryRequest, by: Caller) -> Retried:
+        retry = self._make_retry(request)
+        async with self._guard.confirmed():
+            await retry.choose()
+            return await retry.approve(lambda approval, pull: self.approve(approval, by, pull))
+
+    async def revert(self, id: int, by: Caller) -> tuple[ChangeView, bool]:
+        if self._vet and by.right != "admin":
+            raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
+        async with self._reverts.lock:
+            async with self._guard.confirmed():
+                request = await self._reverts.prepare(await self._guard.saved_change(id), by.name)
+            return await self.approve(request, by)

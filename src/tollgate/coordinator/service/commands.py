@@ -1,0 +1,95 @@
+"""The requests that act on the queue, or on the gate as a whole."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+from tollgate.api.schemas import ChangeView, Status
+from tollgate.base.errors import NotFound
+from tollgate.coordinator.landing.lander import Lander
+from tollgate.coordinator.landing.queue_pins import QueuePins
+from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.requests import LandingUnderWay, Requests
+from tollgate.pool.pool import Pool
+from tollgate.runtime.tokens import Caller
+
+# A withdrawal or a promotion waits this long for a push under way, and is then refused.
+LANDING_SECONDS = 5.0
+# For what the gate does of its own accord.
+THE_GATE = Caller("", "admin")
+
+
+@dataclass
+class Commands:
+    _engine: Engine
+    _guard: AnswerGuard
+    _views: Views
+    _lander: Lander
+    _takeover: Takeover
+    _pins: QueuePins
+    _pool: Pool
+
+    async def withdraw(
+        self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
+    ) -> ChangeView:
+        async with self._guard.confirmed():
+            change = await self._guard.find_change(id)
+            if change.state in ("merged", "failed"):
+                await self._guard.until_saved(change)
+            await self._between_landings(
+                lambda: self._engine.request(Requests.withdraw, change, note, by.name)
+            )
+            await self._pins.require_saved(id)
+            return self._views.change(change)
+
+    async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
+        async with self._guard.confirmed():
+            change = await self._guard.saved_change(id)
+            await self._between_landings(
+                lambda: self._engine.request(Requests.promote, change, urgent=urgent, by=by.name)
+            )
+            return self._views.change(change)
+
+    async def pause(self, reason: str, by: Caller = THE_GATE) -> Status:
+        async with self._guard.confirmed():
+            self._engine.request(Requests.pause, reason or "paused by an admin", by.name)
+            # Once this is answered, main stays put: let a push that is under way finish first.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LANDING_SECONDS):
+                    if self._engine.state.landing and not self._lander.call_off_landing():
+                        await self._lander.outcome_known.wait()
+            return self._views.status()
+
+    async def resume(self, by: Caller = THE_GATE) -> Status:
+        async with self._guard.confirmed():
+            self._engine.request(Requests.resume, by.name)
+            return self._views.status()
+
+    async def take_over(self) -> Status:
+        self._takeover.take_over()
+        self._lander.read_main()
+        async with self._guard.confirmed():
+            return self._views.status()
+
+    async def drain(self, machine: str, *, drained: bool, by: Caller = THE_GATE) -> None:
+        async with self._guard.confirmed():
+            if machine not in {*self._engine.state.drained, *(each.name for each in self._pool.summary())}:
+                raise NotFound(f"no machine is named {machine!r}")
+            self._engine.request(Requests.drain, machine, drained=drained, by=by.name)
+
+    def hold(self, changes: Mapping[int, str], outage: str) -> None:
+        self._engine.submit(lambda gate, _: gate.pauses.forge_answered(changes, outage))
+
+    async def _between_landings(self, request: Callable[[], None]) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LANDING_SECONDS):
+                while True:
+                    with contextlib.suppress(LandingUnderWay):
+                        return request()
+                    if not self._lander.call_off_landing():
+                        await self._lander.outcome_known.wait()
+        return request()

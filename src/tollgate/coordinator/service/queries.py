@@ -1,0 +1,144 @@
+"""Questions about the gate. None of them changes it."""
+
+import asyncio
+import copy
+from dataclasses import dataclass
+
+from tollgate.api.schemas import (
+    BuildView,
+    ChangePage,
+    ChangeView,
+    EventPage,
+    Flakes,
+    Report,
+    Status,
+    Story,
+    Trends,
+)
+from tollgate.base.config import Config
+from tollgate.base.errors import NotFound
+from tollgate.coordinator.history.search import Search
+from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.status.delays import slow_now
+from tollgate.coordinator.status.describe import describe_build, pause_reason
+from tollgate.coordinator.storage.archive import Archive, BuildRow
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.pool.pool import LogChunk, Pool
+from tollgate.pool.roster import MachineSummary
+
+STORY_BUILDS = 100
+
+
+@dataclass
+class Queries:
+    _config: Config
+    _engine: Engine
+    _guard: AnswerGuard
+    _views: Views
+    _archive: Archive
+    _history: HistoryQueries
+    _pool: Pool
+
+    async def status(self) -> Status:
+        async with self._guard.confirmed(caught_up=False):
+            return self._views.status()
+
+    async def change(self, id: int) -> ChangeView:
+        if id not in self._engine.state.changes and id < self._engine.state.next_change:
+            # An archived change is final, so it may be read while the term is being confirmed.
+            archived, _ = await asyncio.gather(self._archive.changes([id]), self._guard.confirm())
+            if archived and id not in self._engine.state.changes:
+                await self._guard.until_saved(*archived)
+                return self._views.change(archived[0])
+        async with self._guard.confirmed():
+            return self._views.change(await self._guard.saved_change(id))
+
+    async def by_key(self, key: str) -> ChangeView | None:
+        async with self._guard.confirmed():
+            change = (await self._archive.by_keys([key])).get(key)
+            await self._guard.until_saved(*filter(None, [change]))
+            return self._views.change(change) if change else None
+
+    async def changes(
+        self,
+        author: str | None = None,
+        offset: int = 0,
+        limit: int = 100,
+        ended: bool | None = False,
+        query: str = "",
+    ) -> ChangePage:
+        """With `ended` as None, the queued ones come first and the ended ones follow."""
+        async with self._guard.confirmed():
+            search, state = Search.parse(query, author or ""), self._engine.state
+            queued = [] if ended else [state.changes[id] for id in state.queue]
+            if search.narrows:
+                queued = list(filter(search.matches, queued))
+            page = ChangePage(
+                changes=list(map(self._views.change, queued[offset : offset + limit])), total=len(queued)
+            )
+            if ended is not False:
+                skipped, room = max(0, offset - len(queued)), limit - len(page.changes)
+                ids, total, page.unindexed = await self._history.search(search, skipped, room)
+                # One may have ended since it was listed as queued.
+                listed = {view.id for view in page.changes}
+                found = await self._archive.changes([id for id in ids if id not in listed])
+                await self._guard.until_saved(*found)
+                page.changes += map(self._views.change, found)
+                page.total += total
+            return page
+
+    async def flakes(self, limit: int) -> Flakes:
+        async with self._guard.confirmed():
+            return await self._history.flakes(limit)
+
+    async def report(self, days: int, limit: int) -> Report:
+        async with self._guard.confirmed():
+            now = self._engine.now()
+            delays = slow_now(self._engine.view, pause_reason(self._config, self._engine.view), now)
+            return await self._history.report(now, days, limit, delays)
+
+    async def story(self, id: int) -> Story:
+        async with self._guard.confirmed():
+            change = await self._guard.saved_change(id)
+            view = self._views.change(change)
+            ids = sorted({*change.builds[-STORY_BUILDS:], *filter(None, [change.build])})
+            builds = [describe_build(self._config, row) for row in await self._archive.builds(ids)]
+            causes = list(map(self._views.change, await self._archive.changes(view.because_of)))
+            return Story(change=view, builds=builds, causes=causes, evidence=list(view.evidence))
+
+    async def build(self, id: int) -> BuildView:
+        async with self._guard.confirmed():
+            return describe_build(self._config, await self._build(id))
+
+    async def log(self, id: int, shard: int, offset: int) -> LogChunk:
+        async with self._guard.confirmed():
+            build = (await self._build(id)).build
+            if shard not in build.shard_numbers:
+                has = ", ".join(map(str, build.only)) or f"0 to {build.shards - 1}"
+                raise NotFound(f"build {id} has shards {has}")
+        if not build.seats:
+            return LogChunk("", offset, done=not build.live)
+        return await self._pool.read_log(id, shard, build.seat(shard).worker, offset)
+
+    async def machines(self) -> list[MachineSummary]:
+        async with self._guard.confirmed():
+            return self._pool.summary()
+
+    async def events(self, after: int, limit: int) -> EventPage:
+        async with self._guard.confirmed():
+            events = await self._archive.events(after, limit)
+            ended = (event["change"] for event in events if event["type"] in ("rejected", "withdrawn"))
+            await self._guard.until_endings_saved(ended)
+            return EventPage(events=events, next=events[-1]["index"] if events else after)
+
+    async def trends(self) -> Trends:
+        async with self._guard.confirmed():
+            trend = self._engine.state.trend
+            return Trends(period_seconds=trend.period_seconds, periods=list(map(copy.copy, trend.periods)))
+
+    async def _build(self, id: int) -> BuildRow:
+        for row in await self._archive.builds([id]):
+            return row
+        raise NotFound(f"there is no build {id}, or it decided nothing and is no longer kept")

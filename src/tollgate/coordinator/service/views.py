@@ -1,0 +1,62 @@
+"""The gate and its changes as the API shows them, at this moment."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tollgate.api.schemas import ChangeView, Status, Workers
+from tollgate.base.config import Config
+from tollgate.coordinator.landing.branch_state import BranchState
+from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.status.backlog import backlog
+from tollgate.coordinator.status.describe import describe_change, main_failure, pause_reason
+from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.main_health import likely_fix
+from tollgate.core.model import Change
+from tollgate.pool.pool import Pool
+from tollgate.store.interface import Term
+
+
+@dataclass
+class Views:
+    _config: Config
+    _term: Term
+    _engine: Engine
+    _pool: Pool
+    _takeover: Takeover
+    _forecast: Forecast
+    _notices: Callable[[], list[str]]
+    _stall: Callable[[], str | None]
+
+    def change(self, change: Change) -> ChangeView:
+        view = describe_change(self._config, self._engine.view, self._forecast, change, self._engine.now())
+        view.stalled = self._stall() if change.state == "queued" else None
+        return view
+
+    def status(self) -> Status:
+        other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
+        state, fix = self._engine.state, likely_fix(self._engine.state)
+        running = sum(state.builds[id].state == "running" for id in state.live_builds)
+        return Status(
+            leader=self._term.name,
+            paused=other_gate or pause_reason(self._config, self._engine.view),
+            stalled=self._stall(),
+            paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
+            window=self._engine.view.policy.window,
+            queued=len(state.queue),
+            backlog=backlog(self._engine.view, self._forecast, self._engine.now()),
+            workers=Workers(live=self._pool.live, busy=self._pool.busy),
+            epoch=self._term.epoch,
+            policy=self._config.queue.policy,
+            branch=self._config.repo.branch,
+            main=state.main or None,
+            main_health=state.health,
+            main_failure=main_failure(self._config, state),
+            likely_fix=fix.id if fix else None,
+            builds_running=running,
+            builds_waiting=len(state.live_builds) - running,
+            run_seconds=state.trend.run_seconds,
+            notices=self._notices(),
+            other_gate=other_gate,
+            api=self._config.cluster.coordinators,
+        )
