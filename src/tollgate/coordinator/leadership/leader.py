@@ -51,6 +51,7 @@ from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.packs.publish.fork_lfs import ForkLfs
 from tollgate.packs.publish.publisher import Publisher
+from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.pool import Pool
 from tollgate.runtime.tasks import race
@@ -114,7 +115,7 @@ class Leader:
     def __init__(self, context: CoordinatorContext, term: Term, state: State) -> None:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
-        gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name)
+        gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch)
         self.engine = engine = Engine(store, term, gate, last_index, now)
         self.pool = Pool(config, context.tokens, context.session, term.epoch, term.url, _PoolReports(engine))
         self.pool.adopt(state.builds[id] for id in state.live_builds)
