@@ -45,9 +45,8 @@ async def test_a_rewritten_main_conflicts_with_everything(host, leader):
 async def test_merging_survives_the_death_of_its_git(host, leader):
     commit = host.change("a")
     before = await leader.merged(host.first, commit)
-    [process] = [
-        each for each in psutil.Process().children() if str(leader.folder) in " ".join(each.cmdline())
-    ]
+    own = (each for each in psutil.Process().children() if str(leader.folder) in " ".join(each.cmdline()))
+    [process] = [each for each in own if "merge-tree" in each.cmdline()]
     process.kill()
     assert (await leader.merged(host.first, commit)).tree == before.tree
 

@@ -30,7 +30,7 @@ LISTED = (
         ' or object_id(b"blob", blob) != id',
         "",
     ),
-    ("worker/checkout/trees.py", DAMAGE, "a tree is hashed", "[:-1]) != id:", "[:-1]) is None:"),
+    ("git/reader.py", DAMAGE, "a tree is hashed", "[-1]) != id:", "[-1]) is None:"),
     (
         "worker/checkout/contents.py",
         DAMAGE,

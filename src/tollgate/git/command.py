@@ -19,6 +19,7 @@ from tollgate.base.redaction import redact
 from tollgate.runtime.git_auth import as_variables, secret_in
 
 LOCAL_TIMEOUT_SECONDS = 1800.0
+_READ_BYTES = 2**20
 # Variables that say how to reach a host. Git's others could redirect it to another repository.
 _TRANSPORT = ("GIT_SSH", "GIT_SSL", "GIT_ASKPASS", "GIT_PROXY", "GIT_EXEC_PATH", "GIT_CONFIG_GLOBAL")
 _PROGRESS = re.compile(
@@ -181,6 +182,18 @@ def lock_files(git_dir: Path) -> list[Path]:
     places = ("", "refs/**/", "logs/**/", "reftable/", "objects/", "objects/pack/", "objects/info/**/")
     patterns = ("packed-refs.new", *(f"{place}*.lock" for place in places))
     return [lock for pattern in patterns for lock in git_dir.glob(pattern)]
+
+
+def matches_its_checksum(path: Path) -> bool:
+    """A pack or an index ends with the SHA-1 of the rest. This reads every byte, so call it in a thread."""
+    digest = hashlib.sha1()
+    try:
+        with path.open("rb") as file:
+            for left in range(path.stat().st_size - digest.digest_size, 0, -_READ_BYTES):
+                digest.update(file.read(min(left, _READ_BYTES)))
+            return file.read() == digest.digest()
+    except OSError:
+        return False
 
 
 def is_local_fault(error: Exception, git_dir: Path) -> bool:

@@ -1,137 +1,175 @@
-"""Reads and writes single objects in process, which is far cheaper than starting git."""
+"""Reads and writes single objects, which is far cheaper than starting git for each."""
 
 import contextlib
 import functools
+import re
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple, Self
 
 import pygit2
 from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, write_loose
+from tollgate.git.reader import ObjectReader, WrongContent
 from tollgate.git.trees import split_tree
 
 MOST_TEXT = 200
-# A new change's trees are read when it is approved, and again when it is first merged.
-CACHED_TREES = 1000
+# A new change's trees and commits are read when it is approved, and again when it is first merged.
+CACHED_OBJECTS = 1000
+_HEADER = re.compile(rb"^(tree|parent|author|committer|encoding) (.*)", re.M)
+
+
+class Commit(NamedTuple):
+    tree: str
+    parents: tuple[str, ...]
+    # Each as `NAME <EMAIL> SECONDS ZONE`.
+    author: bytes
+    committer: bytes
+    encoding: str
+    message: bytes
+
+    @classmethod
+    def parse(cls, content: bytes) -> Self:
+        head, _, message = content.partition(b"\n\n")
+        headers = _HEADER.findall(head)
+        first = dict(reversed(headers))
+        return cls(
+            tree=first[b"tree"].decode(),
+            parents=tuple(value.decode() for name, value in headers if name == b"parent"),
+            author=first.get(b"author", b""),
+            committer=first.get(b"committer", b""),
+            encoding=first.get(b"encoding", b"utf-8").decode(errors="replace"),
+            # Git shows nothing after a NUL.
+            message=message.lstrip(b"\n").partition(b"\0")[0],
+        )
+
+    @property
+    def committed_at(self) -> int:
+        seconds = re.match(rb"\s*(\d{1,18})\b", self.committer.rpartition(b">")[2])
+        return int(seconds[1]) if seconds else 0
+
+    def decode(self, text: bytes) -> str:
+        try:
+            return text.decode(self.encoding)
+        except (LookupError, ValueError):
+            return text.decode(errors="replace")
 
 
 class Objects:
     def __init__(self, git_dir: Path, repo: Repo) -> None:
         self._git_dir = git_dir
         self._committer = repo.committer_name, repo.committer_email
-        self._opened: pygit2.Repository | None = None
+        self._reader = ObjectReader(git_dir)
+        # It only reads refs. `reader.py` says why it must open no pack.
+        self._refs: pygit2.Repository | None = None
         # The last error that damage may explain.
         self.suspect = ""
-        self.read_tree = functools.lru_cache(CACHED_TREES)(self.read)
-        self.entries_of = functools.lru_cache(CACHED_TREES)(lambda oid: split_tree(self.read_tree(oid)))
+        self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
+        self.read_tree = functools.lru_cache(CACHED_OBJECTS)(self.read)
+        self.entries_of = functools.lru_cache(CACHED_OBJECTS)(lambda oid: split_tree(self.read_tree(oid)))
 
-    def reopen(self) -> None:
-        """Lets go of packs that have been deleted."""
-        self._opened = None
+    def close(self) -> None:
+        """Lets go of the repository's files, until the next read."""
+        self._reader.close()
+        self._refs = None
 
     def kind(self, oid: str) -> str | None:
         """None if it is missing or unreadable."""
-        with contextlib.suppress(GitFailed), self._repository() as repository, contextlib.suppress(KeyError):
-            return repository.odb.read_header(oid)[0].name.lower()
+        with contextlib.suppress(GitFailed), self._noting_damage():
+            header = self._reader.header(bytes.fromhex(oid))
+            return header.kind.decode() if header else None
         return None
 
     def ref(self, name: str) -> str | None:
-        with self._repository() as repository:
-            found = repository.references.get(name)
+        with self._noting_damage():
+            if self._refs is None:
+                self._refs = pygit2.Repository(self._git_dir, RepositoryOpenFlag.NO_SEARCH)
+            found = self._refs.references.get(name)
             return str(found.target) if found else None
 
-    def commit(self, oid: str) -> pygit2.Commit:
-        with self._repository() as repository:
-            return repository[oid].peel(pygit2.Commit)
-
     def tree_of(self, commit: str) -> str:
-        return str(self.commit(commit).tree_id)
+        return self.commit(commit).tree
 
     def parents_of(self, commit: str) -> list[str]:
-        return [str(parent) for parent in self.commit(commit).parent_ids]
+        return list(self.commit(commit).parents)
 
     def message_of(self, commit: str) -> str:
         found = self.commit(commit)
-        return _decode(found.raw_message, found)
+        return found.decode(found.message)
 
     def title_of(self, commit: str) -> str:
         return self.message_of(commit).strip().partition("\n")[0].strip()[:MOST_TEXT]
 
-    def author_of(self, commit: str) -> tuple[str, str]:
+    def author_of(self, commit: str) -> str:
         found = self.commit(commit)
-        return _decode(found.author.raw_name, found), _decode(found.author.raw_email, found)
+        return found.decode(found.author.partition(b"<")[0].strip())
 
     def author_date_of(self, commit: str) -> bytes:
-        """All that follows the address. libgit2 would rewrite some dates and time zones."""
-        header = self.commit(commit).read_raw().partition(b"\nauthor ")[2].partition(b"\n")[0]
-        return header.rpartition(b">")[2]
+        """All that follows the address, however odd."""
+        return self.commit(commit).author.rpartition(b">")[2]
+
+    def target_of(self, tag: str) -> str:
+        return self.read(bytes.fromhex(tag)).removeprefix(b"object ")[:40].decode()
 
     def size_of(self, oid: bytes) -> int:
-        with self._repository() as repository:
-            return int(repository.odb.read_header(pygit2.Oid(raw=oid))[1])
+        with self._noting_damage():
+            if not (header := self._reader.header(oid)):
+                raise WrongContent(f"can't read object {oid.hex()}")
+            return header.size
 
     def read(self, oid: bytes) -> bytes:
-        with self._repository() as repository:
-            content: bytes = repository.odb.read(pygit2.Oid(raw=oid))[1]
-            return content
+        with self._noting_damage():
+            return self._reader.read([oid])[0]
 
     def write_tree(self, content: bytes) -> str:
         return write_loose(self._git_dir, "tree", content)
 
     def write_commit(
-        self,
-        tree: str | None,
-        parents: Sequence[str],
-        message: str,
-        *,
-        author: pygit2.Signature | None = None,
-        at: int | None = None,
+        self, tree: str | None, parents: Sequence[str], message: str, *, at: int | None = None
     ) -> str:
-        """No `tree` means the empty one."""
-        with self._repository() as repository:
-            committer = pygit2.Signature(*self._committer, int(time.time()) if at is None else at, 0)
-            root = tree or repository.TreeBuilder().write()
-            unique = list(dict.fromkeys(parents))
-            return str(repository.create_commit(None, author or committer, committer, message, root, unique))
+        """No `tree` means the empty one. Raises if the tree or a parent is missing."""
+        tree = tree or self.write_tree(b"")
+        for oid in (tree, *parents):
+            self.size_of(bytes.fromhex(oid))
+        signature = self._signature(at)
+        return self._write_commit(tree, parents, signature, signature, message.encode(errors="replace"))
 
     def write_authored(self, tree: str, parent: str, author: bytes, message: bytes) -> str:
         """`author` is a whole header's value. It and `message` are written as they are."""
-        links = f"tree {tree}\nparent {parent}\n".encode()
-        commit = b"%sauthor %s\ncommitter %s\n\n%s" % (links, author, self._signature().encode(), message)
-        return write_loose(self._git_dir, "commit", commit)
+        return self._write_commit(tree, [parent], author, self._signature(), message)
 
     def write_speculative(self, tree: str, parents: Sequence[str]) -> str:
         """A commit that never leaves this mirror. Nothing that it names is looked up."""
-        signature = f"Tollgate <tollgate@localhost> {int(time.time())} +0000"
-        links = "".join(f"parent {parent}\n" for parent in dict.fromkeys(parents))
-        commit = f"tree {tree}\n{links}author {signature}\ncommitter {signature}\n\nA speculative merge\n"
-        return write_loose(self._git_dir, "commit", commit)
+        signature = b"Tollgate <tollgate@localhost> %d +0000" % time.time()
+        return self._write_commit(tree, parents, signature, signature, b"A speculative merge\n")
 
     def write_tag(self, name: str, commit: str, message: str) -> str:
-        tagger = self._signature()
+        tagger = self._signature().decode()
         return write_loose(
             self._git_dir, "tag", f"object {commit}\ntype commit\ntag {name}\ntagger {tagger}\n\n{message}\n"
         )
 
-    def _signature(self) -> str:
-        return "{} <{}> {} +0000".format(*self._committer, int(time.time()))
+    def _read_commit(self, oid: str) -> Commit:
+        with self._noting_damage():
+            return Commit.parse(self._reader.read([bytes.fromhex(oid)], b"commit")[0])
+
+    def _write_commit(
+        self, tree: str, parents: Sequence[str], author: bytes, committer: bytes, message: bytes
+    ) -> str:
+        links = f"tree {tree}\n" + "".join(f"parent {parent}\n" for parent in dict.fromkeys(parents))
+        content = b"%sauthor %s\ncommitter %s\n\n%s" % (links.encode(), author, committer, message)
+        return write_loose(self._git_dir, "commit", content)
+
+    def _signature(self, at: int | None = None) -> bytes:
+        return "{} <{}> {} +0000".format(*self._committer, int(time.time()) if at is None else at).encode()
 
     @contextlib.contextmanager
-    def _repository(self) -> Iterator[pygit2.Repository]:
+    def _noting_damage(self) -> Iterator[None]:
         try:
-            if self._opened is None:
-                self._opened = pygit2.Repository(self._git_dir, RepositoryOpenFlag.NO_SEARCH)
-            yield self._opened
-        except (pygit2.GitError, OSError, KeyError, ValueError) as error:
+            yield
+        except (GitFailed, pygit2.GitError, OSError, KeyError, ValueError) as error:
             self.suspect = repr(error)
-            raise GitFailed(f"the mirror can't read or write an object: {error}") from None
-
-
-def _decode(text: bytes, commit: pygit2.Commit) -> str:
-    try:
-        return text.decode(commit.message_encoding or "utf-8")
-    except (LookupError, ValueError):
-        return text.decode(errors="replace")
+            raise GitFailed(f"the mirror can't be read: {error}") from None

@@ -1,16 +1,24 @@
-"""Compares two trees in process. The cost follows the difference, and the caller may stop at any point."""
+"""Parses and compares trees. A comparison costs as much as the difference, and can stop at any point."""
 
+import functools
 import re
 import stat
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+SUBMODULE = 0o160000
+EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
 _ENTRY = re.compile(rb"[0-7]+ [^\0]+\0.{20}", re.S)
 
 
 class Entry(NamedTuple):
+    # S_IFDIR, S_IFLNK, S_IFREG, EXECUTABLE or SUBMODULE.
     mode: int
     id: bytes
+
+    @property
+    def is_file(self) -> bool:
+        return self.mode not in (stat.S_IFDIR, SUBMODULE)
 
 
 ABSENT = Entry(0, b"")
@@ -30,6 +38,10 @@ class Difference(NamedTuple):
 
 def split_tree(content: bytes) -> frozenset[bytes]:
     return frozenset(_ENTRY.findall(content))
+
+
+def parse_tree(content: bytes) -> dict[bytes, Entry]:
+    return by_name(_ENTRY.findall(content))
 
 
 def join_tree(entries: Mapping[bytes, Entry]) -> bytes:
@@ -57,6 +69,15 @@ def differences(
         pending += reversed(below)
 
 
-def by_name(entries: frozenset[bytes]) -> dict[bytes, Entry]:
+def by_name(entries: Iterable[bytes]) -> dict[bytes, Entry]:
     parts = (entry.partition(b" ") for entry in entries)
-    return {rest[:-21]: Entry(int(mode, 8), rest[-20:]) for mode, _, rest in parts}
+    return {rest[:-21]: Entry(_mode(mode), rest[-20:]) for mode, _, rest in parts}
+
+
+@functools.lru_cache(maxsize=64)
+def _mode(text: bytes) -> int:
+    """Old tools wrote modes such as 100664 and 040000, which git reads as the nearest of its own."""
+    mode = int(text, 8) & 0o177777
+    if stat.S_ISREG(mode):
+        return mode & EXECUTABLE
+    return stat.S_IFMT(mode) if stat.S_ISDIR(mode) or stat.S_ISLNK(mode) else SUBMODULE

@@ -93,7 +93,7 @@ async def describe(
         except TollgateError as refusal:
             results[commit] = refusal
         else:
-            author = objects.author_of(commit)[0][:MOST_TEXT]
+            author = objects.author_of(commit)[:MOST_TEXT]
             title = without_fixup(objects.title_of(commit))
             results[commit] = Inspected(commit, span.covers, paths, author, title, base)
         if count % DESCRIBED_AT_ONCE == 0:

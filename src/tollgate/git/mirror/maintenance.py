@@ -5,7 +5,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import secrets
 import shutil
 import sys
@@ -17,7 +16,7 @@ from typing import Any
 import structlog
 
 from tollgate.base.config import Repo
-from tollgate.git.command import GitFailed, git, init_bare, lock_files
+from tollgate.git.command import GitFailed, git, init_bare, lock_files, matches_its_checksum
 from tollgate.git.objects import Objects
 from tollgate.runtime.tasks import Background
 
@@ -29,14 +28,6 @@ MOST_PACKS = 30
 MOST_LOOSE = 20
 # Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted.
 MOST_WORK_BYTES = 2**28
-
-
-def _matches_its_checksum(index: Path) -> bool:
-    try:
-        content = memoryview(index.read_bytes())
-    except OSError:
-        return False
-    return hashlib.sha1(content[:-20]).digest() == content[-20:]
 
 
 class Maintenance:
@@ -61,11 +52,9 @@ class Maintenance:
     async def open(self) -> None:
         """Needs no origin. Drops the speculative merges of the last run."""
         await self._start_over(self.git_dir)
-        # libgit2 trusts a pack's index, and a damaged one can crash the process at every start.
-        for index in list(self.fetched.glob("objects/pack/*.idx")):
-            if not await asyncio.to_thread(_matches_its_checksum, index):
-                await self._discard(f"{index.name} does not match its checksum")
-                break
+        # Git trusts a pack's index. The packs themselves would take too long to read at every start.
+        if damaged := await asyncio.to_thread(self._damaged_file, "*.idx"):
+            await self._discard(damaged)
         self.remove_partial_packs()
         for lock in lock_files(self.fetched):
             lock.unlink(missing_ok=True)
@@ -73,7 +62,7 @@ class Maintenance:
 
     async def close(self) -> None:
         await self._background.close()
-        self._reopen()
+        self._let_go()
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
         """`work` ends when the mirror closes."""
@@ -85,14 +74,15 @@ class Maintenance:
             partial.unlink(missing_ok=True)
 
     def _lay_out(self) -> None:
-        self._reopen()
+        self._let_go()
         init_bare(self.fetched)
         init_bare(self.git_dir, borrow_from=self.fetched)
         self.scratch.mkdir(exist_ok=True)
 
-    def _reopen(self) -> None:
-        self.objects.reopen()
-        self.from_origin.reopen()
+    def _let_go(self) -> None:
+        """Of files that may have been deleted."""
+        self.objects.close()
+        self.from_origin.close()
 
     async def repair(self) -> None:
         """Starts again from nothing if git finds damage. The next `refresh` fills the mirror."""
@@ -102,15 +92,31 @@ class Maintenance:
                 return
             why = sys.exception() or self.objects.suspect or self.from_origin.suspect
             log.warning("checking the mirror for damage", why=str(why)[:300])
-            try:
-                await git(self.fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
-                await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
-            except GitFailed as error:
-                if error.exit_status is None:
-                    raise
-                await self._discard(error)
+            if damage := await self._find_damage():
+                await self._discard(damage)
             self._sound_at = time.monotonic()
             self.objects.suspect = self.from_origin.suspect = ""
+
+    async def _find_damage(self) -> Exception | str | None:
+        """`fsck` would have to unpack all of history to find what a checksum finds."""
+        if damaged := await asyncio.to_thread(self._damaged_file, "*.idx", "*.pack"):
+            return damaged
+        try:
+            await git(self.fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
+            await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
+        except GitFailed as error:
+            if error.exit_status is None:
+                raise
+            return error
+        # `fsck` misses a broken link from an empty `work` to `fetched`.
+        with contextlib.suppress(OSError):
+            self._lay_out()
+        return None
+
+    def _damaged_file(self, *patterns: str) -> str | None:
+        paths = [path for pattern in patterns for path in self.fetched.glob(f"objects/pack/{pattern}")]
+        damaged = next((path for path in paths if not matches_its_checksum(path)), None)
+        return f"{damaged.name} does not match its checksum" if damaged else None
 
     async def rebuild(self, why: Exception) -> None:
         """For a fault that git's own check does not find."""
@@ -162,7 +168,7 @@ class Maintenance:
             for mark in self.fetched.glob("objects/pack/*.keep"):
                 mark.unlink(missing_ok=True)
             await git(self.fetched, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
-            self._reopen()
+            self._let_go()
             await git(self.fetched, "commit-graph", "write", "--reachable", "--split")
 
     def _work_bytes(self) -> int:
@@ -182,4 +188,4 @@ class Maintenance:
                     if folder.name + path.name not in used and path.stat().st_mtime < before:
                         path.unlink()
             await asyncio.sleep(0)
-        self._reopen()
+        self._let_go()

@@ -231,10 +231,8 @@ class Mirror:
     async def _copy_pins(self) -> None:
         """By name, since a walk would compare the trees of all the queued commits, which are here."""
         tags = self._take_pushed(*(name for name in self._pushed if name.startswith(self.pins_folder)))
-        held = [self.objects.commit(tag) for tag in tags.values()]
-        await self._copy(
-            tags, [*tags.values(), *(str(oid) for each in held for oid in (each.id, each.tree_id))]
-        )
+        held = [self.objects.target_of(tag) for tag in tags.values()]
+        await self._copy(tags, [*tags.values(), *held, *map(self.objects.tree_of, held)])
 
     def _take_pushed(self, *names: str) -> dict[str, str]:
         taken = {name: self._pushed.pop(name) for name in names if name in self._pushed}

@@ -46,5 +46,5 @@ async def for_main(git: Run, objects: Objects, main: str, fence: str) -> str:
 
 def _write(objects: Objects, main: str, others: list[str]) -> str:
     # Dated as main is, so that every coordinator writes the same commit.
-    at = objects.commit(main).commit_time
+    at = objects.commit(main).committed_at
     return objects.write_commit(objects.tree_of(main), [main, *others], _MESSAGE, at=at)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from aiohttp import StreamReader
 
+from tollgate.git.command import matches_its_checksum
 from tollgate.packs.faults import FetchFailed
 from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join, object_ids
 
@@ -94,7 +95,7 @@ class PackFolder:
     def intact(self) -> bool:
         """Reads every byte, so call it in a thread."""
         try:
-            return all(_sealed(Path(path)) for _, path in self._files().values())
+            return all(matches_its_checksum(Path(path)) for _, path in self._files().values())
         except OSError:
             return False
 
@@ -157,11 +158,3 @@ class PackFolder:
             for path in joined:
                 path.with_suffix(".idx").unlink()
                 path.unlink()
-
-
-def _sealed(path: Path) -> bool:
-    digest = hashlib.sha1()
-    with path.open("rb") as file:
-        for left in range(path.stat().st_size - DIGEST_BYTES, 0, -SMALL_BYTES):
-            digest.update(file.read(min(left, SMALL_BYTES)))
-        return file.read() == digest.digest()

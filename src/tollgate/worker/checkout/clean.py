@@ -12,9 +12,10 @@ import stat
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from tollgate.git.trees import SUBMODULE
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.recursion import Recursive, run_recursive
-from tollgate.worker.checkout.trees import SUBMODULE, Trees
+from tollgate.worker.checkout.trees import Trees
 
 _SECOND = 10**9
 # Files that decide what git writes for the others.

@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.git.command import GitFailed
+from tollgate.git.reader import object_id
+from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.packs.declarations import LIST_CONFIG, lfs_url, parse_config, submodule_urls
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import Unbuildable
@@ -23,7 +25,7 @@ from tollgate.worker.checkout import git_dir as repository
 from tollgate.worker.checkout import lfs_files
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.trees import SUBMODULE, Entry, Trees, object_id
+from tollgate.worker.checkout.trees import Trees
 from tollgate.worker.checkout.worktree import Memory, WorkTree
 
 MOST_SUBMODULES = 1000
@@ -108,7 +110,7 @@ class Contents:
         # The change may be the one that mends a broken `.gitmodules`.
         with contextlib.suppress(Unbuildable):
             on_base = submodule_urls(await _read_config(work, trees, self._base_tree, ".gitmodules"))
-        moved = {entry.id.hex() for entry in self._added if entry.kind == SUBMODULE}
+        moved = {entry.id.hex() for entry in self._added if entry.mode == SUBMODULE}
         return {
             path for path, commit in commits.items() if commit in moved or urls.get(path) != on_base.get(path)
         }
@@ -202,7 +204,7 @@ class Contents:
 
 async def _read_config(work: WorkTree, trees: Trees, tree: bytes, name: str) -> dict[str, str]:
     """Git too ignores a link in its place."""
-    if not (entry := trees.entries(tree).get(name)) or not stat.S_ISREG(entry.kind):
+    if not (entry := trees.entries(tree).get(name)) or not stat.S_ISREG(entry.mode):
         return {}
     try:
         listing = await work.git(*LIST_CONFIG, "--file", "-", stdin=trees.blob(entry.id))

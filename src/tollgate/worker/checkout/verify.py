@@ -14,10 +14,12 @@ from array import array
 from collections.abc import Iterator
 
 from tollgate.git.command import Run
+from tollgate.git.reader import WrongContent, object_id
+from tollgate.git.trees import EXECUTABLE, Entry
 from tollgate.packs.declarations import POINTER_BYTES
 from tollgate.worker.checkout.clean import Folder
 from tollgate.worker.checkout.recursion import Recursive
-from tollgate.worker.checkout.trees import EXECUTABLE, Entry, Trees, WrongContent, object_id
+from tollgate.worker.checkout.trees import Trees
 
 READ_BYTES = 2**20
 PATHS_AT_ONCE = 200
@@ -58,7 +60,7 @@ class Verification:
 
     async def check_conversions(self, git: Run) -> None:
         """Line endings, `ident` and encodings."""
-        files = [path for path, entry in self._differing.items() if entry.kind != stat.S_IFLNK]
+        files = [path for path, entry in self._differing.items() if entry.mode != stat.S_IFLNK]
         for first in range(0, len(files), PATHS_AT_ONCE):
             paths = files[first : first + PATHS_AT_ONCE]
             for path, id in zip(paths, (await git("hash-object", "--", *paths)).split(), strict=True):
@@ -88,7 +90,7 @@ class Verification:
                 kind = (
                     found.st_mode & EXECUTABLE if stat.S_ISREG(found.st_mode) else stat.S_IFMT(found.st_mode)
                 )
-                if kind != entry.kind:
+                if kind != entry.mode:
                     raise WrongContent(f"{path + name!r} has the wrong mode")
                 if self._hash(path, name, descriptor, found) != entry.id:
                     self._differing[path + name] = entry

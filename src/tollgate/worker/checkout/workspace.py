@@ -17,6 +17,7 @@ import structlog
 
 from tollgate.base.config import Checkout
 from tollgate.git.command import GitFailed
+from tollgate.git.reader import WrongContent
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault, Unbuildable
 from tollgate.packs.requests import ConfirmCommit, ConfirmLfs
@@ -27,7 +28,6 @@ from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.leftovers import clear, holds_mount, is_full, remove
 from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.trees import WrongContent
 from tollgate.worker.checkout.worktree import Memory
 
 log = structlog.get_logger()

@@ -1,0 +1,112 @@
+"""Reads objects through one long-lived git, and trusts none whose content does not hash to its id.
+
+A library would map the packs into this process, which a damaged index or a truncated pack then crashes.
+"""
+
+import contextlib
+import hashlib
+import io
+import socket
+import subprocess
+import weakref
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from tollgate.git.command import GitFailed, environment
+
+# So many fit in the smallest socket buffer, so asking never waits for the answers to be read.
+IDS_AT_ONCE = 64
+MOST_BYTES = 2**30
+# Damage can send git round a loop.
+SILENCE_SECONDS = 60.0
+
+
+class WrongContent(GitFailed):
+    """What was read or written is not what its id names."""
+
+
+class Header(NamedTuple):
+    kind: bytes
+    size: int
+
+
+def object_id(kind: bytes, content: bytes) -> bytes:
+    found = hashlib.sha1(b"%s %d\0" % (kind, len(content)))
+    found.update(content)
+    return found.digest()
+
+
+class ObjectReader:
+    """For one thread at a time. Git starts at the first question, and again after any fault."""
+
+    def __init__(self, git_dir: Path, env: Mapping[str, str] | None = None) -> None:
+        self._git_dir = git_dir
+        self._env = env
+        self._git: _CatFile | None = None
+
+    def close(self) -> None:
+        """Also lets go of packs that have been deleted."""
+        if self._git:
+            self._git.stop()
+        self._git = None
+
+    def header(self, id: bytes) -> Header | None:
+        """None if it is missing."""
+        with self._asking(b"info", [id]) as answers:
+            return _header(answers)
+
+    def read(self, ids: Sequence[bytes], kind: bytes | None = None) -> list[bytes]:
+        """Their contents. Raises WrongContent unless each is there, whole, and of that `kind`."""
+        contents = []
+        for first in range(0, len(ids), IDS_AT_ONCE):
+            with self._asking(b"contents", batch := ids[first : first + IDS_AT_ONCE]) as answers:
+                for id in batch:
+                    if not (header := _header(answers)) or header.size > MOST_BYTES:
+                        raise WrongContent(f"can't read object {id.hex()}")
+                    contents.append(answers.read(header.size + 1)[:-1])
+                    if object_id(kind or header.kind, contents[-1]) != id:
+                        raise WrongContent(f"{id.hex()} is not the object that it should be")
+        return contents
+
+    @contextlib.contextmanager
+    def _asking(self, command: bytes, ids: Sequence[bytes]) -> Iterator[io.BufferedReader]:
+        try:
+            self._git = self._git or _CatFile(self._git_dir, self._env or environment())
+        except OSError as error:
+            raise GitFailed(f"can't run git: {error}") from None
+        try:
+            self._git.socket.sendall(b"".join(b"%s %s\n" % (command, id.hex().encode()) for id in ids))
+            yield self._git.answers
+        except BaseException as error:
+            # The answers that are left would be taken for those to the next question.
+            self.close()
+            if isinstance(error, OSError):
+                raise WrongContent(f"git failed while reading object {ids[0].hex()}: {error}") from None
+            raise
+
+
+class _CatFile:
+    def __init__(self, git_dir: Path, env: Mapping[str, str]) -> None:
+        # Unlike a pipe, a socket has a timeout.
+        self.socket, theirs = socket.socketpair()
+        with theirs, contextlib.ExitStack() as stack:
+            stack.enter_context(self.socket).settimeout(SILENCE_SECONDS)
+            self.answers = stack.enter_context(self.socket.makefile("rb"))
+            command = ["git", f"--git-dir={git_dir}", "cat-file", "--batch-command"]
+            ends = theirs.fileno()
+            process = subprocess.Popen(
+                command, stdin=ends, stdout=ends, stderr=subprocess.DEVNULL, env=env, start_new_session=True
+            )
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            self.stop = weakref.finalize(self, stack.pop_all().close)
+
+
+def _header(answers: io.BufferedReader) -> Header | None:
+    match answers.readline().split():
+        case [_, b"missing"]:
+            return None
+        case [_, kind, size] if size.isdigit():
+            return Header(kind, int(size))
+    raise BrokenPipeError("it gave no answer")

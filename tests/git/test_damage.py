@@ -1,0 +1,53 @@
+"""Whatever happens to the files of a mirror in use, its coordinator lives and lands the right tree."""
+
+import contextlib
+
+import psutil
+import pytest
+
+from tests.git.harm import HARMS, SEEDS, damage_all
+from tests.git.rig import LINES
+from tollgate.base.errors import Unavailable
+from tollgate.git.command import git
+
+TRIES = 4
+FILES = {
+    "indexes": "fetched.git/objects/pack/*.idx",
+    "packs": "fetched.git/objects/pack/*.pack",
+    "merges": "work.git/objects/??/*",
+    "graphs": "fetched.git/objects/info/commit-graphs/*",
+    "refs": "fetched.git/refs/**/*",
+    "settings": "*.git/[cH][oE]*",
+    "alternates": "work.git/objects/info/alternates",
+}
+
+
+async def test_reading_goes_on_after_the_death_of_its_git(host, leader):
+    await leader.origin.read_main()
+    for process in psutil.Process().children():
+        if f"--git-dir={leader.mirror.git_dir}" in process.cmdline():
+            process.kill()
+    with pytest.raises(Unavailable):
+        leader.mirror.objects.read(tree := bytes.fromhex(host.tree("main")))
+    assert b"README" in leader.mirror.objects.read(tree)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+@pytest.mark.parametrize("harm", HARMS)
+@pytest.mark.parametrize("files", FILES)
+async def test_damage_under_a_running_leader(host, leader, files, harm, seed):
+    many = host.commit(host.first, {f"many/{number}/file": str(number) for number in range(200)})
+    await leader.land(many, host.commit(host.first, {"src/lines.txt": LINES.replace("line 3", "ours")}))
+    await leader.origin.read_main()
+    await git(leader.mirror.maintenance.fetched, "commit-graph", "write", "--reachable", "--split")
+    commit = host.commit(many, {"src/lines.txt": LINES.replace("line 9", "theirs"), "many/7/file": "new"})
+    expected = host.git("merge-tree", "--write-tree", "main", commit)
+    await leader.mirror.require([commit])
+
+    damage_all(leader.folder.glob(FILES[files]), harm, seed)
+    for _ in range(TRIES):
+        with contextlib.suppress(Unavailable):
+            await leader.land(commit)
+            break
+    assert host.tree("main") == expected
+    host.git("fsck")
