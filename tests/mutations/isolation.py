@@ -47,6 +47,11 @@ LISTED = {
         (LIKE_A_SHELL,),
         ("jobs have different process ids", "init * (int(GOLDEN_RATIO * ids) | 1) % ids", "1"),
     ),
+    "worker/sandbox/ports.py": (
+        ("tests/cluster/test_ports.py",),
+        ("a port in use is refused", " and _is_bound(family, host, port)", " and False"),
+        ("a job that moves on is left alone", "self._refused.pop(process, None)", "pass"),
+    ),
     "worker/sandbox/slots.py": (
         (LIKE_A_SHELL,),
         (

@@ -216,7 +216,7 @@ LISTED = {
         ("only status 0 passes", "if child[1] == 0 else", "if child[1] < 256 else"),
         ("only the shell's status counts", "if child[0] == job:", "if True:"),
         ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
-        ("a silent worker's job is killed", " or time.monotonic() >= deadline", ""),
+        ("a silent worker's job is killed", " or time.monotonic() >= min(deadline, binds.due)", ""),
         ("a live worker's job is not", "if message == ALIVE:", "if False:"),
         (
             "a dead worker's job is killed",

@@ -26,6 +26,11 @@ def shell_runner(folder, command, isolation=ISOLATED, lease=60, **job):
     return ShellRunner(assignment, Workspace(cache, worker), Sandbox(isolation, worker, folder / "tokens"))
 
 
+async def run(runner, log):
+    async with runner.turn():
+        return await runner.run(log)
+
+
 def start(*arguments, **options):
     output = bytearray()
-    return asyncio.create_task(shell_runner(*arguments, **options).run(output.extend)), output
+    return asyncio.create_task(run(shell_runner(*arguments, **options), output.extend)), output

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.worker.jobs import shell_runner
+from tests.worker.jobs import run, shell_runner
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
 
 needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
@@ -56,5 +56,5 @@ async def test_a_key_that_is_named_after_the_worker_started_is_hidden(tmp_path, 
     runner, output = shell_runner(tmp_path, "cat ~/keys/login; true"), bytearray()
     write(home / "keys/login")
     os.utime(write(home / ".gitconfig", STORE), (1, 1))
-    await runner.run(output.extend)
+    await run(runner, output.extend)
     assert SECRET.encode() not in output

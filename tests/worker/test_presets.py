@@ -8,7 +8,7 @@ from typing import get_args, get_type_hints
 import pytest
 
 from tests.pool.rig import until
-from tests.worker.jobs import shell_runner
+from tests.worker.jobs import run, shell_runner
 from tollgate.base.config import Job
 from tollgate.worker.runner import Verdict
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
@@ -47,7 +47,7 @@ def run_pytest(folder, command, suite=SUITE, test_output="pytest"):
     (checkout / "pytest.ini").touch()
     (checkout / "tests/test_a.py").write_text(suite)
     runner.report_failure = reported.append
-    return asyncio.create_task(runner.run(output.extend)), checkout, reported, output
+    return asyncio.create_task(run(runner, output.extend)), checkout, reported, output
 
 
 def test_every_preset_can_be_configured():

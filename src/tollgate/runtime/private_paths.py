@@ -66,8 +66,8 @@ def private_paths() -> set[Path]:
     return found
 
 
-def private_folder() -> Path:
-    folder = Path(tempfile.gettempdir()).resolve() / f"tollgate-private-{os.getuid()}"
+def private_folder(purpose: str = "private") -> Path:
+    folder = Path(tempfile.gettempdir()).resolve() / f"tollgate-{purpose}-{os.getuid()}"
     folder.mkdir(mode=0o700, exist_ok=True)
     if folder.lstat().st_uid != os.getuid():
         raise TollgateError(f"{folder} belongs to another account: remove it, or set TMPDIR")

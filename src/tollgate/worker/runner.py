@@ -5,9 +5,10 @@ stops either by cancelling the task. Any exception makes the build lost. It blam
 `TreeFault` that repeats on several machines.
 """
 
+import contextlib
 import functools
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from importlib.metadata import entry_points
 
 from msgspec import Struct
@@ -41,6 +42,10 @@ class Verdict(Struct, frozen=True):
     test: str | None = None
 
 
+class Disturbed(Exception):
+    """Another job on the machine got in this one's way. It is prepared and run again, in its `turn`."""
+
+
 class Runner(ABC):
     """Made anew for each shard. `workspace` is its worker's own, and is kept from one shard to the next."""
 
@@ -54,6 +59,11 @@ class Runner(ABC):
     @abstractmethod
     async def prepare(self) -> str:
         """Gets ready to run, and returns the hash of the tree that it really has."""
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Waits until the job can run undisturbed, and is held while it runs. The wait is not timed."""
+        yield
 
     @abstractmethod
     async def run(self, log: LogSink) -> Verdict:

@@ -21,7 +21,7 @@ from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.job_log import JobLog
 from tollgate.worker.run_log import RunLog
-from tollgate.worker.runner import Assignment, Runner, runner_named
+from tollgate.worker.runner import Assignment, Disturbed, Runner, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.uplink import Uplink
@@ -72,7 +72,8 @@ class Shard:
 
     async def run(self) -> Ending:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
-        runner = await self._prepare()
+        runner = self._make_runner()
+        await self._prepare(runner)
         held = self._order.held
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
         self._history.note("start", **facts)
@@ -80,7 +81,7 @@ class Shard:
         runner.report_failure = self._note_symptom
         self.watchdog.begin()
         try:
-            outcome, test, silence = await self._run_job(runner)
+            outcome, test, silence = await self._run_undisturbed(runner)
             logged = outcome
         except asyncio.CancelledError:
             logged = "cancelled"
@@ -131,7 +132,7 @@ class Shard:
         await self.log.ship(upload)
         return True
 
-    async def _prepare(self) -> Runner:
+    def _make_runner(self) -> Runner:
         order, host = self._order, self._host
         assignment = Assignment(
             build=order.held.build,
@@ -143,7 +144,10 @@ class Shard:
             lease_seconds=self._uplink.lease_seconds,
             machine=host.machine,
         )
-        runner = runner_named(order.job.runner)(assignment, self._workspace, host.sandbox)
+        return runner_named(order.job.runner)(assignment, self._workspace, host.sandbox)
+
+    async def _prepare(self, runner: Runner) -> None:
+        order, assignment = self._order, runner.assignment
         try:
             async with asyncio.timeout(order.prepare_seconds) as deadline:
                 await self._workspace.fetch(assignment.supply)
@@ -154,7 +158,6 @@ class Shard:
             raise FetchFailed(f"no checkout after {order.prepare_seconds:g} s") from None
         if tree != assignment.tree:
             raise MachineFault(f"the checkout holds tree {tree}, not {assignment.tree}")
-        return runner
 
     async def _confirm_sources(self, supply: Supply) -> None:
         """It waits for a server that is down, since running the job again would cost more."""
@@ -183,6 +186,16 @@ class Shard:
                 if time.monotonic() >= give_up_at:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
+
+    async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
+        while True:
+            try:
+                async with runner.turn():
+                    self.watchdog.begin()
+                    return await self._run_job(runner)
+            except Disturbed as error:
+                self.log.write(f"\n[tollgate: {error}, so this one waits and starts again]\n".encode())
+            await self._prepare(runner)
 
     async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
         """Returns the outcome, the failed test, and the silence as `ShardResult` defines it."""

@@ -22,6 +22,7 @@ class Watchdog:
 
     def begin(self) -> None:
         self._began = time.monotonic()
+        self._last_output = self._longest_silence = 0.0
 
     @property
     def seconds(self) -> float:

@@ -45,6 +45,7 @@ class JobProcess:
         env: dict[str, str],
         lease_seconds: float,
         output: int,
+        claims: int,
     ) -> None:
         self._reaper = _take()
         order = {
@@ -58,7 +59,7 @@ class JobProcess:
         # An environment may be larger than one message, and a file would need room on a disk.
         read_end, write_end = os.pipe()
         with os.fdopen(read_end, "rb"):
-            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output])
+            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output, claims])
         text = json.dumps(order).encode()
         self._answer = asyncio.create_task(self._converse(write_end, text))
 
@@ -90,5 +91,5 @@ class JobProcess:
         transport.write(order)
         transport.close()
         with contextlib.suppress(OSError):
-            return await loop.sock_recv(self._reaper.line, 1)
+            return await loop.sock_recv(self._reaper.line, 16)
         return b""

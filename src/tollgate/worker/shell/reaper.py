@@ -17,42 +17,50 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 if __name__ == "__main__":
     sys.path.append(str(Path(__file__).parents[3]))
 
 from tollgate.worker.sandbox.namespaces import furnish, line_to_init
+from tollgate.worker.sandbox.ports import BindWatch, Claims, listen_to_binds
 
-# From the worker. RUN comes with two descriptors: a pipe with the job as JSON, and the job's output.
+# From the worker. RUN comes with descriptors: a pipe with the job as JSON, its output, and its port claims.
 RUN, ALIVE, KILL = b"r", b"a", b"k"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"
+# Followed by the port's number.
+PORT_TAKEN = b"t"
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
 # Says on its standard input that the launcher has worked, so that a launcher's failure blames no change.
 SHELL = ("/bin/sh", "-c", 'echo >&0 && exec /bin/sh -c "$0" </dev/null')
 
 
-def listen(worker: socket.socket, signals: int, seconds: float | None) -> tuple[bytes | None, list[int]]:
-    """The worker's next message, or None if a child's end or the time came first. Exits if told to."""
-    ready, _, _ = select.select([worker.fileno(), signals], [], [], seconds)
+def listen(
+    worker: socket.socket, signals: int, seconds: float | None, *others: int
+) -> tuple[bytes | None, list[int]]:
+    """The worker's next message, or None if something else or the time came first. Exits if told to."""
+    ready, _, _ = select.select([worker.fileno(), signals, *others], [], [], seconds)
     if signals in ready and set(os.read(signals, 4096)) != {signal.SIGCHLD}:
         raise SystemExit
     if worker.fileno() not in ready:
         return None, []
-    message, descriptors, _, _ = socket.recv_fds(worker, 1, 2)
+    message, descriptors, _, _ = socket.recv_fds(worker, 1, 3)
     if not message:
         raise SystemExit
     return message, descriptors
 
 
-def watch(job: int, worker: socket.socket, signals: int, lease_seconds: float) -> bytes:
+def watch(job: int, worker: socket.socket, signals: int, lease_seconds: float, binds: BindWatch) -> bytes:
     deadline = time.monotonic() + lease_seconds
     while True:
-        message, _ = listen(worker, signals, max(deadline - time.monotonic(), 0))
+        seconds = max(min(deadline, binds.due) - time.monotonic(), 0)
+        message, _ = listen(worker, signals, seconds, *binds.listeners)
+        binds.answer()
         if message == ALIVE:
             deadline = time.monotonic() + lease_seconds
-        if message == KILL or time.monotonic() >= deadline:
+        if message == KILL or time.monotonic() >= min(deadline, binds.due):
             return INTERRUPTED
         while (child := os.waitpid(-1, os.WNOHANG))[0]:
             if child[0] == job:
@@ -87,11 +95,13 @@ def kill_all(job: int) -> None:
             time.sleep(0.002)
 
 
-def run(worker: socket.socket, signals: int, order: int, output: int) -> bytes:
-    line, its_input = line_to_init()
-    with line, os.fdopen(order, "rb") as file, os.fdopen(output, "wb"):
-        given = json.load(file)
-        with its_input:
+def start(
+    given: dict[str, Any], its_input: socket.socket, output: int
+) -> tuple[subprocess.Popen[bytes], list[int]]:
+    """Also returns the listener to its `bind` calls, if it is isolated and the kernel has one."""
+    ours, theirs = socket.socketpair()
+    with ours:
+        with its_input, theirs:
             job = subprocess.Popen(
                 [*given["launcher"], *SHELL, given["command"]],
                 stdin=its_input.fileno(),
@@ -100,15 +110,31 @@ def run(worker: socket.socket, signals: int, order: int, output: int) -> bytes:
                 cwd=given["cwd"],
                 env=given["env"],
                 start_new_session=True,
+                preexec_fn=(lambda: socket.send_fds(theirs, [b"."], listen_to_binds()))
+                if given["steps"]
+                else None,
             )
+        return job, socket.recv_fds(ours, 1, 1)[1]
+
+
+def run(worker: socket.socket, signals: int, order: int, output: int, claims: int) -> bytes:
+    line, its_input = line_to_init()
+    with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as descriptors:
+        given = json.load(file)
+        job, listeners = start(given, its_input, output)
+        for descriptor in (output, claims, *listeners):
+            descriptors.callback(os.close, descriptor)
+        binds = BindWatch(listeners, Claims(claims))
         try:
             if given["steps"]:
                 furnish(line, given["steps"], output)
-            ending = watch(job.pid, worker, signals, given["lease_seconds"])
+            ending = watch(job.pid, worker, signals, given["lease_seconds"], binds)
         finally:
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
+        if binds.missed_port:
+            return PORT_TAKEN + b"%d" % binds.missed_port
         return ending if ending == INTERRUPTED or line.recv(1) else NOT_STARTED
 
 

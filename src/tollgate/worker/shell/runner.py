@@ -5,7 +5,9 @@ import contextlib
 import os
 import pwd
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import BinaryIO
 
 import psutil
 
@@ -13,8 +15,10 @@ from tollgate.packs.faults import MachineFault, TreeFault
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
-from tollgate.worker.runner import LogSink, Runner, Verdict
-from tollgate.worker.sandbox.sandbox import Launch
+from tollgate.worker.checkout.workspace import Workspace
+from tollgate.worker.runner import Assignment, Disturbed, LogSink, Runner, Verdict
+from tollgate.worker.sandbox.ports import Claims
+from tollgate.worker.sandbox.sandbox import Launch, Sandbox, port_claims_file
 from tollgate.worker.shell import reaper
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
 from tollgate.worker.shell.process import JobProcess
@@ -23,6 +27,7 @@ READ_BYTES = 64 * 1024
 # How long output is still read once the reaper has gone, and how long the reaper gets to kill the job.
 DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
+PORT_POLL_SECONDS = 0.05
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
 SLOW_PATTERN = (
@@ -37,6 +42,12 @@ CUT_SHORT = {
 
 
 class ShellRunner(Runner):
+    def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
+        super().__init__(assignment, workspace, sandbox)
+        # Those that it found taken by another job.
+        self._ports: set[int] = set()
+        self._claims: BinaryIO | None = None
+
     @property
     def _checkout(self) -> Path:
         return self.workspace.checkout
@@ -49,6 +60,15 @@ class ShellRunner(Runner):
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self.workspace.folder)
         return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        with port_claims_file().open("a+b") as self._claims:
+            # In order, so that no two jobs wait for each other.
+            for port in sorted(self._ports):
+                while not Claims(self._claims.fileno()).reserve(port):
+                    await asyncio.sleep(PORT_POLL_SECONDS)
+            yield
 
     async def run(self, log: LogSink) -> Verdict:
         failed = False
@@ -88,6 +108,7 @@ class ShellRunner(Runner):
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+        assert self._claims, "a job runs in its turn"
         environment = self.sandbox.environment() | self._variables(launch.checkout)
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
@@ -106,6 +127,7 @@ class ShellRunner(Runner):
                     watch.preset.adapt(environment) if watch.preset else environment,
                     given.lease_seconds,
                     write_end,
+                    self._claims.fileno(),
                 )
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
@@ -118,6 +140,9 @@ class ShellRunner(Runner):
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
             if reading.done():
                 reading.result()
+        if ending and ending.startswith(reaper.PORT_TAKEN):
+            self._ports.add(port := int(ending.removeprefix(reaper.PORT_TAKEN)))
+            raise Disturbed(f"another job on this machine has port {port}")
         if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
             return ending == reaper.PASSED and not watch.failed
         fault, why = CUT_SHORT[ending]

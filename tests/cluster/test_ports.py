@@ -1,0 +1,58 @@
+"""Suites that bind a fixed port, on a running gate whose workers share one machine."""
+
+import socket
+import sys
+
+import pytest
+
+from tollgate.local.ports import reserve_ports
+
+PYTHON = f"{sys.executable} -S"
+# Its server fails in silence, and its client then tests whichever server has the port.
+SERVER_AND_CLIENT = f"""
+{PYTHON} -m http.server PORT --bind 127.0.0.1 >/dev/null 2>&1 &
+sleep 1
+{PYTHON} -c '
+import http.client, os, time
+for _ in range(200):
+    try:
+        client = http.client.HTTPConnection("127.0.0.1", PORT)
+        client.request("GET", "/broken")
+        os._exit(client.getresponse().status != 404)
+    except ConnectionRefusedError:
+        time.sleep(0.05)
+os._exit(1)'
+"""
+TRIES_THE_NEXT_PORT = f"""
+{PYTHON} -c '
+import contextlib, itertools, socket, time
+socket.create_connection(("127.0.0.1", SERVICE))
+for port in itertools.count(PORT):
+    with contextlib.suppress(OSError):
+        server = socket.create_server(("127.0.0.1", port))
+        break
+time.sleep(1.5)'
+"""
+
+
+@pytest.fixture
+def port():
+    return str(reserve_ports())
+
+
+def test_jobs_take_turns_at_a_fixed_port_and_each_tests_its_own_server(gate, project, port):
+    gate.job = SERVER_AND_CLIENT.replace("PORT", port)
+    api = gate.up("--workers", 4)
+    changes = [api.approve(project.branch(name)) for name in ("a", "broken", "b", "c")]
+    assert api.endings(*changes) == ["merged", "failed", "merged", "merged"]
+    assert api.get("/v1/flakes")["flakes"] == []
+    gate.check_promises()
+
+
+def test_jobs_that_move_on_to_a_free_port_run_together_and_reach_a_local_service(gate, project, port):
+    with socket.create_server(("127.0.0.1", 0)) as service:
+        gate.job = TRIES_THE_NEXT_PORT.replace("PORT", port).replace("SERVICE", str(service.getsockname()[1]))
+        api = gate.up("--workers", 4, "--shards", 4)
+        change = api.approve(project.branch("a"))
+        assert api.endings(change) == ["merged"]
+    assert "starts again" not in gate.cli("logs", change).stdout
