@@ -72,8 +72,8 @@ LISTED = {
         ),
     ],
     "core/bases.py": [
-        ("a retry keeps the base", "build.failure or (", "("),
-        ("a carrier shares the base", "build.live and build.base_depth >= oldest_shared", "False"),
+        ("a retry keeps the base", "builds if build.failure]", "builds if False]"),
+        ("a carrier shares the base", "matched.append(nearest)", "pass"),
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),

@@ -66,3 +66,11 @@ def test_in_a_long_chain_the_next_build_can_carry_a_flake_though_main_has_moved(
     gate.fails("ABCDE")
     gate.passes("ABCDEF")
     assert carrier.base == flaky.base and land(gate, carrier)
+
+
+def test_a_failure_that_no_running_build_can_carry_is_retried_at_once(gate):
+    flaky = start(gate, "ABC")
+    land_a(gate)
+    assert start(gate, "BCD").base != flaky.base
+    gate.fails("ABC")
+    assert [(build.state, build.base) for build in gate.builds("ABC")][1:] == [("running", flaky.base)]

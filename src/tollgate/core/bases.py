@@ -8,11 +8,12 @@ test, and B would land as a flake. So a retry or a carrier gets the base of the 
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tollgate.core.model import Candidate
+from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 
-# A shared base adds landed changes to the diff: at most this many for each queued change in it.
-MOST_LANDED_SHARE = 0.5
+# A shared base adds landed changes to the diff, and so tests to the run. That is worth it only with some
+# changes ahead, and only up to so many landed changes for each of them.
+SHARED_FROM_AHEAD, MOST_LANDED_PER_AHEAD = 4, 4
 
 
 class Base(NamedTuple):
@@ -27,16 +28,42 @@ def of_main(state: State) -> Base:
 def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     """Main, unless a build that this one may have to stand in for has an older base.
 
-    That includes builds which are still running. Main moves every few seconds in a busy queue, so otherwise
-    the next build could hardly ever carry a flake.
+    That includes the nearest one that is still running. Main moves every few seconds in a busy queue, so
+    otherwise the next build could hardly ever carry a flake.
     """
-    base = of_main(state)
-    oldest_shared = base.depth - MOST_LANDED_SHARE * (candidate.depth - base.depth - 1)
-    for carried in _carried(state, candidate, max_carry):
-        for build in state.chain_builds(carried):
-            if build.failure or (build.live and build.base_depth >= oldest_shared):
-                base = min(base, Base(build.base_depth, build.base))
-    return base
+    main = of_main(state)
+    builds = [build for each in _carried(state, candidate, max_carry) for build in state.chain_builds(each)]
+    matched = [build for build in builds if build.failure]
+    nearest = next((build for build in builds if build.live), None)
+    ahead = candidate.depth - main.depth - 1
+    if (
+        nearest
+        and ahead >= SHARED_FROM_AHEAD
+        and main.depth - nearest.base_depth <= MOST_LANDED_PER_AHEAD * ahead
+    ):
+        matched.append(nearest)
+    return min([main, *(Base(build.base_depth, build.base) for build in matched)])
+
+
+def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:
+    """This one or one just ahead, if all the builds that would carry its failure began on too new a base."""
+    carried = _carried(state, failed, max_carry)
+    have_failed = (each for each in carried if any(build.failure for build in state.chain_builds(each)))
+    return next((each for each in have_failed if _is_stranded(state, each, max_carry)), None)
+
+
+def _is_stranded(state: State, candidate: Candidate, max_carry: int) -> bool:
+    hopeful, behind = list[Build](), candidate
+    position = state.position(state.changes[candidate.change or 0])
+    for id in state.queue[position + 1 : position + max_carry]:
+        hopeful += state.chain_builds(behind)
+        if not (child := state.child(behind, id)):
+            break
+        behind = child
+    hopeful = [
+        build for build in (*hopeful, *state.chain_builds(behind)) if build.live or build.state == "passed"
+    ]
+    return bool(hopeful) and not any(state.can_land(build, candidate) for build in hopeful)
 
 
 def _carried(state: State, candidate: Candidate, max_carry: int) -> Iterator[Candidate]:

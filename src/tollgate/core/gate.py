@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec import Struct
 
 from tollgate.base.config import Config
-from tollgate.core import controls, main_health, rules, stalls
+from tollgate.core import bases, controls, main_health, rules, stalls
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.effects import Effect, Release
@@ -353,9 +353,22 @@ class Gate:
         main_health.watch_main(state, planner, self.pauses)
         with self._in_policy():
             wake_at = self.policy.plan(planner)
+        self._retry_stranded(unobserved)
         self._ledger.cancel_needless_controls()
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         return [wake_at, main_health.watch_main(state, planner, self.pauses)]
+
+    def _retry_stranded(self, records: Sequence[r.Record]) -> None:
+        """A policy may count on a carrier without knowing that its base is too new."""
+        state, planner = self.state, self.planner
+        failed = (each.build for each in records if isinstance(each, r.BuildEnded) and each.state == "failed")
+        for build in filter(None, map(state.builds.get, failed)):
+            candidate = state.candidates[build.candidate]
+            is_open = build.kind == "chain" and not (
+                build.excused or candidate.void or candidate is state.root
+            )
+            if is_open and (stranded := bases.stranded(state, candidate, planner.max_carry)):
+                planner.start(stranded, "chain", build.priority, "the builds behind it ran fewer tests")
 
     def _make_policy_anew(self, *, is_searching: bool) -> None:
         state, self._policy_is_stale = self.state, True

@@ -1,5 +1,6 @@
 """All that a policy can do. `rules` checks each verb, and raises `RuleViolation` if it is not allowed."""
 
+from bisect import bisect_left
 from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
@@ -21,8 +22,9 @@ MAX_STEPS_PER_PUSH = 500
 MAX_PULL_REQUESTS_PER_PUSH = 20
 # The priority of what the whole queue waits for.
 FIRST = -(10**9)
-# With so many changes behind a suspect, a flake or a straggler of its only control would cost too much.
-SECOND_CONTROL_AT = 16
+# A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
+# changes, it gets one more copy.
+CONTROL_COPY_AT = (16, 128)
 # A control that fails on a prefix which has not landed may be failing because of that prefix.
 MOST_FAILED_CONTROLS_AHEAD = 3
 # After a control has failed on main, a short outage gets this long to end.
@@ -209,7 +211,7 @@ class Planner:
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
         is_in_doubt = ahead is state.root and change.id in state.doubt.failing
         holds_up = min(len(state.queue) - state.position(change), self.capacity)
-        for _ in range(2 if holds_up > SECOND_CONTROL_AT and not is_in_doubt else 1):
+        for _ in range(1 if is_in_doubt else 1 + bisect_left(CONTROL_COPY_AT, holds_up)):
             self._start_control(
                 ahead, change, priority, f"runs the tests of change {change.id} without it", base
             )

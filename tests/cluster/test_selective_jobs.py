@@ -1,0 +1,98 @@
+"""Jobs that test only what changed, through outages and a red main, on a running gate."""
+
+import pytest
+
+from tests.cluster.harness import Gate, Project, until
+
+PACKAGES = {"a/test.sh": "true\n", "b/test.sh": "true\n", "b/old": "", "news/first.md": "First\n"}
+CHANGED = "git diff --name-only origin/main...HEAD"
+
+
+@pytest.fixture
+def project(tmp_path):
+    return Project(tmp_path, PACKAGES)
+
+
+@pytest.fixture
+def gate(tmp_path, project):
+    """Its job runs `test.sh` in each changed folder but `news`. Those fail while the file `down` exists."""
+    gate = Gate(tmp_path, project)
+    gate.job = (
+        f"echo $TOLLGATE_BUILD $TOLLGATE_KIND $({CHANGED}) >>{tmp_path}/diffs; {gate.job}; "
+        f"for package in $({CHANGED} | cut -d/ -f1 | sort -u | grep -v news); do "
+        f"test ! -e {tmp_path}/down && sh $package/test.sh || exit 1; done"
+    )
+    yield gate
+    gate.down()
+
+
+def edits(project, count):
+    return [project.branch(f"edit{number}", {f"a/{number}.sh": "true\n"}) for number in range(count)]
+
+
+def test_a_rename_that_breaks_a_change_ahead_fails_though_that_one_lands_first(gate, project, tmp_path):
+    wait = f"until [ -e {tmp_path}/landed ]; do sleep 0.05; done"
+    caller = project.branch("caller", {"a/test.sh": f"test -e b/old || {{ {wait}; exit 1; }}\n"})
+    project.git("checkout", "--quiet", project.root)
+    project.git("mv", "b/old", "b/new")
+    rename = project.branch("rename", {"b/test.sh": "true # renamed\n"})
+    api = gate.up(settings="[checkout]\nhistory = true")
+    gate.hold()
+    first, second = api.approve(caller), api.approve(rename)
+    gate.chain_builds(2)
+    gate.release()
+    assert api.endings(first) == ["merged"]
+    (tmp_path / "landed").touch()
+
+    failed = api.verdict(second)
+    assert (failed["state"], api.get(f"/v1/builds/{failed['build']}")["base"]) == ("failed", project.root)
+    assert "main a/test.sh b/old b/test.sh\n" in (tmp_path / "diffs").read_text()
+    gate.check_promises()
+
+
+@pytest.mark.parametrize("count", [1, 8])
+def test_an_outage_is_a_pause_though_main_alone_passes(gate, project, tmp_path, count):
+    api = gate.up()
+    (tmp_path / "down").touch()
+    changes = list(map(api.approve, edits(project, count)))
+    until(lambda: api.status()["main_health"] == "red")
+    (tmp_path / "down").unlink()
+    assert api.endings(*changes) == ["merged"] * count
+    gate.check_promises()
+
+
+def test_a_red_package_is_a_pause_until_its_fix_is_promoted(gate, project):
+    api = gate.up()
+    red = project.branch("red", {"a/test.sh": "false\n"})
+    project.git("push", "origin", "red:main")
+    changes = list(map(api.approve, edits(project, 3)))
+    until(lambda: api.status()["main_health"] == "red")
+    changes.append(api.approve(project.branch("elsewhere", {"b/more": ""})))
+    changes.append(fix := api.approve(project.branch("fix", {"a/test.sh": "true # mended\n"}, on=red)))
+    assert until(lambda: api.status()["likely_fix"]) == fix
+    gate.cli("promote", fix)
+    assert api.endings(*changes) == ["merged"] * 5
+    gate.check_promises()
+
+
+def test_a_broken_new_package_fails_and_a_good_one_lands(gate, project):
+    api = gate.up()
+    bad, good = (project.branch(name, {f"{name}/test.sh": f"{name}\n"}) for name in ("false", "true"))
+    assert api.endings(api.approve(bad), api.approve(good)) == ["failed", "merged"]
+    gate.check_promises()
+
+
+def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
+    gate.job += f"; {CHANGED} | grep -q ^news/"
+    api = gate.up()
+    assert api.endings(api.approve(project.branch("good", {"news/good.md": "", "b/good": ""}))) == ["merged"]
+    alone, *together = edits(project, 3)
+
+    number = api.approve(alone)
+    assert api.endings(number) == ["failed"]
+    assert "fail without it too" in gate.cli("show", number).stdout
+    gate.hold()
+    changes = list(map(api.approve, together))
+    gate.release()
+    assert api.endings(*changes) == ["failed", "failed"]
+    gate.check_promises()

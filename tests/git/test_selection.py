@@ -1,0 +1,63 @@
+"""A control's base makes a job that selects by diff run the tests of a change that the tree lacks."""
+
+import pytest
+
+from tests.git.rig import LINES, run_git
+from tollgate.git.merge.selection import before_recent_landings, write_base
+
+FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/deep/lib.py": "1"}
+
+
+async def selected(leader, host, change, base=None):
+    """What the job sees, as git's letters and paths."""
+    main = await leader.origin.read_main()
+    made = await write_base(leader.mirror, base or main.commit, main.tree, change, main.history, 10**9)
+    git_dir = leader.mirror.git_dir
+    run_git(git_dir, "fsck", "--no-dangling", made)
+    assert run_git(git_dir, "rev-parse", f"{made}^") == (base or main.commit)
+    return (
+        run_git(git_dir, "diff", "--name-status", "--no-renames", made, main.tree)
+        .replace("\t", " ")
+        .split("\n")
+    )
+
+
+@pytest.mark.parametrize(
+    ("edits", "seen"),
+    [
+        ({"b/deep/lib.py": "2", "a.b": "2"}, ["M a.b", "M b/deep/lib.py"]),
+        ({"b/deep/lib.py": None}, ["A b/deep/lib.py"]),
+        ({"a/new.py": ""}, ["A a/main.py"]),
+        ({"a/data/new.py": ""}, ["A a/data/x.json", "A a/main.py"]),
+        ({"b/new/package/x.py": ""}, ["A b/deep/lib.py"]),
+        ({"b/first.rs": ""}, ["D b/first.rs", "A b/notes.md"]),
+        ({"a.b": None, "a.b/now-a-folder.md": ""}, ["A a.b", "A b/notes.md"]),
+        ({"b/deep": "now a file"}, ["A README", "A b/deep/lib.py", "A b/notes.md"]),
+        ({}, [""]),
+    ],
+)
+async def test_the_diff_holds_the_paths_of_the_change_or_their_nearest_neighbours(leader, host, edits, seen):
+    host.set_main(host.commit(host.first, FILES))
+    assert await selected(leader, host, host.commit(host.main, edits)) == seen
+
+
+async def test_an_older_base_keeps_what_has_landed_in_the_diff(leader, host):
+    change = host.commit(host.first, {"README": "changed\n"})
+    host.set_main(host.commit(host.first, {"landed": ""}))
+    assert await selected(leader, host, change, host.first) == ["M README", "A landed"]
+
+
+async def test_an_edit_that_main_has_made_too_is_still_selected(leader, host):
+    change = host.commit(host.first, {"src/lines.txt": LINES + "more\n"})
+    host.set_main(host.commit(host.first, {"src/lines.txt": LINES + "more\n"}))
+    assert await selected(leader, host, change) == ["A src/lines.txt"]
+
+
+async def test_a_change_with_no_history_in_common_selects_nothing(leader, host):
+    assert await selected(leader, host, host.commit(None, {"README": "other\n"})) == [""]
+
+
+async def test_recent_landings_end_at_a_push_from_outside(leader, host):
+    host.set_main(pushed := host.change("pushed"))
+    main = await leader.land(host.change("A"), host.change("B"))
+    assert before_recent_landings(leader.mirror.objects, main.commit) == pushed
