@@ -63,6 +63,10 @@ def test_latency():
     assert "tollgate status" in run("latency", "--queued=2", "--workers=2", RUNS=1)
 
 
+def test_partners():
+    assert "| smoke | " in run("partners", "smoke", "--seeds=1", "--processes=1")
+
+
 def test_real_suite():
     """One quick file stands in for the suite, so the planted defects go unseen."""
     quick = "-m pytest -p no:cacheprovider tests/test_utils.py"

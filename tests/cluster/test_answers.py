@@ -99,22 +99,22 @@ def test_flakes_lists_the_flaky_test_and_not_the_broken_one_and_the_report_adds_
     bad = api.approve(project.branch("bad", {"broken": "FAILED test_real\n"}))
     assert api.endings(bad) == ["failed"]
     unlucky = api.approve(project.branch("cart", {"shop/cart": "1\n"}))
-    assert api.endings(unlucky) == ["failed"] and gate.json("flakes") == []
-    gate.cli("retry", unlucky, "--wait")
+    assert api.endings(unlucky) == ["merged"]
 
     (flake,) = gate.json("flakes")
     assert (flake["test"], flake["failures"], flake["since_change"]) == ("test_clock", 1, unlucky)
-    assert flake["wasted_runs"] == 1 and flake["worker_seconds"] >= 0.3 and flake["wait_seconds"] >= 0.3
+    assert flake["proven"] and flake["wasted_runs"] == 1
+    assert flake["worker_seconds"] >= 0.3 and flake["wait_seconds"] >= 0.3
     assert f"change {unlucky}" in gate.cli("flakes").stdout
 
     report = gate.json("report")
     projects = {each["name"]: each for each in report["projects"]}
     assert [(projects[name]["merged"], projects[name]["failed"]) for name in ("shop", "(top level)")] == [
-        (1, 1),
+        (1, 0),
         (0, 1),
     ]
-    assert projects["shop"]["worker_seconds"]["useful"] >= 0.6 and projects["shop"]["wait_p50_seconds"] >= 0.3
-    assert sum(day["merged"] + day["failed"] for day in report["days"]) == 3 and report["slow_now"] == []
+    assert projects["shop"]["worker_seconds"]["useful"] >= 0.3 and projects["shop"]["wait_p50_seconds"] >= 0.3
+    assert sum(day["merged"] + day["failed"] for day in report["days"]) == 2 and report["slow_now"] == []
 
     gate.hold()
     for name in "abcdefgh":

@@ -26,27 +26,24 @@ def history(tmp_path):
 async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_retry(history):
     gate = Story("classic")
     gate.approve(*"ABC")
-    unlucky = gate.ids["A"]
     gate.wait(100)
     gate.fails("A", test="test_clock")
-    gate.fails_again("A")
-    gate.wait(500)
-    gate.passes(*gate.workers.runs)
     gate.play()
-    assert (await history(gate).flakes(10)).flakes == []
-    gate.approve("A")
-    began = gate.world.now
+    gate.expect(merged="ABC")
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 1, gate.ids["A"])
+    assert (flake.proven, flake.same_tree_passed) == (True, 1)
+    assert (flake.wasted_runs, flake.worker_seconds, flake.wait_seconds) == (3, 3 * 2 * 100, 3 * 100)
+
+
+async def test_a_failure_that_a_later_pass_carried_is_only_a_guess(history):
+    gate = Story("wide")
+    gate.approve(*"AB")
+    gate.fails("A", test="test_clock")
+    gate.passes("AB")
     gate.play()
-    (flake,) = [each for each in (await history(gate).flakes(10)).flakes if each.test]
-    assert (flake.test, flake.failures, flake.since_change, flake.same_tree_passed) == (
-        "test_clock",
-        1,
-        unlucky,
-        0,
-    )
-    assert not flake.proven
-    assert (flake.wasted_runs, flake.worker_seconds) == (3, 3 * 2 * 100)
-    assert flake.wait_seconds == pytest.approx(began - flake.first_at + 100 + 2 * 100)
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.proven, flake.same_tree_passed) == ("test_clock", False, 0)
 
 
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])

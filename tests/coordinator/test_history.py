@@ -18,6 +18,10 @@ async def three_endings(site):
     await site.approve(changes[0].commit, "second key")
     await site.ask(lambda service: service.withdraw(changes[2].id))
     site.farm.held = False
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        # A failed change's answer is final only once the search for its partner has ended.
+        while (await site.verdict(changes[1].id)).searching:
+            await asyncio.sleep(0.02)
     return [await site.verdict(change.id) for change in changes]
 
 

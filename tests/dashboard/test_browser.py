@@ -83,7 +83,8 @@ def test_a_link_asks_for_the_token_once_and_then_leads_to_its_page(gate, page):
 
 
 def test_it_follows_changes_to_their_verdicts_and_keeps_their_text_as_text(gate, page):
-    api = gate.up("--workers", 4)
+    # Builds are held, so the suspect and its controls all need workers of their own.
+    api = gate.up("--workers", 8)
     visit(page, gate)
     expect(page.locator(".chain")).to_contain_text("Nothing is queued for main")
     gate.hold()
@@ -189,6 +190,28 @@ def test_a_failed_change_leads_to_its_cause_and_a_phone_shows_verdicts_at_once(g
             page.locator("html, .card").evaluate_all("all => all.filter(e => e.scrollWidth > e.clientWidth)")
             == []
         )
+
+
+def test_a_change_that_fails_beside_a_landed_one_is_told_which_and_is_no_flake(gate, page):
+    gate.job = f"test -e left -a -e right && echo FAILED test_pair && exit 1; {gate.job}"
+    api = gate.up("--workers", 4, settings="[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n")
+    earlier = [api.approve(gate.project.branch(name)) for name in ("one", "left", "two")]
+    assert api.endings(*earlier) == ["merged"] * 3
+    right = api.approve(gate.project.branch("right"))
+    page.goto(f"{api.urls[0]}/#/changes/{right}?token={viewer_token(gate)}")
+    expect(page.locator(".where")).to_contain_text(f"its tests failed together with change {earlier[1]}")
+    expect(page.locator(".because")).to_contain_text("Add left")
+    expect(page.locator(".reasons li", has_text="test_pair")).to_have_count(1)
+    expect(page.locator(".probes")).to_contain_text("It tests the failed commit alone")
+    expect(page.locator(".summary")).not_to_contain_text("tollgate retry")
+    assert "The commit passes alone" in gate.cli("show", right).stdout
+
+    gate.cli("revert", earlier[1], "--wait")
+    gate.cli("retry", right, "--wait")
+    page.get_by_role("link", name="Flakes").click()
+    expect(page.locator(".flakes")).to_have_text(re.compile("No test has both failed and passed"))
+    assert gate.json("flakes") == []
+    gate.check_promises()
 
 
 def test_history_comes_in_pages_and_a_flake_is_shown_but_not_held_against_its_change(gate, page, tmp_path):

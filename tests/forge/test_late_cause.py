@@ -17,7 +17,8 @@ class World:
 
     def __init__(self):
         ending = {"state": "failed", "reason": "tests", "build": 9, "note": "", "ended_at": time.time()}
-        self.failed = SimpleNamespace(id=2, key="k", commit="head", because_of=(), **ending)
+        search = {"because_of": (), "passes_alone": False, "searching": True}
+        self.failed = SimpleNamespace(id=2, key="k", commit="head", **ending, **search)
         self.comments, self.shown, self.writes = [], None, 0
 
     async def change(self, id):
@@ -54,7 +55,7 @@ async def test_a_cause_that_is_found_later_is_added_to_the_comment_once():
     reporter, ticker = Reporter(world, world, messages, silent=False), Ticker(world, world, messages, None)
     await reporter.report(world.outcome())
     ticker.follow(2, 8)
-    assert await ticker.late_news() == []
+    assert [await ticker.late_news() for _ in range(2)] == [[8], []]
 
     world.failed.because_of = (1,)
     assert [await ticker.late_news() for _ in range(2)] == [[8], []]
@@ -63,3 +64,8 @@ async def test_a_cause_that_is_found_later_is_added_to_the_comment_once():
     [comment] = world.comments
     assert "its tests failed together with [change 1](http://gate/#/changes/1) (#7)" in comment
     assert (world.shown.text, world.writes) == ("Failed: its tests failed together with change 1", 3)
+
+    world.failed.because_of, world.failed.passes_alone, world.failed.searching = (), True, False
+    assert [await ticker.late_news() for _ in range(2)] == [[8], []]
+    await reporter.report(world.outcome())
+    assert "though the commit passes alone" in world.comments[0] and "#7" not in world.comments[0]

@@ -32,6 +32,7 @@ class Story:
         shards: int = 2,
         repo: dict[str, Any] | None = None,
         selective: bool = False,
+        forks_early: bool = False,
         **queue: Any,
     ) -> None:
         config = Config(
@@ -41,7 +42,7 @@ class Story:
         )
         self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)
         self.origin, self.workers = self.world.origin, self.world.workers
-        self.origin.selective = selective
+        self.origin.selective, self.origin.forks_early = selective, forks_early
         self.ids: dict[str, int] = {}
         # While set, a landing stops at its intent.
         self.holding_pushes = False

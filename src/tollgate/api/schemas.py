@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Reason
+from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Purpose, Reason
 from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
@@ -69,6 +69,10 @@ class ChangeView(Struct, kw_only=True):
     verdict: str = ""
     # The other changes that its failure is due to. A partner may be found some time after the verdict.
     because_of: tuple[int, ...] = ()
+    # It failed its tests, but its commit has since passed without what landed after it forked.
+    passes_alone: bool = False
+    # While this holds, the gate looks for its partner, and those two may change.
+    searching: bool = False
     # Why it failed, or is expected to, in sentences.
     evidence: tuple[str, ...] = ()
     # The pull request whose rules it is held to.
@@ -110,6 +114,10 @@ class ShardView(Struct, kw_only=True):
 class BuildView(Struct, kw_only=True):
     id: int
     kind: BuildKind
+    # A `partner` build puts a failed change on an earlier main, which `base` and `ahead` do not give.
+    purpose: Purpose = "queue"
+    # A `control` runs this change's tests without it.
+    subject: int | None = None
     base: str
     ahead: list[int]
     change: int | None

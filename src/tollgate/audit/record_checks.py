@@ -9,6 +9,7 @@ from tollgate.audit.history import Build, History
 from tollgate.base.errors import TollgateError
 
 TRIMMED = "the record's start was trimmed"
+PROBE = ("scout", "partner")
 LEAST_ABORTS = 3
 LEAST_RUNS_WITHOUT_CONTROL = 3
 
@@ -66,7 +67,8 @@ class _Checker:
                 self._require("record", self._history.catching_up or self._history.trimmed, what)
                 if event["change"] in self._history.changes:
                     self._still_queued(event["change"])
-            case "planned" if self._history.main:
+            # A probe for a partner is on an earlier main. It is a scout, so it can decide nothing.
+            case "planned" if self._history.main and (event["kind"], event.get("purpose")) != PROBE:
                 self._base(event)
             case "build_ended" if event["state"] == "passed":
                 self._pass(event["build"])

@@ -30,10 +30,10 @@ def named_changes(ids: Sequence[int]) -> str:
     return listed([f"change {id}" for id in ids])
 
 
-def failure_cause(reason: str, because_of: Sequence[int]) -> str:
+def failure_cause(reason: str, because_of: Sequence[int], passes_alone: bool = False) -> str:
     others = named_changes(because_of)
     if not others:
-        return FAILURES[reason]
+        return FAILURES[reason] + (", though the commit passes alone" if passes_alone else "")
     if reason == "parent":
         return f"it depends on {others}, which did not land"
     if reason == "conflict":

@@ -17,7 +17,7 @@ USES = {
     "scouts": "side builds that find out which changes fail, and why",
     "discarded": "builds that were cancelled, lost, repeated or not needed",
     "hung": "builds that ran out of time, or were stopped after they went silent",
-    "main": "builds without any change, which tell whether main itself fails",
+    "main": "builds of main without a suspect, which tell whether main or the test system is at fault",
 }
 FLAKE_HEADINGS = {
     True: "These have both failed and passed on exactly the same code:",

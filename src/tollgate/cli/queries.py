@@ -63,6 +63,8 @@ async def show(gate: Gate, change: int) -> None:
     if story["evidence"]:
         click.echo("\nIt is likely to fail:" if view["state"] == "queued" else "\nThe evidence:")
         print_table([], [("-", sentence) for sentence in story["evidence"]])
+    if view.get("searching"):
+        say("The gate is still checking whether another change is involved, as workers become spare.")
     if builds:
         click.echo()
         heads = ["build", "kind", "state", "took", "built on", "started because", "outcome"]

@@ -28,6 +28,8 @@ def expected(change: Mapping[str, Any]) -> str | None:
 
 def prefix(build: Mapping[str, Any]) -> str:
     """What a build's change was put on."""
+    if build.get("purpose") == "partner":
+        return "an earlier main"
     return f"{build['base'][:8]} + {_few(build['ahead'])}" if build["ahead"] else str(build["base"][:8])
 
 

@@ -61,10 +61,14 @@ def apply(state: State, record: r.Record) -> None:
         case r.Explained():
             change = state.changes[record.change]
             change.because_of, change.evidence = record.because_of, record.evidence
+        case r.Searched():
+            change = state.changes[record.change]
+            change.finding, change.passed_alone = record.finding, record.passed_alone
+            change.searched = record.is_final
         case r.Rejected():
             change = _end_change(state, record.change, "failed", record.at)
             change.build, change.reason = record.build, state.builds[record.build].reason
-            change.control, change.note = record.control, record.note
+            change.control, change.note, change.failed_on = record.control, record.note, record.main
             if change.reason == "timeout":
                 _grow_patience(state, change.commit)
         case r.Arrived():
@@ -295,7 +299,10 @@ def _extend(state: State, record: r.Extended) -> None:
     state.candidates[id].broken = "parent" if record.lacks_parent else None
     inherited = 1 if parent is state.root else parent.patience
     state.candidates[id].patience = max(inherited, state.patience.get(state.changes[record.change].commit, 1))
-    parent.children[record.change] = id
+    if record.probe:
+        state.candidates[id].probe, state.candidates[id].void = record.probe, "its change has failed"
+    else:
+        parent.children[record.change] = id
     parent.branches += 1
     state.changes[record.change].candidates.append(id)
     state.next_candidate = id + 1

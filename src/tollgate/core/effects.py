@@ -47,4 +47,10 @@ class ReadMain(Struct, frozen=True):
     """A verdict is due. Read the origin's main, and answer with `main_read` or `origin_failed`."""
 
 
-Effect = Assemble | Dispatch | Release | Push | ReadMain
+class ListLanded(Struct, frozen=True):
+    """List what landed between this failed change's fork and its verdict. Answer with `landed_listed`."""
+
+    change: int
+
+
+Effect = Assemble | Dispatch | Release | Push | ReadMain | ListLanded

@@ -17,7 +17,8 @@ from tollgate.core import records as r
 from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Pause, Seat, ShardResult, Symptom
+from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
+from tollgate.core.partner_search import PartnerSearch, is_about_a_probe
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, MakePolicy, Policy
@@ -71,6 +72,7 @@ class Gate:
         self.planner = Planner(config, self._ledger, self.pauses)
         self._at(now).write(r.Elected(now, epoch, leader))
         self._adopt_builds()
+        self._partners = PartnerSearch(self._ledger, self.planner)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
@@ -202,6 +204,13 @@ class Gate:
             self._ledger.write(r.Voided(self._ledger.now, candidate_id))
             self._ledger.cancel_void()
 
+    def landed_listed(self, now: float, change: int, landed: Sequence[Landed]) -> None:
+        """Oldest first. With none, the search for the change's partner ends."""
+        self._partners.listed(change, landed)
+
+    def seeks_partner(self, change: int) -> bool:
+        return change in self._partners
+
     # The pool.
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
@@ -308,6 +317,7 @@ class Gate:
             except _PolicyRaised as raised:
                 error, self._policy_is_stale = raised.error, True
                 wakes.append(now + 1)
+            self._search_for_partners()
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
         kind = pause.kind if (pause := pauses.current) else None
@@ -329,7 +339,7 @@ class Gate:
 
     def _note_records(self) -> None:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
-        self._unobserved += fresh
+        self._unobserved += (each for each in fresh if not is_about_a_probe(self.state, each))
         self._dropped.update(each.change for each in fresh if isinstance(each, r.Rejected | r.Withdrawn))
         self._explained.update(record.change for record in fresh if isinstance(record, r.Explained))
         self._policy_is_stale |= any(isinstance(record, _UPHEAVALS) for record in fresh)
@@ -369,6 +379,13 @@ class Gate:
             )
             if is_open and (stranded := bases.stranded(state, candidate, planner.max_carry)):
                 planner.start(stranded, "chain", build.priority, "the builds behind it ran fewer tests")
+
+    def _search_for_partners(self) -> None:
+        state, pauses = self.state, self.pauses
+        for record in self._ledger.records[self._noted :]:
+            if isinstance(record, r.Rejected) and record.change in state.changes:
+                self._partners.begin(state.changes[record.change])
+        self._partners.step(pauses.workers, may_start=pauses.may_build and not state.doubt.failing)
 
     def _make_policy_anew(self, *, is_searching: bool) -> None:
         state, self._policy_is_stale = self.state, True
@@ -418,6 +435,7 @@ class Gate:
             for change in state.changes.values()
             if change.state != "queued"
             and change.id not in needed
+            and not self.seeks_partner(change.id)
             and not any(build.live for build in state.builds_of(change))
         ][:limit]
         builds = [build.id for change in changes for build in state.builds_of(change)]

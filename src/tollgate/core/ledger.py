@@ -35,7 +35,7 @@ class Ledger:
         self.records: list[r.Record] = []
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
-        self.workers_wanted = sum(build.unfinished for build in state.live())
+        self.workers_wanted = sum(map(_workers_wanted, state.live()))
         self._delayed: list[tuple[float, int]] = []
         self.live_workers = 0
         # The builds that wait for their controls to start. In a short pool the less urgent ones wait too, or
@@ -63,16 +63,16 @@ class Ledger:
         self.records.append(record)
         match record:
             case r.Planned():
-                self.workers_wanted += self.state.builds[record.build].unfinished
+                self.workers_wanted += _workers_wanted(self.state.builds[record.build])
                 if record.subject:
                     self._live_controls.add(record.build)
             case r.ShardEnded():
-                self.workers_wanted -= 1
+                self.workers_wanted -= self.state.builds[record.build].purpose != "partner"
             case r.BuildEnded():
-                self.workers_wanted -= self.state.builds[record.build].unfinished
+                self.workers_wanted -= _workers_wanted(self.state.builds[record.build])
                 self._live_controls.discard(record.build)
             case r.Recovered():
-                self.workers_wanted = sum(build.unfinished for build in self.state.live())
+                self.workers_wanted = sum(map(_workers_wanted, self.state.live()))
 
     def cancel(self, build: Build, why: str) -> None:
         self.end(r.BuildEnded(self.now, build.id, "cancelled", note=why))
@@ -172,6 +172,11 @@ class Ledger:
             excused = sum(was_only_slow(state, other) for other in state.builds_of(candidate))
             factor = candidate.patience * PATIENCE_FACTOR**excused
         return min(factor, MOST_PATIENCE)
+
+
+def _workers_wanted(build: Build) -> int:
+    """A probe for a partner gives its workers up to any other build, so they count as free."""
+    return 0 if build.purpose == "partner" else build.unfinished
 
 
 class _Writer(Protocol):

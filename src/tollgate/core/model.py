@@ -16,8 +16,8 @@ from msgspec import Struct, field
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
-# Why a build was planned. The core plans the controls, and a policy all the others.
-Purpose = Literal["queue", "control", "fix_search"]
+# Why a build was planned. The core plans the controls and the probes for a partner, and a policy the others.
+Purpose = Literal["queue", "control", "fix_search", "partner"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable"]
 PauseKind = Literal[
@@ -94,11 +94,37 @@ class Change(Approval, kw_only=True):
     # The other changes that its failure is due to, and the evidence in sentences.
     because_of: tuple[int, ...] = ()
     evidence: tuple[str, ...] = ()
+    # Main when it failed. What the search for a partner has found: a pass of the commit alone, and in words.
+    failed_on: str = ""
+    passed_alone: int | None = None
+    finding: str = ""
+    searched: bool = False
     promoted_by: str = ""
     withdrawn_by: str = ""
     # The builds that have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)
+
+
+class Landed(Struct, frozen=True, gc=False):
+    """A change in main's history, or a commit that was pushed from outside."""
+
+    change: int | None
+    commit: str
+    # Main's commits around its landing. The changes that one pass carried share these.
+    before: str
+    after: str
+
+
+class Probe(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A failed change on an earlier main. See `bisection`."""
+
+    point: int
+    # A commit of main, and the commits of the next landing that are merged before the change.
+    onto: str
+    carried: tuple[str, ...] = ()
+    # A commit whose tests it runs too, though its tree lacks it.
+    also_selects: str | None = None
 
 
 class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -116,6 +142,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     rivals: tuple[int, ...] = ()
     # Why it can no longer become main, or decide anything. Empty while it can.
     void: str = ""
+    # Set if it is merged this way, and not on top of its parent. It is then void from the start.
+    probe: Probe | None = None
     # By change id.
     children: dict[int, int] = field(default_factory=dict)
     # How many in the state have it as their parent. A void child may have lost its place in `children`.

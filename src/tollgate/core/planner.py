@@ -308,8 +308,10 @@ class Planner:
         """Says why a change fails, before its verdict or after. The last word stays with it for good.
 
         It does nothing for a change that has merged, was withdrawn or is archived, or if nothing is new.
+        The search for a partner checks what a policy says, and may overrule it.
         """
-        if change.id in self._state.changes and change.state in ("queued", "failed"):
+        is_settled = change.searched and change.finding
+        if change.id in self._state.changes and change.state in ("queued", "failed") and not is_settled:
             told = explanation(self._state, change, because_of, evidence)
             if told != (change.because_of, change.evidence):
                 self._ledger.write(r.Explained(self.now, change.id, *told))

@@ -12,6 +12,7 @@ from tollgate.core.model import (
     Ending,
     Landing,
     PauseKind,
+    Probe,
     Purpose,
     Reason,
     Seat,
@@ -132,12 +133,23 @@ class Explained(Fact, frozen=True):
     evidence: tuple[str, ...]
 
 
+class Searched(Fact, frozen=True):
+    """What the search for a failed change's partner has found."""
+
+    change: int
+    finding: str
+    # A build in which the commit passed alone.
+    passed_alone: int | None
+    is_final: bool
+
+
 class Extended(Fact, frozen=True):
     candidate: int
     parent: int
     change: int
     # A change that it needs is not ahead of it there, so it is broken from the start.
     lacks_parent: bool = False
+    probe: Probe | None = None
 
 
 class Assembled(Fact, frozen=True):
@@ -283,6 +295,7 @@ Record = (
     | Arrived
     | Rejected
     | Explained
+    | Searched
     | Extended
     | Assembled
     | Conflicted

@@ -64,7 +64,7 @@ class Messages:
         if change.state == "withdrawn":
             return CommitStatus("pending", _line(f"Withdrawn: {change.note}"), link, detail)
         test = next((build.test for build in story.builds if build.id == change.build), None)
-        cause = failure_cause(change.reason or "tests", change.because_of)
+        cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         why = _line(f"Failed: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
         return CommitStatus("failure", why, link, detail)
 
@@ -99,20 +99,22 @@ class Messages:
         elif change.state == "withdrawn":
             parts = [f"**Withdrawn.** {subject} will not land.", _block(change.note), again]
         elif change.state == "failed":
-            parts = [f"**Failed.** {subject} did not land: {self._cause(story)}.", *self._failure(story)]
+            parts = [f"**Failed.** {subject} {self.cause(story)}", *self._failure(story)]
             parts += [evidence, again]
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
         return list(filter(None, parts))
 
-    def _cause(self, story: Story) -> str:
+    def cause(self, story: Story) -> str:
         """Each other change is a link, with its pull request beside it."""
         links = {
             named_changes([each.id]): self.name(each) + (f" (#{each.pull})" if each.pull else "")
             for each in story.causes
         }
-        cause = failure_cause(story.change.reason or "tests", story.change.because_of)
-        return re.sub(r"change \d+", lambda name: links.get(name[0], name[0]), cause)
+        change = story.change
+        cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
+        linked = re.sub(r"change \d+", lambda name: links.get(name[0], name[0]), cause)
+        return f"did not land: {linked}."
 
     def _failure(self, story: Story) -> list[str]:
         build = next((each for each in story.builds if each.id == story.change.build), None)

@@ -56,13 +56,13 @@ class Reporter:
         said = self._said(pull, marker(change))
         if not (said or queued) and change.commit != pull.head and (due or change.id in outcome.watched):
             await self._forge.set_status(change.commit, await self._ending(change))
-        if due and (not said or change.because_of):
+        if due and (not said or change.reason == "tests"):
             story = await self._service.story(change.id)
             text = self._messages.comment(story, pull.head)
             if not said:
                 await self._forge.comment(pull.number, text)
-            # The partner that it fails with may be found after the verdict.
-            elif story.causes and self._messages.name(story.causes[0]) not in said.text:
+            # The partner that it fails with may be found, or ruled out, after the verdict.
+            elif self._messages.cause(story) not in said.text:
                 await self._forge.edit_comment(said, text)
 
     async def _answer(self, outcome: Outcome, signal: Signal) -> None:

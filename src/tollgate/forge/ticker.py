@@ -16,8 +16,6 @@ DRIFT = 0.2
 LEAST_DRIFT_SECONDS = 120
 # The front of the queue comes first. The rest have their turn in the next rounds.
 MOST_STATUSES_A_ROUND = 50
-# The search for the partner that a change fails with takes a few runs.
-LATE_SECONDS = 6 * 3600
 
 
 class Ticker:
@@ -32,6 +30,8 @@ class Ticker:
         self._adopted: set[int] = set()
         # By change id, the pull requests of the latest changes to end, while a cause may yet be found.
         self._ended: dict[int, int] = {}
+        # By change id: `because_of` and `passes_alone`, as they were when last looked at.
+        self._causes: dict[int, tuple[tuple[int, ...], bool]] = {}
 
     async def read_queue(self) -> list[ChangeView]:
         """The queued changes that have a pull request. One may be missed while the queue moves."""
@@ -59,17 +59,17 @@ class Ticker:
         self._ended[change] = number
 
     async def late_news(self) -> list[int]:
-        """The pull requests whose failure has been put down to another change since the verdict."""
+        """The pull requests about whose failure the search for a partner has learnt something."""
         numbers = []
         for id, number in list(self._ended.items()):
             change = await self._service.change(id)
-            unexplained = change.state == "failed" and not change.because_of
-            if change.state != "queued" and (
-                not unexplained or time.time() - (change.ended_at or 0) > LATE_SECONDS
-            ):
-                del self._ended[id]
-                if change.because_of:
-                    numbers.append(number)
+            cause = (change.because_of, change.passes_alone)
+            # The first look may come after a guess was told and taken back.
+            if change.reason == "tests" and cause != self._causes.get(id):
+                numbers.append(number)
+            self._causes[id] = cause
+            if change.state != "queued" and not change.searching:
+                del self._ended[id], self._causes[id]
         return numbers
 
     async def show(self, queue: list[ChangeView]) -> None:

@@ -37,7 +37,7 @@ INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
 
 CREATE TABLE endings (
     id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, day INTEGER, waited_ms INTEGER,
-    tip TEXT, build INTEGER, blames_others INTEGER, project TEXT, title TEXT, author TEXT
+    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT
 );
 CREATE INDEX endings_by_time ON endings (ended_at);
 CREATE INDEX endings_by_day ON endings (day, project, state, waited_ms);
@@ -171,7 +171,7 @@ class Catalog:
         waited_ms = max(0, round(1000 * (ended_at - change.approved_at)))
         return (
             *(change.id, final, change.state, ended_at, int(ended_at // DAY_SECONDS), waited_ms),
-            *(change.commit[:DIGITS], change.build, bool(because_of(change))),
+            *(change.commit[:DIGITS], change.build),
             *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
         )
 
@@ -214,13 +214,17 @@ def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool
         if (build := row.build).started_at is None:
             continue
         # A pass of some shards says nothing about a test in another.
-        tree = None if build.only and build.state == "passed" else (row.tree or "")[:DIGITS]
+        # A control's job gets another base, and so may run other tests than the rest of its tree's builds.
+        is_comparable = not (build.subject or (build.only and build.state == "passed"))
+        tree = (row.tree or "")[:DIGITS] if is_comparable else None
         builds.append(
             (
                 *(build.id, final, build.change, build.kind, build.state, has_hung(build)),
                 *(build.base[:DIGITS], tree, build.started_at, build.ended_at, worker_seconds(build)),
             )
         )
+        if build.excused or build.subject or build.purpose == "partner":
+            continue
         tests = {each.test for each in build.symptoms if each.test}
         tests |= {each.test for each in build.results if each.test and each.outcome == "failed"}
         if build.reason == "tests" and not tests:

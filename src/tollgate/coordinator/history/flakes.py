@@ -17,7 +17,8 @@ FALLOUT_SECONDS = 1.0
 
 FLAKES = """
 WITH red AS (
-    SELECT base FROM builds AS b WHERE change IS NULL AND state = 'failed' GROUP BY base
+    SELECT base FROM builds AS b WHERE change IS NULL AND tree IS NOT NULL AND state = 'failed'
+    GROUP BY base
     HAVING count(*) >= :red OR NOT EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree)
 ), judged AS (
     SELECT f.test, f.ahead_runs, b.*,
@@ -25,10 +26,7 @@ WITH red AS (
             OR EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree AND base = b.base)
             AS same_tree,
         count(*) OVER (PARTITION BY f.test, b.change) > 1 AS repeated,
-        CASE WHEN own.state = 'merged' THEN own.id WHEN NOT own.blames_others THEN (
-            SELECT min(again.id) FROM commits JOIN endings AS again ON again.id = commits.change
-            WHERE digits = own.tip AND again.tip = own.tip AND again.state = 'merged' AND again.id > own.id
-        ) END AS merged
+        own.state = 'merged' AS merged, own.build AS decider
     FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build LEFT JOIN endings AS own ON own.id = b.change
     WHERE b.base NOT IN red
 ), flaked AS (
@@ -50,7 +48,7 @@ WITH red AS (
         f.wasted * f.worker_seconds + coalesce(o.work, 0) AS work,
         coalesce(o.wait, 0) + f.in_chain * max(0, coalesce(
             (SELECT min(started_at) FROM builds WHERE change = f.change AND kind = 'chain' AND id > f.id),
-            (SELECT started_at FROM builds WHERE id = (SELECT build FROM endings WHERE id = f.merged)),
+            (SELECT started_at FROM builds WHERE id = f.decider),
             f.started_at
         ) - f.started_at) AS wait,
         first_value(f.change) OVER (PARTITION BY f.test ORDER BY f.change IS NULL, f.id) AS since_change

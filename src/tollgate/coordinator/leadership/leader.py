@@ -213,6 +213,8 @@ class Leader:
                     self._assembler.dispatch(effect)
                 case effects.Push():
                     self._lander.push(effect.landing)
+                case effects.ListLanded():
+                    self._assembler.probes.list_landed(effect.change)
                 case effects.ReadMain():
                     self._lander.read_main()
                 case _:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.coordinator.merging.probes import Probes
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.core.gate import Gate
@@ -56,7 +57,7 @@ class Assembler:
         self._last_kept, self._turn_ends = FEW_MERGES, 0.0
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
-        self._rivals = ConflictFinder(mirror, merger)
+        self._rivals, self.probes = ConflictFinder(mirror, merger), Probes(engine, mirror, merger)
         # Of the live controls, by build.
         self._made_bases: dict[int, str] = {}
         mirror.maintenance.in_use["bases"] = lambda: list(self._made_bases.values())
@@ -114,6 +115,9 @@ class Assembler:
         candidate = self._state.candidates.get(candidate_id)
         if candidate is None:
             return None
+        if candidate.probe:
+            builds = self._state.builds_of(candidate)
+            return await self.probes.tree_of(builds[0], candidate.probe) if builds else None
         merged, steps = self._path_to(candidate)
         while merged and steps:
             step = steps.pop()
@@ -210,7 +214,7 @@ class Assembler:
 
     async def keep_merging(self) -> None:
         await self._main_known.wait()
-        await race(self._chain_lane.run(), self._scout_lane.run())
+        await race(self._chain_lane.run(), self._scout_lane.run(), self.probes.keep_listing())
 
     async def _serve(self, candidate_id: int) -> None:
         try:
@@ -271,6 +275,8 @@ class Assembler:
 
     async def _base_for_job(self, build: Build, tree: str) -> str:
         """The commit that the job compares its tree with."""
+        if build.purpose == "partner":
+            return self.probes.base_of(build)
         mirror, state = self._mirror, self._state
         base = before_recent_landings(mirror.objects, build.base) if build.with_landed else build.base
         if subject := state.changes.get(build.subject or 0):

@@ -38,8 +38,9 @@ def describe_change(
         withdrawn_by=change.withdrawn_by,
     )
     if change.state != "queued":
-        view.because_of, view.evidence = because_of(change), change.evidence
-        view.verdict = _verdict(change)
+        view.because_of, view.passes_alone = because_of(change), bool(change.passed_alone)
+        view.evidence = tuple(filter(None, (*change.evidence, change.finding)))
+        view.verdict, view.searching = _verdict(change), gate.seeks_partner(change.id)
         return view
     ahead = gate.state.position(change)
     build = current_build(gate, change, ahead)
@@ -68,7 +69,7 @@ def _verdict(change: Change) -> str:
     if change.merged_as:
         return f"{name} merged as {change.merged_as[:12]}" + (f": {note}" if note else "")
     if change.reason:
-        cause = note or failure_cause(change.reason, because_of(change))
+        cause = note or failure_cause(change.reason, because_of(change), bool(change.passed_alone))
         return f"{name} failed in build {change.build}: {cause}"
     # A person gives no reason. The gate and the forge give one, and have no name.
     return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
@@ -118,6 +119,8 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
     return BuildView(
         id=build.id,
         kind=build.kind,
+        purpose=build.purpose,
+        subject=build.subject,
         base=build.base,
         ahead=row.ahead,
         change=build.change,

@@ -9,7 +9,8 @@ import { changeLink, facts, hash, heading, linked, pill, several, tone } from ".
 const MOST_AHEAD = 20;
 const MOST_CONFLICTS = 50;
 
-export const kindOf = (build) => (build.kind === "main" ? "main alone" : build.kind);
+export const isProbe = (build) => build.purpose === "partner";
+export const kindOf = (build) => (build.subject ? "control" : build.kind === "main" ? "main alone" : build.kind);
 export const runTime = (build) => build.started_at && duration((build.ended_at ?? now()) - build.started_at);
 
 export function buildPage(id) {

@@ -1,29 +1,32 @@
 // One change: where it stands, why it is suspected, and each of its builds.
 
 import { get, now } from "./api.js";
-import { buildPanel, kindOf, runTime } from "./build.js";
+import { buildPanel, isProbe, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
 import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
+const SEARCHING = "The gate is still checking whether another change is involved, as workers become spare.";
 
 export function changePage(id) {
-  const top = h("div.stack");
+  const [top, bottom] = [h("div.stack"), h("div.stack")];
   const panel = buildPanel((build, shard) => changeUrl(id, { build, shard: String(shard) }));
 
   async function load(status, parameters) {
     const { change, builds, causes } = await get(`changes/${id}/story`);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
+    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build))];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, causes), history(change, builds, shown));
+      patch(top, summary(change, causes), history(change, own, shown));
+      patch(bottom, search(change, probes, shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
   }
 
-  return { element: h("div.stack", {}, top, panel.element), load };
+  return { element: h("div.stack", {}, top, panel.element, bottom), load };
 }
 
 // A build may fail by a flake, by another change in it, or by main. Only a suspect or a failed change is shown red.
@@ -35,16 +38,17 @@ function reasons(change, causes) {
     `div.banner.${change.suspect ? "amber" : "red"}.reasons`,
     {},
     h("strong", {}, change.suspect ? "Why it is a suspect" : "Why it failed"),
-    h("ul", {}, change.evidence.map((each) => h("li", {}, linked(each)))),
+    h("ul", {}, change.evidence.map((each) => h("li", {}, linked(each))), change.searching && h("li.dim", {}, SEARCHING)),
     causes.length > 0 && h("ul.list.because", {}, causes.map((each) => h("li", {}, h("span.dim", {}, "Because of"), titleLink(each), pill(each.state)))),
   );
 }
 
-function nextStep({ id, state, reason, because_of: others }) {
+function nextStep({ id, state, reason, because_of: others, passes_alone: passesAlone }) {
   if (state !== "failed") return null;
   const retry = h("code", {}, `tollgate retry ${id}`);
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
   if (reason === "conflict" || others.length) return "Merge main into it or rebase it, mend what clashes, and approve the new commit.";
+  if (passesAlone) return ["Merge main into it or rebase it, and run the tests. If they fail, mend what clashes and approve the new commit. If they pass, run ", retry, "."];
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
 }
 
@@ -75,6 +79,14 @@ function summary(change, causes) {
       Covers: change.covers.length > 1 && several(change.covers, MOST_COMMITS, hash),
     }),
   );
+}
+
+function search(change, probes, shown) {
+  const rows = probes.map((build) =>
+    row([h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id), pill(build.state), runTime(build), linked(build.why)], { "aria-current": build === shown && "true" }),
+  );
+  const about = h("p.dim.about", {}, "After the verdict, spare workers test the commit on earlier states of main, to find a change that it fails with.");
+  return probes.length > 0 && card("probes", "Search for the cause", plural(probes.length, "build"), about, table(["Build", "State", "Ran", "Why"], rows));
 }
 
 function history(change, builds, shown) {

@@ -11,7 +11,7 @@ const USES = {
   scouts: ["Scouts", "Side builds that find out which changes fail, and why. They never merge or fail one.", "violet"],
   discarded: ["Discarded", "Builds that were cancelled, lost, repeated or not needed in the end.", "amber"],
   hung: ["Hung", "Builds that ran out of time, or were stopped after they went silent.", "red"],
-  main: ["Main alone", "Builds without any change, which tell whether main itself fails.", "grey"],
+  main: ["Controls", "Builds of main without a suspect, which tell whether main or the test system is at fault.", "grey"],
 };
 const COLUMNS = [
   ["Wait", "The time from a change's approval to its verdict. The slowest 1% waited at least the time shown."],

@@ -24,12 +24,18 @@ MOST_LANDINGS = 20_000
 REMEMBERED = 100_000
 
 
+async def first_parent_steps(mirror: Mirror, main: str, since: str) -> list[tuple[str, str]]:
+    """The commits of `main`'s line that `since` lacks, each with the one before it. Newest first."""
+    options = ("--first-parent", "--parents", f"--max-count={MOST_LANDINGS}")
+    rows = map(str.split, (await mirror.git("rev-list", *options, main, f"^{since}")).decode().splitlines())
+    return [(row[0], row[1]) for row in rows if len(row) > 1]
+
+
 async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]) -> list[Landed]:
     """The gate's commits on `main` that touched any of `paths`, and that `since` lacks. Newest first."""
     # Not `git log` with paths: it leaves out a merge whose first parent `since` holds.
-    options = ("--first-parent", "--parents", f"--max-count={MOST_LANDINGS}")
-    line = await mirror.git("rev-list", *options, main, f"^{since}")
-    pairs = b"".join(b" ".join(row.split()[:2]) + b"\n" for row in line.splitlines())
+    steps = await first_parent_steps(mirror, main, since)
+    pairs = "".join(f"{after} {before}\n" for after, before in steps).encode()
     names = (f":(literal){path}" for path in paths)
     touched = (
         (await mirror.git("diff-tree", "--stdin", "-r", "-s", "--", *names, stdin=pairs)).decode().split()

@@ -92,6 +92,8 @@ class Fence:
 class Origin(ABC, Generic[AnyPatch]):
     # Whether the job tests only what differs from its base.
     selective = False
+    # Whether changes are written on the first commit of main. If not, no partner is looked for.
+    forks_early = True
 
     def __init__(self, names: Iterable[str] = ()) -> None:
         """A tree of only these `names` has the same hash in every run, so its builds draw the same fates."""
@@ -104,6 +106,7 @@ class Origin(ABC, Generic[AnyPatch]):
         self.line: list[str] = []
         # For each commit that the gate made, the one before it.
         self.landed_on: dict[str, str] = {}
+        self.changes_of: dict[str, tuple[int, ...]] = {}
         self.fence = Fence()
         self.down = False
         # The host refuses a push that brings in one of these patches. "*" stands for any.
@@ -177,4 +180,5 @@ class Origin(ABC, Generic[AnyPatch]):
     def land(self, landing: Landing) -> None:
         commits = tuple(self.commit(step.tree) for step in landing.steps)
         self.landed_on |= zip(commits, (landing.base, *commits), strict=False)
+        self.changes_of |= zip(commits, (step.changes for step in landing.steps), strict=True)
         self.fence = Fence(self.fence.epoch, landing.id, commits)

@@ -102,6 +102,8 @@ class Referee:
         self._parents: dict[int, set[int]] = {}
         self._paths: dict[int, Path] = {}
         self._extensions: dict[int, list[int]] = defaultdict(list)
+        # By candidate: those that put a failed change on an earlier main.
+        self._probes: dict[int, Json] = {}
         self._main = ""
         # Main, and the commits from which the gate's own landings led to it.
         self._bases: set[str] = set()
@@ -143,7 +145,8 @@ class Referee:
         origin, build = self._origin, self.builds[id]
         base = origin.landed_on.get(build.base, build.base) if build.with_landed else build.base
         diff = origin.trees[tree].minus(origin.content(base))
-        return diff.plus(origin.ancestry(self._commit(build.subject))) if build.subject else diff
+        selected = self._probes.get(build.candidate, {}).get("also_selects")
+        return diff.plus(origin.ancestry(self._commit(build.subject) if build.subject else selected))
 
     def drained(self) -> None:
         promise(2, not self.queue and not self._intent, f"changes {self.queue} have no ending")
@@ -251,6 +254,8 @@ class Referee:
     def _on_extended(self, record: Json) -> None:
         self._paths[record["candidate"]] = self._paths[record["parent"]].plus([record["change"]])
         self._extensions[record["parent"]].append(record["candidate"])
+        if record["probe"]:
+            self._probes[record["candidate"]] = record["probe"]
 
     def _on_voided(self, record: Json) -> None:
         # What has landed stays, however a new leader would have merged it.
@@ -263,14 +268,21 @@ class Referee:
     def _on_planned(self, record: Json) -> None:
         id = record["build"]
         promise(4, id not in self.builds, f"two builds have the id {id}")
-        promise(1, record["base"] in self._bases, f"build {id} names a base that does not lead to main")
+        probe = self._probes.get(record["candidate"])
+        promise(
+            4, not probe or record["kind"] == "scout", f"build {id} is on an earlier main, and is no scout"
+        )
+        promise(
+            1, probe or record["base"] in self._bases, f"build {id} names a base that does not lead to main"
+        )
         path = self._paths[record["candidate"]]
         shards = record.get("only") or list(range(record["shards"]))
         build = self.builds[id] = Attempt(
             *(id, record["kind"], record["job"], shards, path, record["candidate"]),
             *(record["base"], record["subject"], record["with_landed"]),
         )
-        promise(4, not self._is_void(build), f"build {id} was void from the start")
+        build.displaced = bool(probe)
+        promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
 
     def _is_void(self, build: Attempt) -> bool:
         if build.displaced:

@@ -1,6 +1,7 @@
 """The production gate and scheduler between a model store, origin and workers, with the referee watching."""
 
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -8,10 +9,10 @@ import msgspec
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.core.apply import apply
-from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain, Release
+from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release
 from tollgate.core.gate import Gate
 from tollgate.core.hangs import HangLimit
-from tollgate.core.model import Approval, Candidate, Change, Landing, Seat, ShardResult, Symptom
+from tollgate.core.model import Approval, Candidate, Change, Landed, Landing, Seat, ShardResult, Symptom
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import same_approval
@@ -35,6 +36,7 @@ class Leader:
     def __init__(self, config: Config, gate: Gate, workers: Workers, clock: Callable[[], float]) -> None:
         self.gate, self.epoch = gate, gate.state.epoch
         self.merges: list[int] = []
+        self.to_list: list[int] = []
         self.push: Landing | None = None
         # How the host answered a push whose outcome the gate has not been told.
         self.answer = "the leader changed" if gate.state.landing else None
@@ -61,6 +63,8 @@ class Leader:
                 self.scheduler.release(effect.build)
             case Push():
                 self.push = effect.landing
+            case ListLanded():
+                self.to_list.append(effect.change)
             case ReadMain():
                 self.wants_main = True
 
@@ -203,6 +207,9 @@ class World:
         leader.scheduler.reconciler.acknowledge(leader.scheduler.reconciler.take_results())
         for effect in ready.effects:
             leader.act(effect)
+        while leader.to_list:
+            id, leader.wake_at = leader.to_list.pop(), self.time
+            self.gate.landed_listed(self.now, id, self._landed_since_fork(self.change(id)))
         leader.send_orders()
 
     def archive_ended(self, limit: int) -> None:
@@ -266,6 +273,20 @@ class World:
         arrived = [id for id, commit in commits.items() if commit in origin.content()]
         self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, covers)
 
+    def _landed_since_fork(self, change: Change) -> list[Landed]:
+        origin, found = self.origin, list[Landed]()
+        if not origin.forks_early or change.failed_on not in origin.line:
+            return []
+        for before, after in pairwise(origin.line[: origin.line.index(change.failed_on) + 1]):
+            if ids := origin.changes_of.get(after):
+                found += (Landed(id, self.change(id).commit, before, after) for id in ids)
+            else:
+                found += (
+                    Landed(None, name, before, after)
+                    for name in origin.content(after).minus(origin.content(before))
+                )
+        return found
+
     def unmerged(self, id: int) -> list[Candidate]:
         """The merges that this candidate needs, in order."""
         path, candidate = [], self.state.candidates.get(id)
@@ -283,6 +304,10 @@ class World:
                 break
             tried += 1
             onto, commit = origin.trees[parent.tree], self.change(candidate.change).commit
+            if probe := candidate.probe:
+                onto = origin.content(probe.onto).plus(
+                    name for each in probe.carried for name in origin.ancestry(each)
+                )
             if (merged := origin.merge(onto, commit)) is None:
                 self.gate.conflicted(self.now, candidate.id, origin.conflicts(onto, commit))
             else:

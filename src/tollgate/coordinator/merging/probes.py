@@ -1,0 +1,98 @@
+"""The git side of the search for a partner: what has landed since a change forked, and each probe's tree."""
+
+import asyncio
+from typing import NamedTuple
+
+import structlog
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.gate import Gate
+from tollgate.core.model import Build, Change, Landed, Probe
+from tollgate.git.commits import parse_landed
+from tollgate.git.merge.conflicts import first_parent_steps
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.merge.selection import write_base
+from tollgate.git.mirror.mirror import Mirror
+
+log = structlog.get_logger()
+
+COMMITS_PER_TURN = 200
+
+
+class _Made(NamedTuple):
+    merged: Merged
+    # The commit that the job compares the tree with.
+    base: str
+
+
+class Probes:
+    """A failed change has no pin, so its commit may be gone. That ends its search, and holds up nothing."""
+
+    def __init__(self, engine: Engine, mirror: Mirror, merger: Merger) -> None:
+        self._engine, self._state = engine, engine.state
+        self._mirror, self._merger = mirror, merger
+        self._to_list: asyncio.Queue[Change] = asyncio.Queue()
+        # Of the live probes, by build.
+        self._made: dict[int, _Made] = {}
+        mirror.maintenance.in_use["probes"] = lambda: [made.base for made in self._made.values()]
+
+    def list_landed(self, change: int) -> None:
+        if change in self._state.changes:
+            self._to_list.put_nowait(self._state.changes[change])
+
+    async def keep_listing(self) -> None:
+        while True:
+            change, landed = await self._to_list.get(), list[Landed]()
+            try:
+                landed = await self._landed_since_fork(change)
+            except Unavailable as error:
+                log.warning("can't look for a partner", change=change.id, error=str(error))
+            self._engine.submit(Gate.landed_listed, change.id, landed)
+
+    async def _landed_since_fork(self, change: Change) -> list[Landed]:
+        await self._mirror.require([change.commit])
+        steps, found = await first_parent_steps(self._mirror, change.failed_on, change.commit), list[Landed]()
+        for count, (after, before) in enumerate(reversed(steps), start=1):
+            if landing := parse_landed(after, "", self._mirror.objects.message_of(after)):
+                found += (Landed(each.id, each.commit, before, after) for each in landing.changes)
+            else:
+                found.append(Landed(None, after, before, after))
+            if count % COMMITS_PER_TURN == 0:
+                await asyncio.sleep(0)
+        return found
+
+    async def tree_of(self, build: Build, probe: Probe) -> str | None:
+        """None if it can't be made."""
+        self._made = {id: made for id, made in self._made.items() if id in self._state.live_builds}
+        made = self._made.get(build.id)
+        if build.live and not (made and made.merged.generation == self._mirror.generation):
+            try:
+                made = await self._make(build, probe)
+            except Unavailable as error:
+                log.warning("can't make a probe", build=build.id, error=str(error))
+                return None
+        return made.merged.tree if made else None
+
+    def base_of(self, build: Build) -> str:
+        return self._made[build.id].base
+
+    async def _make(self, build: Build, probe: Probe) -> _Made | None:
+        mirror, merger = self._mirror, self._merger
+        commits = (*probe.carried, self._state.changes[build.change or 0].commit)
+        await mirror.require([probe.onto])
+        merged = merger.start_from(probe.onto)
+        for commit in commits:
+            if isinstance(result := await merger.merge(merged, commit), Conflicted):
+                self._engine.submit(Gate.conflicted, build.candidate, result.paths)
+                return None
+            merger.save(merged := result)
+        base = build.base
+        if probe.also_selects:
+            base = await write_base(
+                mirror, base, merged.tree, probe.also_selects, probe.onto, build.planned_at
+            )
+        made = self._made[build.id] = _Made(merged, base)
+        self._engine.submit(Gate.assembled, build.candidate, merged.tree)
+        return made
