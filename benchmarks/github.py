@@ -3,6 +3,7 @@
     python -m benchmarks.github field --speed 20
 
 The gate is a real cluster with fake jobs. The stand-in's clock, and so its limits, run at the same speed.
+Then it times the question before a push, at real speed, with delays in place of GitHub's own.
 It needs the schemas that scripts/test unpacks.
 """
 
@@ -10,18 +11,21 @@ import asyncio
 import json
 import statistics
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
 import click
 from msgspec.structs import replace
 
-from tests.cluster.harness import tollgate
+from tests.cluster.harness import Project, tollgate
 from tests.forge.github import model
 from tests.forge.github.server import GitHubServer
 from tests.forge.github.team import checks_rule, reviews_rule
 from tollgate.api.client import Client
-from tollgate.base.config import GITHUB_PUSHES_PER_MINUTE, Config, GitHub, Repo
+from tollgate.base.config import GITHUB_PUSHES_PER_MINUTE, Config, GitHub, Job, Repo, Security
+from tollgate.core.planner import MAX_PULL_REQUESTS_PER_PUSH
+from tollgate.forge.registry import open_forge
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.fake_job import write_script
 from tollgate.lab.bench.repository import Repository
@@ -29,9 +33,13 @@ from tollgate.lab.bench.run import default_shape, fake_job
 from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.workload import HOUR, Approve, Withdraw, Workload
 from tollgate.local.cluster import LocalCluster
+from tollgate.runtime.net import client_session
+from tollgate.runtime.tokens import Tokens
 
 UNPACED = 10_000
 WORKERS_PER_MACHINE = 100
+# Guesses at how long GitHub takes.
+REST_SECONDS, QUERY_SECONDS = 0.1, 0.4
 
 
 class People:
@@ -124,6 +132,47 @@ async def figures(server: GitHubServer, people: People, client: Client, clock: C
     }
 
 
+def landing_sizes(cluster: LocalCluster) -> dict[str, float]:
+    lines = (
+        line for path in cluster.folder.glob("logs/coordinator*") for line in path.read_text().splitlines()
+    )
+    sizes = [json.loads(line)["pull_requests"] for line in lines if "asked the forge" in line]
+    return {"landings": len(sizes), "median": statistics.median(sizes), "most": max(sizes)}
+
+
+async def asking_seconds(folder: Path) -> dict[int, float]:
+    """By the number of pull requests in the landing, the median of five."""
+    project = Project(folder)
+    heads = [project.branch(f"topic-{number}") for number in range(MAX_PULL_REQUESTS_PER_PUSH)]
+    server = GitHubServer(project.origin, page_size=100)
+    repo = server.repo
+    repo.rules = [reviews_rule(1), checks_rule({"context": "lint"})]
+    for number, head in enumerate(heads):
+        repo.rights[reviewer := f"reviewer-{number}"] = "write"
+        repo.set_status(head, "lint", "success")
+        repo.review(repo.open("ann", f"topic-{number}", title="Tolls"), reviewer, "APPROVED")
+    (folder / "github.pem").write_bytes(server.private_key)
+    config = Config(
+        repo=Repo(url=server.git_url()),
+        jobs=(Job(command="true"),),
+        security=Security(tokens_dir=str(folder)),
+        github=GitHub(url=server.url, repo=model.REPO, app_id=model.APP_ID),
+    )
+    server.rest_seconds, server.query_seconds = REST_SECONDS, QUERY_SECONDS
+    async with client_session() as session:
+        forge = open_forge(config, Tokens(folder), session)
+
+        async def ask(count: int) -> float:
+            began = time.monotonic()
+            assert not any(each.ruling.blocker for each in await forge.judge(range(1, count + 1)))
+            return time.monotonic() - began
+
+        counts = (1, 5, MAX_PULL_REQUESTS_PER_PUSH)
+        found = {count: round(statistics.median([await ask(count) for _ in range(5)]), 2) for count in counts}
+    server.close()
+    return found
+
+
 async def play(workload: Workload, speed: float, pushes_per_minute: float, folder: Path) -> dict:
     repository, script = Repository(folder / "authors.git", workload), folder / "script.json"
     repository.make_origin(folder / "origin.git")
@@ -146,6 +195,7 @@ async def play(workload: Workload, speed: float, pushes_per_minute: float, folde
         server.calls.clear()
         await drain(client, asyncio.create_task(people.play(clock)))
         found = await figures(server, people, client, clock)
+        found["pull requests in a landing"] = landing_sizes(cluster)
         audit = await asyncio.to_thread(tollgate, "audit", "--dir", cluster.folder, "--json", status=None)
         return found | {"promises broken": json.loads(audit.stdout)["violations"]}
 
@@ -173,6 +223,8 @@ def main(name: str, hour: int, speed: float, seed: int, unpaced: bool) -> None:
     with tempfile.TemporaryDirectory(prefix="tollgate-github-") as folder:
         pace = UNPACED if unpaced else GITHUB_PUSHES_PER_MINUTE
         found = asyncio.run(play(workload, speed, pace, Path(folder)))
+    with tempfile.TemporaryDirectory(prefix="tollgate-github-") as folder:
+        found["seconds of asking before a push"] = asyncio.run(asking_seconds(Path(folder)))
     click.echo(json.dumps(found, indent=2))
 
 

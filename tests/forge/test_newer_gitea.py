@@ -21,6 +21,10 @@ class Proxy(BaseHTTPRequestHandler):
             data = json.dumps({"version": self.server.version}).encode()
         elif self.path.endswith("/branch_protections"):
             data = json.dumps([rule | self.server.fields for rule in json.loads(data)]).encode()
+        elif self.path.endswith("/timeline"):
+            # As Gitea does with an entry that it fails to load.
+            entries = json.loads(data) or ()
+            data = json.dumps([None if "unloadable" in each["body"] else each for each in entries]).encode()
         self.send_response(reply.status)
         self.end_headers()
         self.wfile.write(data)
@@ -70,11 +74,25 @@ def test_required_workflows_and_code_owners_hold(gitea_team, newer):
         team.open("owned", {"keys/root.pem": "1"}),
         team.open("free", {"keys/root-pem": "1", "a": "1"}),
     )
+    free.review()
+    owned.review()
+    owned.shows("Not queued: it changes keys/root.pem, and no code owner has approved: owner")
+    owned.review(team.owner)
     for pull in (owned, free):
-        pull.review()
         pull.shows("Not queued: the required check acme/ci: * has not passed")
         team.report(pull.commit, "acme/ci: Scan / secrets (pull_request)", "success")
     free.merged()
-    owned.shows("Not queued: it changes keys/root.pem, and no code owner has approved: owner")
-    owned.review(team.owner)
     owned.merged()
+
+
+def test_a_null_in_the_timeline_voids_earlier_requests_and_hides_no_later_one(gitea_team, newer):
+    team, newer.version = gitea_team, "1.25.5"
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("null")
+    pull.review()
+    pull.queued()
+    pull.say("/cancel\nunloadable")
+    pull.is_told("hides a later event")
+    pull.say("/merge")
+    pull.queued()

@@ -67,6 +67,7 @@ class Query:
             raise Failure("NOT_FOUND")
         repo = self._repo
         return {
+            "label": lambda _, name: repo.labels.get(name) and {"name": name, "createdAt": repo.labels[name]},
             "labels": self._lister(
                 lambda: [{"name": name, "createdAt": at} for name, at in repo.labels.items()]
             ),

@@ -61,11 +61,12 @@ ref(qualifiedName: $branch) { protection: branchProtectionRule {
 } }"""
 
 STANDING = f"""
-query ($owner: String!, $name: String!, $branch: String!, $short: String!, $prefix: String!,
-       $labels: String) {{
+query ($owner: String!, $name: String!, $branch: String!, $short: String!, $label: String!,
+       $prefix: String!, $labels: String) {{
   repository(owner: $owner, name: $name) {{
     {_PROTECTION}
     mergeQueue(branch: $short) {{ id }}
+    label(name: $label) {{ name createdAt }}
     labels(first: 100, after: $labels, query: $prefix) {{ {_MORE} nodes {{ name createdAt }} }}
   }}
 }}"""

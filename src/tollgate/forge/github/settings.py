@@ -31,8 +31,10 @@ LABEL_PREFIX = "tollgate/"
 class BranchSettings(NamedTuple):
     protection: wire.Protection | None
     has_merge_queue: bool
-    # The gates' labels by name, each with the time of its making.
-    labels: dict[str, float]
+    # When the gate's label was made, if it has one.
+    connected_at: float | None
+    # This branch, and the others that have a gate's label.
+    gated: frozenset[str]
 
 
 def connection_label(branch: str) -> str:
@@ -41,16 +43,19 @@ def connection_label(branch: str) -> str:
 
 
 async def read_branch(api: GitHubApi, branch: str) -> BranchSettings:
-    asked = {"branch": f"refs/heads/{branch}", "short": branch, "prefix": LABEL_PREFIX}
+    own = connection_label(branch)
+    asked = {"branch": f"refs/heads/{branch}", "short": branch, "label": own, "prefix": LABEL_PREFIX}
     reply = await api.all_pages(queries.STANDING, **asked)
-    if not (listed := reply.part("labels", wire.Nodes[wire.Label])):
-        raise ForgeError("GitHub does not list the repository's labels")
-    labels = {
-        each.name: each.created_at.timestamp()
-        for each in listed.shown
-        if each.created_at and each.name.startswith(LABEL_PREFIX)
-    }
-    return BranchSettings(classic_rule(reply, branch), bool(reply.data["mergeQueue"]), labels)
+    label, found = reply.part("label", wire.Label), reply.part("labels", wire.Nodes[wire.Label])
+    others = [each.name for each in found.shown if each.name != own] if found else []
+    return BranchSettings(
+        protection=classic_rule(reply, branch),
+        has_merge_queue=bool(reply.data["mergeQueue"]),
+        connected_at=label.created_at.timestamp() if label and label.created_at else None,
+        gated=frozenset(
+            {branch, *(each.removeprefix(LABEL_PREFIX) for each in others if each.startswith(LABEL_PREFIX))}
+        ),
+    )
 
 
 def lacking(installation: wire.Installation) -> list[str]:
@@ -72,8 +77,8 @@ async def require_access(api: GitHubApi) -> wire.Installation:
 
 async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Setup, rules.Rules]:
     installation, branch, label = await require_access(api), repo.branch, connection_label(repo.branch)
-    protection, has_merge_queue, labels = await read_branch(api, branch)
-    if label not in labels:
+    protection, has_merge_queue, connected_at, gated = await read_branch(api, branch)
+    if connected_at is None:
         raise ForgeError(f"the GitHub repository has no label {label}: run `tollgate github connect`")
     found, problems = await rules.read_rules(api, repo, protection), []
     if unheard := [event for event in EVENTS if event not in installation.events]:
@@ -98,8 +103,7 @@ async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Set
         )
     if why := rules.beyond_judging(found, has_merge_queue=has_merge_queue):
         problems.append(f"No pull request is queued or landed, as {why}.")
-    gated = {branch, *(each.removeprefix(LABEL_PREFIX) for each in labels if each != label)}
-    return Setup(f"{installation.app_slug}[bot]", labels[label], problems, frozenset(gated)), found
+    return Setup(f"{installation.app_slug}[bot]", connected_at, problems, gated), found
 
 
 def _classic_needs(found: rules.Rules, app: int) -> list[str]:
@@ -123,6 +127,6 @@ def _classic_needs(found: rules.Rules, app: int) -> list[str]:
 async def connect(api: GitHubApi, branch: str, gate_url: str, secret: str) -> None:
     hook = {"url": f"{gate_url.rstrip('/')}{WEBHOOKS}/github", "content_type": "json", "secret": secret}
     await api.as_app("/app/hook/config", dict[str, Any], hook)
-    if connection_label(branch) not in (await read_branch(api, branch)).labels:
+    if (await read_branch(api, branch)).connected_at is None:
         about = "Do not delete. Tollgate counts the approvals given since this label was made."
         await api.send("POST", f"{api.repo}/labels", {"name": connection_label(branch), "description": about})
