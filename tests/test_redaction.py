@@ -9,6 +9,7 @@ import pytest
 from tollgate.base.config import Config, Job, Repo, Security
 from tollgate.base.errors import TollgateError
 from tollgate.base.redaction import redact
+from tollgate.forge.interface import ForgeError
 from tollgate.local.preflight import check_tokens
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import read_logins
@@ -34,6 +35,10 @@ def test_other_forms_of_a_secret_are_dropped_too():
 )
 def test_what_is_no_secret_stays(text):
     assert redact(text) == text
+
+
+def test_no_error_of_the_gates_shows_a_login():
+    assert str(ForgeError("https://ci:SECRET@gitea does not answer")) == "https://gitea does not answer"
 
 
 def test_the_log_holds_no_login_even_in_a_traceback():

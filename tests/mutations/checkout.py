@@ -148,11 +148,11 @@ LISTED = (
         "pass",
     ),
     (
-        "worker/node.py",
+        "base/errors.py",
         "tests/worker/test_faults.py",
         "an error holds no login",
-        "redact(describe(fault))",
-        "describe(fault)",
+        "redact(super().__str__())",
+        "super().__str__()",
     ),
 )
 

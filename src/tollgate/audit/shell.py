@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Self
 
 from tollgate.base.errors import TollgateError
-from tollgate.base.redaction import redact
 from tollgate.runtime.git_auth import SignIn
 
 TIMEOUT_SECONDS = 1800
@@ -46,7 +45,7 @@ class Git:
     def run(self, *arguments: str, feed: bytes = b"") -> bytes:
         done = self.attempt(*arguments, feed=feed)
         if done.returncode:
-            raise TollgateError(f"git {arguments[0]}: {redact(done.stderr.decode(errors='replace').strip())}")
+            raise TollgateError(f"git {arguments[0]}: {done.stderr.decode(errors='replace').strip()}")
         return done.stdout
 
     def line(self, *arguments: str, feed: bytes = b"") -> str:

@@ -1,10 +1,16 @@
 """Errors whose text is meant for the person who caused them."""
 
+from tollgate.base.redaction import redact
+
 
 class TollgateError(Exception):
     """Shown as one line by the command line, and as `{"error": ...}` with `status` by the API."""
 
     status = 400
+
+    def __str__(self) -> str:
+        """It may end in a verdict, a pause or a pull request, and may quote any URL or library."""
+        return redact(super().__str__())
 
 
 class NotFound(TollgateError):

@@ -15,7 +15,6 @@ from msgspec import Struct
 
 from tollgate.base.config import Config
 from tollgate.base.errors import TollgateError
-from tollgate.base.redaction import redact
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
@@ -156,6 +155,6 @@ async def _finding(name: str, check: Callable[[], Awaitable[str]], tries: int = 
         return Finding(name, True, await check())
     except (TollgateError, OSError) as error:
         if tries == 1 or "returned error: 429" not in str(error):
-            return Finding(name, False, redact(str(error)))
+            return Finding(name, False, str(error))
     await asyncio.sleep(LIMIT_SECONDS)
     return await _finding(name, check, tries - 1)

@@ -9,7 +9,6 @@ from collections.abc import Sequence
 import structlog
 from msgspec.structs import replace
 
-from tollgate.base.redaction import redact
 from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Symptom
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
@@ -166,7 +165,7 @@ class Node:
             await asyncio.sleep(self._rest_seconds)
         self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
         self._amend(
-            error=redact(describe(fault))[:ERROR_CHARACTERS],
+            error=describe(fault)[:ERROR_CHARACTERS],
             aborted=isinstance(fault, TreeFault),
             server_at_fault=isinstance(fault, ServerFault),
         )

@@ -65,7 +65,7 @@ class Contents:
             remove(loan)
 
     async def _write(self, path: Path, memory: Memory, via: Via, commit: str, *, is_new: bool) -> None:
-        """`commit` is the base, or with `via` a submodule's. That `is_new` unless the base names it too."""
+        """`commit` is the base, or with `via` a submodule's. `is_new` marks one that the base lacks."""
         places = self._places
         if is_new:
             await self._confirm(ConfirmCommit(via=via, commit=commit))
