@@ -41,6 +41,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [pins](pins.md): Keeping thousands of queued commits on the origin
 - [endings](endings.md): Keeping every verdict on the origin
 - [mirror](mirror.md): The coordinator's copy of the repository
+- [reading-objects](reading-objects.md): Reading the mirror without crashing on damage
 - [merges](merges.md): Merging in memory
 - [futures](futures.md): The cost of many speculative merges
 - [attributes](attributes.md): Merging by `.gitattributes`
@@ -57,6 +58,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [checkouts](checkouts.md): Reusing a checkout safely
 - [verified-checkouts](verified-checkouts.md): Verifying the files that git wrote
 - [lfs-and-submodules](lfs-and-submodules.md): Fetching LFS content and submodules
+- [whose-fault](whose-fault.md): Whose fault a lost shard or a failing server is
+- [dropped-content](dropped-content.md): Keeping content that its server has dropped out of main
+- [credentials](credentials.md): Keeping credentials out of verdicts and logs
 - [isolation](isolation.md): Isolating jobs
 - [job-processes](job-processes.md): Killing a job whatever happens to its worker
 - [test-names](test-names.md): Reading failed tests from a job's output

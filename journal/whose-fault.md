@@ -1,0 +1,55 @@
+# A fault is classed where its cause is known, and a server's trouble must last
+
+## Problem
+
+An outside review reproduced three faults of 0.2.0, all from deciding blame too early or not at all.
+
+- A worker counted every exception but `Unavailable` against the change, with no traceback. A bug in the gate could fail a good change.
+- A 403 or 404 from an LFS server that lasted 8 s failed a good change, and so did a redirect, or a 404 that the operator's login caused.
+- A host that only an unmerged change named, and that answered every fetch with an error or a 503, held the queue without end.
+
+## On the worker
+
+Code that knows a cause raises `TreeFault`, `MachineFault` or `ServerFault` (`packs/faults.py`). Anything else is the machine's fault, and is logged with its
+traceback. The price is that a tree which triggers a bug in the worker now stalls the queue, where it used to fail. The one such case that was known, a path of
+over 1,000 parts, relied on a recursion limit raised at import. Those walks now keep their own stack.
+
+The review proposed returning an outcome in place of raising. The causes are found many calls below the shard, in threads and behind shared downloads,
+so each level would only have passed the value up.
+
+## On the leader
+
+Only the leader hears the server, and only it can read what main needs. So `packs/publish/blame.py` keeps the clock, and the core's rule for
+[unbuildable](unbuildable.md) trees is unchanged. The losers were ruled out on paper.
+
+| option | why not |
+| --- | --- |
+| Count lost builds in the core | It can't tell a host that main needs from one that it does not. Main passes from caches while its own host is down, so a control proves nothing. |
+| Time from the first failure to the last | Two outages of 8 s, an hour apart, would count as an hour. At most 20 s between two tries now counts. |
+| Never blame a change for the origin's host | A misspelt `../lib.git` would hold the queue for good. |
+| Never blame a change for a listed host | With `github.com` listed, any author's typo would do the same. |
+
+A 404 is the hard case, since hosts give it both for a typo and for a login that may not read. On a host that main needs, the leader asks for one of main's
+own repositories with the same login, and blames the change only if that works. On a host that is only listed there is no such control, so a refusal gets as
+long as an outage. An operator who leaves an expired token there for ten minutes does fail that change, with a verdict that names the file.
+
+A commit that a working server lacks is still the change's fault at once. A missing LFS object waits a minute, since a server whose storage is away says the
+same. That verdict took 1.8 s before.
+
+## Measured
+
+On a gate from `tollgate up` with two workers, once each, on a busy machine. B is a good change queued behind A.
+
+| A names | A | B |
+| --- | --- | --- |
+| A real `git daemon` that exports nothing | Failed after 95 s | Merged at 95 s |
+| An HTTP host that answers 503 | Failed after 728 s | Merged at 728 s |
+| An LFS server that answers 404 for 20 s, and then redirects with 301 | Merged after 21 s, by its first build | |
+
+The time beyond the limit goes to the four aborted builds that the core requires, and to the pauses between retries, which grow.
+
+## Left open
+
+- A new leader starts the clocks again.
+- A misspelt LFS URL holds the queue, as a named stall, if its host is the origin's and serves no LFS at all.
+- A host that sends data for ever, however slowly, is neither down nor refusing.
