@@ -126,6 +126,21 @@ def test_one_that_alone_is_unreadable_is_not_taken_for_deleted_and_holds_up_no_o
     assert "of waiting, the pull request can't be read" in team.api.change(unreadable.id)["note"]
 
 
+@pytest.mark.parametrize("lists_pulls", [True, False])
+def test_when_no_pull_request_can_be_read_a_new_leader_pauses_and_withdraws_none(github_team, lists_pulls):
+    team = github_team
+    (pull,) = queue(team, "queued", settings="hold_seconds = 0.1")
+    other = team.open("other")
+    team.repo.faults = {each.number: {("title",): "INTERNAL"} for each in (pull, other)}
+    team.repo.lists_pulls = lists_pulls
+    team.gate.kill("coordinator-1")
+    team.gate.cli("up")
+    team.gate.release()
+    paused(team, "the forge can't clear pull requests")
+    team.repo.faults, team.repo.lists_pulls = {}, True
+    assert team.api.endings(pull.id) == ["merged"]
+
+
 def test_a_new_rule_that_the_gate_cannot_judge_pauses_it_and_empties_no_queue(github_team):
     team = github_team
     (pull,) = queue(team, "ruled", settings="hold_seconds = 0.1")

@@ -200,6 +200,13 @@ LISTED = (
         "if False:",
         "tests/forge/test_forks.py",
     ),
+    (
+        "forge/clearance.py",
+        "a new leader looks for other pull requests",
+        "await self._forge.updated(None)",
+        "pass",
+        f"{CLEARANCE}when_no_pull_request_can_be_read_a_new_leader_pauses_and_withdraws_none[False]",
+    ),
 )
 
 MUTATIONS = {Mutation(*check): [suite] for *check, suite in LISTED}

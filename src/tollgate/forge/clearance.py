@@ -115,15 +115,21 @@ class Clearance:
 
     async def _find_outage(self, unreadable: Sequence[int]) -> str:
         """Empty if the forge answers for other pull requests, or has no other and answers at all."""
-        if witnesses := [each for each in self._forge.heads if each not in unreadable][-WITNESSES:]:
-            found = await asyncio.gather(*map(self._read_one, witnesses))
-            return _unjudged(found) if any(isinstance(each, Judged) for each in found) else str(found[0])
-        try:
-            async with _promptly():
-                await self._forge.check()
-        except ForgeError as error:
-            return str(error)
-        return ""
+        if self._forge.heads.keys() <= set(unreadable):
+            try:
+                async with _promptly():
+                    await self._forge.check()
+                    # A new leader may not have listed the others yet.
+                    await self._forge.updated(None)
+            except ForgeError as error:
+                return str(error)
+        witnesses = [each for each in self._forge.heads if each not in unreadable][-WITNESSES:]
+        found = await asyncio.gather(*map(self._read_one, witnesses))
+        return (
+            str(found[0])
+            if found and all(isinstance(each, ForgeError) for each in found)
+            else _unjudged(found)
+        )
 
     async def _read(self, numbers: Sequence[int]) -> dict[int, Judged | ForgeError]:
         """In one batch. If that fails, each by itself, so that one does not make the rest unreadable."""

@@ -99,6 +99,8 @@ class Query:
         return self._pull(pull)
 
     def _pulls(self, _: object, states: list[str] | None = None, **paging: Any) -> dict:
+        if not self._repo.lists_pulls:
+            raise Failure("INTERNAL")
         assert paging.pop("orderBy") == {"field": "UPDATED_AT", "direction": "DESC"}
         pulls = [each for each in self._repo.pulls if not states or each.state.upper() in states]
         return self._list(

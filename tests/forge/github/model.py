@@ -87,6 +87,7 @@ class Repository:
         self.bypass = {1: "always"}
         # The classic rule's flags, as GraphQL has them, with `checks`, `pushers` and `bypassers` as lists.
         self.classic: dict | None = None
+        self.lists_pulls = True
         self.has_merge_queue = self.is_on_free_plan = False
         # GraphQL gives an error of this type for these fields: by pull request, then by path.
         self.faults: dict[int, dict[tuple, str]] = {}
