@@ -73,6 +73,7 @@ LISTED = {
     ],
     "core/bases.py": [
         ("a retry keeps the base", "builds if build.failure]", "builds if False]"),
+        ("no newer than a build on top", "candidate.oldest_base or main", "main"),
         ("a carrier shares the base", "matched.append(nearest)", "pass"),
     ],
     "core/planner.py": [

@@ -3,8 +3,8 @@
 import pytest
 
 from tollgate.core import records as r
+from tollgate.core.control_planner import RETRY_SECONDS
 from tollgate.core.main_health import likely_fix
-from tollgate.core.planner import CONTROL_RETRY_SECONDS
 
 any_job = pytest.mark.parametrize("selective", [False, True])
 
@@ -49,7 +49,7 @@ def test_a_control_that_flakes_is_run_again(gate):
     gate.approve("A", effect="breaks")
     gate.fails("A", "-A", "A")
     assert (gate.paused, gate.running) == (None, [])
-    gate.wait(CONTROL_RETRY_SECONDS)
+    gate.wait(RETRY_SECONDS)
     gate.fails_again("A")
     assert (gate.change("A").state, gate.change("A").note) == ("failed", "")
 
@@ -155,3 +155,42 @@ def test_a_control_outlives_its_leader_and_the_archive(gate):
     gate.passes("A")
     gate.expect(merged="A", failed="B")
     assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 1
+
+
+def test_a_break_that_has_landed_unseen_is_no_pause_for_everybody(begin):
+    gate = begin(selective=True)
+    gate.approve("A")
+    gate.passes("A")
+    gate.approve("B", effect="breaks", tested_with="A")
+    gate.passes("AB")
+    gate.approve("C", touches="A")
+    gate.approve("D")
+    gate.play()
+    gate.expect(merged="ABD", failed="C")
+    assert "red_main" not in [pause.kind for pause in gate.records(r.PauseChanged)]
+
+
+def test_an_outage_ends_though_a_break_has_lately_landed_unseen(begin, policy):
+    gate = begin(policy, selective=True)
+    gate.approve("A")
+    gate.play()
+    gate.pushes_to_main("X", effect="breaks", tested_with="B")
+    gate.approve("B")
+    gate.passes(*gate.workers.runs)
+    gate.approve("C", effect="breaks")
+    gate.approve("D")
+    gate.play(everything_fails, rounds=8)
+    gate.play()
+    gate.expect(merged="ABD", failed="C")
+
+
+def test_a_policy_may_keep_several_controls_running(gate):
+    gate.approve(*"AB")
+    gate.fails("AB")
+    suspect = gate.world.state.candidates[gate.builds("AB")[0].candidate]
+    for _ in range(2):
+        gate.planner.suspect(suspect, 1, copies=3)
+        gate.settle()
+        assert gate.running.count("-B") == 3
+        gate.fails("-B")
+    gate.play()

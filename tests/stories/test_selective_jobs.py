@@ -3,6 +3,7 @@
 import pytest
 
 from tests.stories.test_proposals import land, start, withdraw_the_rest
+from tollgate.core import bases
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
 
@@ -41,11 +42,13 @@ def test_retries_and_carriers_get_the_base_of_the_build_that_failed_and_scouts_d
 
 
 @pytest.mark.parametrize("names", ["B", "BC"])
-def test_a_pass_on_a_newer_base_lands_nothing_that_has_since_failed_on_an_older_one(gate, names):
+def test_a_pass_on_a_newer_base_lands_nothing_that_has_since_failed_on_an_older_one(gate, names, monkeypatch):
     start(gate, "AB")
     older = gate.run("AB")
     land_a(gate)
-    newer = start(gate, names)
+    with monkeypatch.context() as patch:
+        patch.setattr(bases, "of_chain_build", lambda state, *_: bases.of_main(state))
+        newer = start(gate, names)
     gate.passes(gate.workers.history[newer.id][0])
     gate.shard_ends(older, 0, "failed")
     with pytest.raises(RuleViolation, match="ran more tests"):
@@ -74,3 +77,9 @@ def test_a_failure_that_no_running_build_can_carry_is_retried_at_once(gate):
     assert start(gate, "BCD").base != flaky.base
     gate.fails("ABC")
     assert [(build.state, build.base) for build in gate.builds("ABC")][1:] == [("running", flaky.base)]
+
+
+def test_a_change_runs_every_test_that_a_build_on_top_of_it_does(gate):
+    on_top = start(gate, "ABC")
+    land_a(gate)
+    assert start(gate, "B").base == on_top.base

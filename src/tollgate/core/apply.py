@@ -9,7 +9,7 @@ from tollgate.core import apply_doubt
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
-from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, Pause, ShardResult
+from tollgate.core.model import Approval, Base, Build, Candidate, Change, ChangeState, Pause, ShardResult
 from tollgate.core.state import BUILD_ID_GAP, State
 
 REMEMBERED_TIMEOUTS = 100
@@ -329,11 +329,22 @@ def _plan(state: State, record: r.Planned) -> None:
         planned_at=record.at,
     )
     candidate.builds.append(build.id)
+    note_base(state, build)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
     state.live_builds.add(build.id)
     state.next_build = build.id + 1
     _count_attempt(state, build)
+
+
+def note_base(state: State, build: Build) -> None:
+    if build.kind != "chain":
+        return
+    base = Base(build.base_depth, build.base)
+    for each in state.lineage(state.candidates[build.candidate], state.root.depth):
+        if each.oldest_base and each.oldest_base <= base:
+            break
+        each.oldest_base = base
 
 
 def _count_attempt(state: State, build: Build) -> None:
@@ -389,6 +400,8 @@ def _evict(state: State, record: r.Archived) -> None:
 def _trim_trunk(state: State) -> None:
     """Cuts it above the oldest base."""
     bases = [build.base_depth for build in state.builds.values()]
+    to_build = (each for each in state.subtree(state.root) if each is not state.root)
+    bases += (each.oldest_base.depth for each in to_build if each.oldest_base)
     first, oldest_base = state.root, min(bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]

@@ -21,15 +21,18 @@ def main_tested(state: State, build: Build) -> None:
     if not doubt.is_grave:
         _recover(state, build.started_index)
     elif (build.state == "failed") if doubt.is_red else is_settled:
-        doubt.is_red = doubt.was_red = True
+        doubt.is_red = True
         _excuse(state, started_before=state.index)
 
 
 def _is_of_interest(state: State, build: Build) -> bool:
-    """Not if its subject has left, or if it began before the pass that ended a red spell."""
-    subject = state.changes.get(build.subject or 0)
-    is_queued = build.subject is None or (subject is not None and subject.state == "queued")
-    return is_queued and not (build.excused and not state.doubt.is_red)
+    if build.excused and not state.doubt.is_red:
+        # It began before the pass that ended a red spell.
+        return False
+    if build.subject is None or state.queue[:1] == [build.subject]:
+        return True
+    # An old base selects the tests of landed changes, which may fail though nobody else runs them.
+    return build.subject in state.queue and build.base_depth == state.root.depth
 
 
 def _failed(state: State, build: Build) -> None:
@@ -39,7 +42,9 @@ def _failed(state: State, build: Build) -> None:
         earlier = [each for each in (state.chain_builds(head) if head else ()) if each.failure]
         doubt.since = min(each.started_index for each in (build, *earlier))
         doubt.others_pass = False
-    doubt.failing[subject] = doubt.failing.get(subject, 0) + 1
+    copies = (each for each in controls.of_main(state) if each.subject == build.subject and each is not build)
+    is_counted = any(each.state == "failed" and each.planned_at == build.planned_at for each in copies)
+    doubt.failing[subject] = max(1, doubt.failing.get(subject, 0) + (not is_counted))
 
 
 def _passed(state: State, build: Build) -> None:
@@ -49,9 +54,8 @@ def _passed(state: State, build: Build) -> None:
         doubt.failing.clear()
     elif controls.runs_tests(build):
         doubt.others_pass = True
-        # Until something lands, main's own diff is empty. So any control runs all of its tests.
-        if not state.root.depth:
-            doubt.failing.pop(MAIN, None)
+        # Main's own tests only stand in for those of other changes.
+        doubt.failing.pop(MAIN, None)
 
 
 def change_left(state: State, change: int) -> None:

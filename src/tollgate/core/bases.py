@@ -6,19 +6,13 @@ test, and B would land as a flake. So a retry or a carrier gets the base of the 
 """
 
 from collections.abc import Iterator
-from typing import NamedTuple
 
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import Base, Build, Candidate
 from tollgate.core.state import State
 
 # A shared base adds landed changes to the diff, and so tests to the run. That is worth it only with some
 # changes ahead, and only up to so many landed changes for each of them.
 SHARED_FROM_AHEAD, MOST_LANDED_PER_AHEAD = 4, 4
-
-
-class Base(NamedTuple):
-    depth: int
-    commit: str
 
 
 def of_main(state: State) -> Base:
@@ -29,7 +23,8 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     """Main, unless a build that this one may have to stand in for has an older base.
 
     That includes the nearest one that is still running. Main moves every few seconds in a busy queue, so
-    otherwise the next build could hardly ever carry a flake.
+    otherwise the next build could hardly ever carry a flake. Nor is its base newer than that of a build on
+    top of it: that one might fail a test which this one skips, and the wrong change would be blamed.
     """
     main = of_main(state)
     builds = [build for each in _carried(state, candidate, max_carry) for build in state.chain_builds(each)]
@@ -42,7 +37,7 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
         and main.depth - nearest.base_depth <= MOST_LANDED_PER_AHEAD * ahead
     ):
         matched.append(nearest)
-    return min([main, *(Base(build.base_depth, build.base) for build in matched)])
+    return min([candidate.oldest_base or main, *(Base(build.base_depth, build.base) for build in matched)])
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:

@@ -9,16 +9,13 @@ RED_AFTER_FAILURES_FOR_ONE_CHANGE = 3
 
 
 class Doubt(Struct, gc=False):
-    # How often main has failed in a row, by the change whose tests it ran. `None` can't be a key, so 0
-    # stands for main's own tests.
+    # How many rounds in a row main has failed, by the change whose tests it ran. 0 stands for its own.
     failing: dict[int, int] = field(default_factory=dict)
     # The index of the earliest record that the trouble may go back to.
     since: int = 0
     # Whether main has meanwhile passed the tests of another change.
     others_pass: bool = False
     is_red: bool = False
-    # Whether this commit of main has ever been.
-    was_red: bool = False
 
     @property
     def is_grave(self) -> bool:

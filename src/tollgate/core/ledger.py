@@ -12,9 +12,9 @@ from tollgate.core import controls
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.apply import apply
-from tollgate.core.effects import Dispatch, Effect, Release
+from tollgate.core.effects import Assemble, Dispatch, Effect, Release
 from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
-from tollgate.core.model import Build, Reason
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
 from tollgate.core.rules import RuleViolation, was_only_slow
 from tollgate.core.state import State
 
@@ -42,7 +42,9 @@ class Ledger:
         # they would take the workers meanwhile.
         self._held: set[int] = set()
         self._held_priority = math.inf
-        self._live_controls = {build.id for build in state.live() if build.subject}
+        # The subject of each live control, and the subjects whose controls may no longer be needed.
+        self._subjects = {build.id: build.subject for build in state.live() if build.subject}
+        self._unsettled: set[int | None] = set(self._subjects.values())
         self._broken_by: Exception | None = None
 
     def broken(self, error: Exception) -> BrokenInvariant:
@@ -65,14 +67,50 @@ class Ledger:
             case r.Planned():
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])
                 if record.subject:
-                    self._live_controls.add(record.build)
+                    self._subjects[record.build] = record.subject
             case r.ShardEnded():
                 self.workers_wanted -= self.state.builds[record.build].purpose != "partner"
             case r.BuildEnded():
-                self.workers_wanted -= _workers_wanted(self.state.builds[record.build])
-                self._live_controls.discard(record.build)
+                self.workers_wanted -= _workers_wanted(build := self.state.builds[record.build])
+                self._subjects.pop(build.id, None)
+                self._unsettled.update((build.change, build.subject))
+                if build.candidate == self.state.root_id:
+                    self._unsettled.update(self._subjects.values())
+            case r.Withdrawn() | r.Rejected() | r.Arrived():
+                self._unsettled.update(self._subjects.values())
             case r.Recovered():
+                self._unsettled.update(self._subjects.values())
                 self.workers_wanted = sum(map(_workers_wanted, self.state.live()))
+
+    def planned(
+        self, candidate: Candidate, kind: BuildKind, shards: int, priority: int, why: str, base: Base
+    ) -> r.Planned:
+        """The record of the next build, for `begin`."""
+        state = self.state
+        return r.Planned(
+            at=self.now,
+            build=state.next_build,
+            kind=kind,
+            candidate=candidate.id,
+            base=base.commit,
+            landed_since=state.root.depth - base.depth,
+            job=state.job,
+            shards=shards,
+            fail_fast=True,
+            priority=priority,
+            why=why,
+        )
+
+    def begin(self, planned: r.Planned) -> Build:
+        self.write(planned)
+        build, candidate = self.state.builds[planned.build], self.state.candidates[planned.candidate]
+        if candidate.broken:
+            self.fail(build, candidate.broken)
+        elif candidate.tree:
+            self.dispatch(build)
+        else:
+            self.effects.append(Assemble(candidate.id))
+        return build
 
     def cancel(self, build: Build, why: str) -> None:
         self.end(r.BuildEnded(self.now, build.id, "cancelled", note=why))
@@ -86,7 +124,13 @@ class Ledger:
             self.effects.append(Release(record.build))
 
     def cancel_needless_controls(self) -> None:
-        for control in map(self.state.builds.__getitem__, sorted(self._live_controls)):
+        if not self._unsettled:
+            return
+        ids, self._unsettled = (
+            [id for id, subject in self._subjects.items() if subject in self._unsettled],
+            set(),
+        )
+        for control in map(self.state.builds.__getitem__, ids):
             if not controls.is_needed(self.state, control):
                 self.cancel(control, f"no verdict on change {control.subject} waits for it")
 

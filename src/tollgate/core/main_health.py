@@ -1,9 +1,9 @@
 """Tests main while it is in doubt, and says when it looks well again, and which change may be its fix."""
 
 from tollgate.core import controls, rules
-from tollgate.core.model import Candidate, Change
+from tollgate.core.model import FIRST, Candidate, Change
 from tollgate.core.pauses import Pauses
-from tollgate.core.planner import FIRST, Planner
+from tollgate.core.planner import Planner
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
@@ -26,7 +26,7 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
     tests = [build for build in controls.of_main(state) if build.live]
     why = _why_test_main(state, planner, head, pauses.machines)
     if why and not tests:
-        planner.test_main(_whose_tests(state), why)
+        planner.controls.test_main(_whose_tests(state), why)
     elif not (why or state.doubt.failing):
         for build in tests:
             if build.subject is None and build.priority == FIRST:
@@ -47,20 +47,20 @@ def _why_test_main(state: State, planner: Planner, head: Candidate | None, machi
 
 
 def _whose_tests(state: State) -> Change | None:
-    """Only a pass of tests that have failed ends the doubt. Any change's tests include those of bare main."""
+    """Only a pass of tests that have failed ends the doubt. Any change's tests can replace main's own."""
     if failing := [state.changes[id] for id in state.doubt.failing if id != MAIN]:
         return min(failing, key=lambda change: change.place)
-    return state.head if state.doubt.failing and not state.root.depth else None
+    return state.head if state.doubt.failing else None
 
 
 def _retest_red_main(state: State, planner: Planner) -> float | None:
     tests, change = controls.of_main(state), _whose_tests(state)
     # These show whether main fails for everybody, and whether a change that passes on it is what mends it.
     tried = {*state.doubt.failing, *(build.subject for build in tests if build.state != "lost")}
-    for other in (*planner.others_to_try(change), *_passing_alone(state)[:1]):
+    for other in (*planner.controls.others_than(change), *_passing_alone(state)[:1]):
         if other and other.id not in tried and other is not change:
             tried.add(other.id)
-            planner.test_main(other, f"tells whether main fails the tests of change {other.id} too")
+            planner.controls.test_main(other, f"tells whether main fails the tests of change {other.id} too")
     retests = [build for build in tests if build.subject == (change and change.id)]
     if retests and retests[-1].live:
         return due if (due := recovers_at(state)) and due > planner.now else None
@@ -68,7 +68,9 @@ def _retest_red_main(state: State, planner: Planner) -> float | None:
     # A clock that went back must not put the retest off.
     if retests and planner.now < (due := (retests[-1].ended_at or 0) + wait) <= planner.now + wait:
         return due
-    planner.test_main(change, "main failed its last test")
+    # Several changes that lack what the job demands of a diff look like a red main. Those that landed had it.
+    with_landed = change is not None and state.doubt.failing.get(change.id, 0) % 2 == 1
+    planner.controls.test_main(change, "main failed its last test", with_landed=with_landed)
     return None
 
 

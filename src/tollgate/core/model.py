@@ -40,6 +40,8 @@ Outcome = Literal["passed", "failed", "timeout"]
 
 # The most symptoms that are kept of one shard.
 MAX_SYMPTOMS = 20
+# The priority of what the whole queue waits for.
+FIRST = -(10**9)
 
 
 class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -127,6 +129,13 @@ class Probe(Struct, frozen=True, omit_defaults=True, gc=False):
     also_selects: str | None = None
 
 
+class Base(Struct, frozen=True, order=True, gc=False):
+    """A commit of main, and the depth of the candidate that landed as it. The older sorts first."""
+
+    depth: int
+    commit: str
+
+
 class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     """A possible future of main: its parent plus one change. A root has neither."""
 
@@ -150,6 +159,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     branches: int = 0
     # How many times the learnt limit for hangs its builds get.
     patience: int = 1
+    # The oldest base of any chain build of it, or on top of it.
+    oldest_base: Base | None = None
     builds: list[int] = field(default_factory=list)
 
 

@@ -1,6 +1,5 @@
 """All that a policy can do. `rules` checks each verb, and raises `RuleViolation` if it is not allowed."""
 
-from bisect import bisect_left
 from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
@@ -8,6 +7,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Config
 from tollgate.core import bases, controls, rules
 from tollgate.core import records as r
+from tollgate.core.control_planner import ControlPlanner
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
@@ -20,17 +20,6 @@ RECORDS_PER_PASS = 1000
 MAX_STEPS_PER_PUSH = 500
 # The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
 MAX_PULL_REQUESTS_PER_PUSH = 20
-# The priority of what the whole queue waits for.
-FIRST = -(10**9)
-# A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
-# changes, it gets one more copy.
-CONTROL_COPY_AT = (16, 128)
-# A control that fails on a prefix which has not landed may be failing because of that prefix.
-MOST_FAILED_CONTROLS_AHEAD = 3
-# After a control has failed on main, a short outage gets this long to end.
-CONTROL_RETRY_SECONDS = 5.0
-# When a control fails on main, main also runs the tests of some other changes from the front of the queue.
-MOST_OTHERS, OTHERS_AMONG = 3, 32
 FAILS_WITHOUT_IT = "its tests failed three times, and fail without it too, while other changes' tests pass"
 
 
@@ -42,6 +31,8 @@ class Planner:
         # A squashed commit holds one change, so no pass can carry another.
         self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
         self._ledger, self._pauses = ledger, pauses
+        # The core's own. A policy has `suspect`.
+        self.controls = ControlPlanner(ledger, pauses, config.shards)
         self._pass_began = 0
         self._main_is_fresh = False
         self._reading_main = False
@@ -121,38 +112,13 @@ class Planner:
         rules.check_start(state, candidate, kind, only, self.shards)
         if len(only) == self.shards:
             only = ()
-        base = bases.of_chain_build(state, candidate, self.max_carry) if kind == "chain" else None
-        planned = self._planned(candidate, kind, priority, why, base or bases.of_main(state))
-        return self._begin(replace(planned, fail_fast=fail_fast, only=only, purpose=purpose))
-
-    def _planned(
-        self, candidate: Candidate, kind: BuildKind, priority: int, why: str, base: bases.Base
-    ) -> r.Planned:
-        state = self._state
-        return r.Planned(
-            at=self.now,
-            build=state.next_build,
-            kind=kind,
-            candidate=candidate.id,
-            base=base.commit,
-            landed_since=state.root.depth - base.depth,
-            job=state.job,
-            shards=self.shards,
-            fail_fast=True,
-            priority=priority,
-            why=why,
+        base = (
+            bases.of_chain_build(state, candidate, self.max_carry)
+            if kind == "chain"
+            else bases.of_main(state)
         )
-
-    def _begin(self, planned: r.Planned) -> Build:
-        self._ledger.write(planned)
-        build, candidate = self._state.builds[planned.build], self._state.candidates[planned.candidate]
-        if candidate.broken:
-            self._ledger.fail(build, candidate.broken)
-        elif candidate.tree:
-            self._ledger.dispatch(build)
-        else:
-            self.assemble(candidate)
-        return build
+        planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
+        return self._ledger.begin(replace(planned, fail_fast=fail_fast, only=only, purpose=purpose))
 
     @fatal_errors
     def prioritize(self, build: Build, priority: int) -> None:
@@ -165,10 +131,12 @@ class Planner:
                 self.assemble(self._state.candidates[build.candidate])
 
     @fatal_errors
-    def suspect(self, candidate: Candidate, priority: int) -> float | None:
+    def suspect(self, candidate: Candidate, priority: int, copies: int | None = None) -> float | None:
         """Starts what a verdict on this candidate's change needs and lacks: a control, then its own build.
 
         Call it for as long as the change is expected to fail, and before any `start` on the candidate.
+        With `copies`, it keeps that many controls running until one passes. Each that it adds comes with
+        another build of the change, since a control shows nothing about a build that started before it.
         Returns when to call it again, if it has put something off.
         """
         state = self._state
@@ -179,70 +147,22 @@ class Planner:
         own = [*failed, *(build for build in state.chain_builds(candidate) if build.live)]
         earlier = controls.of(state, candidate)
         for build in (*earlier, *own):
-            self.prioritize(build, min(priority, build.priority))
-        if any(controls.stands_beside(state, control, build) for control in earlier for build in own):
+            if build.state == "waiting" and build.priority > priority:
+                self.prioritize(build, priority)
+        beside = [
+            each for each in earlier if any(controls.stands_beside(state, each, build) for build in own)
+        ]
+        if len(beside) >= (copies or 1) or not all(each.live for each in beside):
+            return None
+        if candidate.parent == state.root_id and rules.verdict(state, candidate, self._pauses.machines):
             return None
         base = bases.of_chain_build(state, candidate, self.max_carry)
-        if not any(controls.can_serve_again(state, control, base.depth) for control in earlier):
-            if (due := self._next_control_at(candidate, earlier)) != self.now:
+        if beside or not any(controls.can_serve_again(state, each, base.depth) for each in earlier):
+            if (due := self.controls.next_round_at(candidate)) != self.now:
                 return due
-            self._start_controls(candidate, priority, base)
+            self.controls.start_round(candidate, priority, base, copies and copies - len(beside))
         self.start(candidate, "chain", priority, "It is expected to fail, and this build decides it")
         return None
-
-    def _next_control_at(self, suspect: Candidate, earlier: Sequence[Build]) -> float | None:
-        """None: not before some other build has ended."""
-        state, failed = self._state, [each for each in earlier if each.state == "failed"]
-        if suspect.parent != state.root_id:
-            return self.now if len(failed) < MOST_FAILED_CONTROLS_AHEAD else None
-        if suspect.change not in state.doubt.failing:
-            return self.now
-        under_way = any(each.live and each.kind == "main" for each in state.builds_of(state.root))
-        if state.health == "red" or (under_way and state.doubt.failing[suspect.change or 0] > 1):
-            return None
-        if rules.verdict(state, suspect, self._pauses.machines):
-            return None
-        due = (failed[-1].ended_at or 0) + CONTROL_RETRY_SECONDS if failed else self.now
-        # A clock that went back must not put it off.
-        return due if self.now < due <= self.now + CONTROL_RETRY_SECONDS else self.now
-
-    def _start_controls(self, suspect: Candidate, priority: int, base: bases.Base) -> None:
-        state = self._state
-        ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
-        is_in_doubt = ahead is state.root and change.id in state.doubt.failing
-        holds_up = min(len(state.queue) - state.position(change), self.capacity)
-        for _ in range(1 if is_in_doubt else 1 + bisect_left(CONTROL_COPY_AT, holds_up)):
-            self._start_control(
-                ahead, change, priority, f"runs the tests of change {change.id} without it", base
-            )
-        for other in self.others_to_try(change) if is_in_doubt else ():
-            self.test_main(other, f"tells whether main fails only the tests of change {change.id}")
-
-    def others_to_try(self, change: Change | None) -> list[Change | None]:
-        """Whose tests tell best whether main fails for more than this change. None: main's own."""
-        state = self._state
-        front = [state.changes[id] for id in state.queue[:OTHERS_AMONG] if not change or id != change.id]
-        failing = (each for each in front[1:] if _failed_last(state.builds_of(each)))
-        others: list[Change | None] = [*front[:1], *failing]
-        others = others[:MOST_OTHERS]
-        # Until something has landed, main's own diff is empty. A job may fail for that alone.
-        return [*others, None] if state.root.depth or not others else others
-
-    @fatal_errors
-    def test_main(self, change: Change | None, why: str) -> None:
-        """Has main run the tests of this change, or with None its own. Policies leave this to the core."""
-        self._start_control(self._state.root, change, FIRST, why, bases.of_main(self._state))
-
-    def _start_control(
-        self, ahead: Candidate, change: Change | None, priority: int, why: str, base: bases.Base
-    ) -> None:
-        state = self._state
-        # Several changes may lack what the job demands of a diff, and so look like a red main. The diffs
-        # that have landed had it.
-        with_landed = state.doubt.was_red if change else state.root.depth > 0
-        planned = self._planned(ahead, "main", priority, why, base)
-        subject = change.id if change else None
-        self._begin(replace(planned, purpose="control", subject=subject, with_landed=with_landed))
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:
@@ -315,10 +235,6 @@ class Planner:
             told = explanation(self._state, change, because_of, evidence)
             if told != (change.because_of, change.evidence):
                 self._ledger.write(r.Explained(self.now, change.id, *told))
-
-
-def _failed_last(builds: Sequence[Build]) -> bool:
-    return [build.state for build in builds if build.state in ("passed", "failed")][-1:] == ["failed"]
 
 
 def _rejection(now: float, change: Change, verdict: rules.Verdict, main: str) -> r.Rejected:

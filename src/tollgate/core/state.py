@@ -147,15 +147,19 @@ class State(Struct, kw_only=True):
         return [self.builds[build] for build in owner.builds if build in self.builds]
 
     def chain_builds(self, candidate: Candidate) -> list[Build]:
-        return [build for build in self.builds_of(candidate) if build.kind == "chain"]
+        return [build for build in map(self.builds.get, candidate.builds) if build and build.kind == "chain"]
 
     def passed(self, candidate: Candidate) -> Build | None:
         """A pass of its own that can land it."""
-        passes = (build for build in self.chain_builds(candidate) if build.state == "passed")
-        return next((build for build in passes if self.can_land(build, candidate)), None)
+        for build in self.chain_builds(candidate):
+            if build.state == "passed" and self.can_land(build, candidate):
+                return build
+        return None
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
+        if candidate.oldest_base and build.base_depth <= candidate.oldest_base.depth:
+            return True
         failed = (each for each in self.chain_builds(candidate) if each.failure)
         return all(build.base_depth <= each.base_depth for each in failed)
 

@@ -1,8 +1,8 @@
 """Takes the policy's place while main is red: tries each change alone, and lands a head that passes."""
 
 from tollgate.base.config import Config
-from tollgate.core.model import Candidate, Change
-from tollgate.core.planner import FIRST, Planner
+from tollgate.core.model import FIRST, Candidate, Change
+from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
 from tollgate.core.state_view import StateView
 

@@ -46,12 +46,12 @@ async def load_snapshot(store: Store) -> State:
     lines = io.BytesIO(await asyncio.to_thread(zlib.decompress, snapshot))
     state = msgspec.json.decode(first_line := next(lines), type=State)
     require_format(state.format)
-    upgrade_snapshot(state, first_line)
     for line in lines:
         part = msgspec.json.decode(line, type=State)
         for table in TABLES:
             getattr(state, table).update(getattr(part, table))
         await asyncio.sleep(0)
+    upgrade_snapshot(state, first_line)
     return state
 
 

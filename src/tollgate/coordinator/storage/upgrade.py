@@ -3,6 +3,7 @@
 import msgspec
 from msgspec import Struct
 
+from tollgate.core.apply import note_base
 from tollgate.core.model import Pause
 from tollgate.core.state import State
 
@@ -38,3 +39,5 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
     if state.format < 3:
         old = msgspec.json.decode(first_line, type=_OldPauses)
         state.pauses = {pause.kind: pause for pause in old.oldest_first()}
+        for build in state.builds.values():
+            note_base(state, build)

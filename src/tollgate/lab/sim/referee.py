@@ -15,6 +15,7 @@ from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
 
 Json = dict[str, Any]
+RECENT_LANDINGS = 8
 
 
 class Breach(AssertionError):
@@ -73,7 +74,7 @@ class Attempt:
     path: Path
     candidate: int
     base: str
-    # For a control: the change whose tests it runs, and whether it runs those of the last landing too.
+    # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
     subject: int | None
     with_landed: bool
     # How many records came before its start.
@@ -143,7 +144,9 @@ class Referee:
     def diff(self, id: int, tree: str) -> Content:
         """The patches whose paths differ between a build's tree and the base that its job is given."""
         origin, build = self._origin, self.builds[id]
-        base = origin.landed_on.get(build.base, build.base) if build.with_landed else build.base
+        base = build.base
+        for _ in range(RECENT_LANDINGS * build.with_landed):
+            base = origin.landed_on.get(base, base)
         diff = origin.trees[tree].minus(origin.content(base))
         selected = self._probes.get(build.candidate, {}).get("also_selects")
         return diff.plus(origin.ancestry(self._commit(build.subject) if build.subject else selected))
