@@ -30,6 +30,13 @@ def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_pat
     assert "'unbuildable': 1" in report and "('lost_replies', " in report
 
 
+def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_path):
+    stories = "refusal", "freeze", "missing_lfs", "missing_submodule", *LONG_STORIES
+    load = "--coordinators", 1, "--rate", 2, "--duration", 10, "--selective", "--without", *stories
+    report = trial(tmp_path, wrapper(tmp_path), *load, "--faults", "service_down", "service_flaps", status=0)
+    assert "'outage': " in report and "'fail': " in report
+
+
 def test_a_gate_without_isolation_whose_job_hides_its_failures_is_caught(tmp_path):
     sabotage = """[ "$1" = up ] && sed -i 's/exit 1/exit 0/g' "$5" && set -- "$@" --no-isolation"""
     stories = "refusal", "freeze", "red_main", "missing_lfs", "missing_submodule", *LONG_STORIES
