@@ -40,6 +40,14 @@ def long_pause(s: Sample, cause_ends: int) -> None:
     s.stand_still(150, paused="main is red")
 
 
+def red_main(s: Sample, fix: int | None) -> None:
+    s.line[-1].difference.update({"p/broken-x.0": "00"})
+    s.find("commit", commit="work-8")[0].update(files={"p/broken-x.0": None})
+    s.stand_still(150, paused="main is red")
+    if fix:
+        s.call(100, "POST", f"/v1/changes/{fix}/promote", {}, {"urgent": False})
+
+
 def outage(s: Sample, good: bool, outcome: str = "outage") -> None:
     s.edit("job", {"build": 2, "outcome": "fail"}, outcome=outcome)
     if good:
@@ -177,6 +185,7 @@ LIES = {
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
     "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
+    "pauses_end: the fix for a red main is never built": lambda s: red_main(s, fix=8),
     "no_crawl: one change in 10 s": lambda s: s.back_up(20, seconds_each=10),
     "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }
@@ -201,6 +210,7 @@ NEAR_MISSES = {
         s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "own_fault: three runs, and it says so": lambda s: s.blame_main(3, "its tests fail without it too"),
+    "pauses_end: nobody promotes the fix": lambda s: red_main(s, fix=None),
     "no_crawl: one change in 2 s": lambda s: s.back_up(20, seconds_each=2),
 }
 

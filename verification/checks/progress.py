@@ -80,7 +80,7 @@ def _run_seconds(run: Run) -> float:
 
 
 def _causes_of_pauses(run: Run) -> list[tuple[float, float]]:
-    """When a fault struck, the host refused, an admin had paused or main was red."""
+    """When a fault struck, the host refused, an admin had paused, or main was red with no fix promoted."""
     spans = [(each["from"], each["to"]) for each in run.entries["outage"] + run.entries["refusing"]]
     resumes = run.calls("POST", "/v1/resume", 200)
     for pause in run.calls("POST", "/v1/pause"):
@@ -89,7 +89,13 @@ def _causes_of_pauses(run: Run) -> list[tuple[float, float]]:
     for index, commit in enumerate(run.line):
         tree |= commit.difference
         if is_broken(tree):
-            spans.append((run.came[index][0], run.came[index + 1][1]))
+            fixes = [
+                call["at"]
+                for call in run.calls("POST", "/v1/changes/ID/promote", 200)
+                if not is_broken(tree | run.files(run.changes[target(call)]["commit"]))
+                and not run.forgotten(call)
+            ]
+            spans.append((run.came[index][0], min([run.came[index + 1][1], *fixes])))
     return spans
 
 
