@@ -93,12 +93,14 @@ def same_tests(run: Run):
             failed.setdefault(build["change"], []).append((number, build, reports[0], known_at))
     for index, commit in run.landings:
         landing = [change for change, _, _ in commit.changes]
-        base = max((run.index.get(each["base"], 0) for each in run.results(commit.build, "pass")), default=0)
+        base = max(
+            (run.index.get(each.get("base"), 0) for each in run.results(commit.build, "pass")), default=0
+        )
         for rank, change in enumerate(landing):
             for number, build, report, known_at in failed.get(change, ()):
                 could_land = run.reached(build, [*build["ahead"], change, *landing[rank + 1 :]]) == index
                 in_time = run.upgraded_at < known_at < run.passed_at(commit.build, commit.tree)
-                if could_land and in_time and base > run.index.get(report["base"], base):
+                if could_land and in_time and base > run.index.get(report.get("base"), base):
                     yield f"change {change} failed in build {number}, and landed on a smaller diff"
 
 
