@@ -38,3 +38,24 @@ other change waits beyond the same day without the hang, in runs. One seed. The 
 With a change every 15 minutes the last row is 0.18 to 1.07. A hang in the last third of a run misses the aim. The second copy starts 0.18 runs after the
 silence, and must then run well past a pass itself. Two ways round that were left unbuilt. Letting a scout's timeout be the repeat would have a
 hint help to fail a change. Building every change twice would cost a run each. A job that never prints gives no early warning at all.
+
+## The learnt limit was a mistake
+
+The floors above were wrong. With 1 s runs for documentation and a silent 40 s for the core, 46 of 64 real commits failed, in an outside review.
+Nothing tells a hang from a quiet rebuild, so no floor that is learnt from passes can be right. The learnt limit now only raises the symptom. A shard is stopped once it is
+also past `hang_after_seconds`, an hour by default, and has been silent for a sixth of that. The floors of 30 s and 120 s are gone.
+
+Builds of main no longer teach, since a job that selects by diff has nothing to do there. Dropping them altogether would have let main's slow pass convict a change when the
+whole suite had grown slower. So such a pass still excuses the timeout, and the change's next try gets four times as long, which then teaches the limit.
+
+Before the first pass there is no learnt limit. Treating it as endless would hold a new gate for two hours whatever the setting, so `hang_after_seconds` alone applies.
+
+The cost, in minutes, by the same method as above: 35-minute runs, one seed, and the policy of 332c2bb.
+
+| the job goes silent at this share of its run | 0.1 | 0.3 | 0.5 | 0.7 | 0.9 |
+| --- | --- | --- | --- | --- | --- |
+| `scouted`, a change every 30 s | 34 | 41 | 48 | 55 | 60 |
+| `scouted`, a change every 15 minutes | 35 | 42 | 49 | 56 | 61 |
+| `classic`, a change every 15 minutes | 120 | 120 | 120 | 120 | 120 |
+
+That is 1.0 to 1.7 runs, where it was 0.5 to 1.3. It stays near one hour, and not two, because the second copy starts at the symptom and runs beside the first.

@@ -58,3 +58,38 @@ So the server looks up the process at the other end of a push, and accepts it on
 | A nested bubblewrap on an unpacked image | Works as both. This is the first recipe. |
 | A Podman service outside, with a plain `run --rm` | The container still ran 8 s after its build was cancelled. |
 | The same, with a watcher on standard input | Gone after 0.1 s. This is the second recipe. No Docker engine was at hand. |
+
+## Isolation changed verdicts
+
+The first design asked what a job could reach, and never whether a job still did the same. `tests/worker/test_like_a_shell.py` now runs real tools both ways and compares their output.
+
+| difference | options | chosen |
+| --- | --- | --- |
+| Every job had the same process ids, so `/tmp/results.$$` collided and a broken change landed. | A private `/tmp` misses `~/.cache` and `/dev/shm`. No process namespace lets a job signal the gate. A random first id collides once in 32,768 on some machines. | Each sandbox counts from an id that follows from its own id on the machine. |
+| A rename from `/tmp` into the checkout failed. So did one from `/tmp` to a cache, because parents were mounts too. | A `TMPDIR` beside the checkout misses `/tmp` by name, and links from a cache. Hiding the gate's files one by one shows `cluster.json` whenever it is replaced. | The checkout moves out of the hidden folder while its job runs. Parents are pinned in a second view that the job never sees. |
+| Hidden and protected paths were read-only. | | Hidden ones are empty and the job's own. Protected ones are an overlay in memory. |
+| `GIT_CONFIG_GLOBAL` overrode a test's own `HOME`. | A private file on `~/.gitconfig` can't be renamed over, which is how git writes. | A symbolic link is mounted there, and git follows it. |
+
+The options that lost were argued, not built. Bubblewrap can't set ids or mount a link, so a child of the reaper now joins its namespaces and makes all the mounts.
+
+Two mistakes were caught on the way. Asked for a capability that the worker lacked, bubblewrap silently left a root job every capability, and the test that unmounts a secret
+noticed. And a folder for port claims was first put among the lists of private paths, where it crashed every older worker on the machine.
+
+## The cost of a start
+
+A thousand jobs restart in 7 s, against 2 s without isolation. The guess was bubblewrap, which reads the mount table again for each bind. Making the mounts directly did not cure it.
+These are medians on three cores of a host at a load of 25 to 60, so only the ratios mean much.
+
+| as root | before | now |
+| --- | --- | --- |
+| One job: to its first output, and CPU time | 36 ms, 33 ms | 50 ms, 47 ms |
+| 100 at once | 2.8 s, 54 ms | 2.4 s, 57 ms |
+| 100 at once, with `--job-user` | 1.4 s, 28 ms | 2.0 s, 45 ms |
+
+The mounts themselves take 8 ms, half of it for overlays, and listing them takes about 6 ms. The rest was not split up: it includes bubblewrap and three forks of the reaper.
+The thousand were not measured again. Preparing the next sandbox while a job runs would take the cost out of a restart, but its list of hidden paths would be stale.
+
+## Asking git and ssh
+
+Git lists only the includes whose condition holds where it runs, and the gate's repository may meet another. So each included file is listed by itself, whatever its condition.
+`ssh -G` gives the keys for one host, and with `-v` the files that it read, but it prints `%d` and `%h` unexpanded. It does expand `UserKnownHostsFile`, so each such name is passed through that setting.

@@ -27,3 +27,18 @@ two names, depending on how near the end it failed. So Go's names have no packag
 
 The patterns were written against Go 1.26, Gradle 9.3 with JUnit 4, and Bazel 6.6, whose output is in `tests/worker/outputs`. Newer
 Bazel, Gradle with JUnit 5, and Go's JUnit converters were not run.
+
+## A pattern that backtracks
+
+`^(?P<test>(\w+[./]?)+) FAILED` and one ordinary line kept Python's `re` busy for good. Two libraries were tried, in milliseconds for a line.
+
+| | that pattern, an ordinary line | the same, 4,000 letters | `^(a\|aa)+$`, 60 letters | a lookahead |
+| --- | --- | --- | --- | --- |
+| RE2 | 0.05 | 0.15 | 0.007 | refused |
+| `regex` | 0.04 | 87 | over 1,000 | 0.04 |
+
+RE2 is linear, but refuses lookarounds and backreferences, which released configurations may hold. So the gate uses `regex`, with a time limit for each line.
+The limit drops from 250 ms to 1 ms once slow lines have taken a second. Dropping the pattern itself at that point would let a `failure_pattern` miss a plain line.
+
+Python's XML parser also gave up on a report that held a colour code, or was cut short. The recovering parser of lxml named the failure in 9 of 11 damaged reports.
+It missed one with two roots, and one with text before the root.
