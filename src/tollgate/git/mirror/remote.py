@@ -46,6 +46,8 @@ PACKING = {"pack.threads": "1", "pack.window": "3", "pack.compression": "1"}
 # locks on the origin, or half of an atomic push.
 _DETACH = "import os, sys; os.setsid(); os.execvp('git', ['git', 'receive-pack', *sys.argv[1:]])"
 _DETACHED_RECEIVER = "exec 2>/dev/null " + shlex.join([sys.executable, "-IS", "-c", _DETACH])
+# Git quotes URLs and the names of refs, which may hold any word.
+_QUOTED = re.compile(r"'[^']*'")
 _LOCAL_TROUBLE = re.compile(
     r"(^|; )(fatal|error): [^;]*(corrupt|bad object|inflate|is empty|unable to read|unable to unpack|packfile"
     r"|non-monotonic|Could not read [0-9a-f]{40}"
@@ -115,7 +117,7 @@ class Remote:
         try:
             return await git(git_dir, *command, env=env, timeout=self._repo.timeout_seconds + extra_seconds)
         except GitFailed as error:
-            if _LOCAL_TROUBLE.search(str(error)):
+            if _LOCAL_TROUBLE.search(_QUOTED.sub("", str(error))):
                 await self._maintenance.repair()
                 # Without git's output, a push of damaged objects is not taken for the origin's refusal.
                 raise GitFailed(str(error)) from None
