@@ -179,6 +179,26 @@ async def test_a_pin_that_cannot_be_deleted_does_not_block_landing(host, leader)
     assert (host.main, host.pins()) == (commits[0], [steps[0].changes[0].id])
 
 
+async def test_a_word_in_the_origins_url_is_not_taken_for_damage_to_the_mirror(host, leaders):
+    (link := host.path.with_name("broken-or-corrupt.git")).symlink_to(host.path)
+    leader = await leaders.standby(url=str(link))
+    await leader.origin.check()
+    host.hook("pre-receive", "echo not today; exit 1")
+    with pytest.raises(PushRefused, match="not today"):
+        await leader.origin.move_fence(leader.mark)
+
+
+async def test_the_look_at_the_fence_after_a_pin_sees_a_later_leader_and_waits_for_no_refresh(host, leaders):
+    old = await leaders.next()
+    async with old.mirror._refs_lock:
+        await old.origin.require_still_leading(old.mark)
+        host.delete_refs(FENCE)
+        await old.origin.require_still_leading(old.mark)
+        await leaders.next()
+        with pytest.raises(Fenced):
+            await old.origin.require_still_leading(old.mark)
+
+
 async def test_the_check_of_a_good_host_leaves_no_trace(host, leader):
     before = host.git("for-each-ref")
     await leader.origin.check()

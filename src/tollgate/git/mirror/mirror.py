@@ -29,6 +29,7 @@ PINS = "refs/tollgate/branches/{}/@pins/"
 LOCAL_FAULTS_TO_REBUILD = 3
 # After this many failed fetches in a row, whatever git said, the mirror is checked for damage.
 FAILURES_TO_CHECK = 10
+_NO_SUCH_REF = "couldn't find remote ref"
 
 
 class Main(Struct, frozen=True):
@@ -120,6 +121,23 @@ class Mirror:
         """The origin's main right now. It fetches nothing and waits for nothing."""
         return await self._remote.tip(self.branch)
 
+    async def peek_fence(self) -> str | None:
+        """The origin's fence right now. Call it from one task only.
+
+        It does not wait for a `refresh`. The gate's own fence is in `work` already, so nothing is downloaded.
+        """
+        try:
+            # Not `ls-remote`, which would make the host list every ref that it has.
+            await self._remote.fetch(self.git_dir, "--write-fetch-head", self.fence_ref)
+        except OriginDown as error:
+            if _NO_SUCH_REF in str(error):
+                return None
+            raise
+        try:
+            return (self.git_dir / "FETCH_HEAD").read_text().partition("\t")[0]
+        except OSError as error:
+            raise GitFailed(f"can't read what git fetched: {error}") from None
+
     async def default_branch(self) -> tuple[str, str]:
         """The ref that the origin's HEAD names, and its commit. Both are empty if there is none."""
         return await self._remote.head()
@@ -196,7 +214,7 @@ class Mirror:
             await self._remote.fetch(self._fetched, "--prune", *refspecs)
         except OriginDown as error:
             self.maintenance.remove_partial_packs()
-            if "couldn't find remote ref" in str(error):
+            if _NO_SUCH_REF in str(error):
                 missing = f"the origin has no branch {self.repo.branch}: push it, or set repo.branch"
                 raise OriginDown(missing) from None
             if "mismatched algorithms" in str(error):

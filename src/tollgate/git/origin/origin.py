@@ -174,8 +174,7 @@ class Origin:
 
     async def require_still_leading(self, mark: Mark) -> None:
         """A pin has no lease. If the fence is unmoved after it, whoever moves that next will find the pin."""
-        await self._mirror.refresh(pins=False)
-        self._require_leading(mark, self._parse_fence())
+        self._require_leading(mark, self._parse_fence(await self._mirror.peek_fence()))
 
     async def unpin(self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = ()) -> bool:
         """Also gathers pins that have spread over many refs. Pushes only if there is something to do.
@@ -286,14 +285,17 @@ class Origin:
         # A pin that is pushed during the read stays known.
         outdated = dict.fromkeys(self.pins.groups)
         main = await self._mirror.refresh()
-        self._generation, seen = self._mirror.generation, self._parse_fence()
+        self._generation, seen = (
+            self._mirror.generation,
+            self._parse_fence(self._mirror.ref(self._mirror.fence_ref)),
+        )
         self.pins.apply({**outdated, **await self.pins.read()})
         self._main, self._seen = main, seen
         return main, seen
 
-    def _parse_fence(self) -> FenceCommit:
+    def _parse_fence(self, commit: str | None) -> FenceCommit:
         mirror = self._mirror
-        if commit := mirror.ref(mirror.fence_ref):
+        if commit:
             return read_fence(self._objects, mirror.fence_ref, commit)
         with contextlib.suppress(OriginDown):
             if mirror.last_fence and mirror.has(mirror.last_fence):
