@@ -139,11 +139,12 @@ def test_an_outage_that_ends_during_the_search_names_nobody():
     assert change.because_of == () and "may have been a flake" in change.finding
 
 
-def test_a_test_that_moves_to_another_shard_has_not_passed():
+@pytest.mark.parametrize("moved_at", ["CDEFG", "DFHJK"])
+def test_a_test_that_moves_to_another_shard_has_not_passed(moved_at):
     gate = landed()
     gate.approve("X", effect="breaks", only_with="C")
     change = until_the_verdict(gate)
-    play_probes(gate, lambda _, tree: None if "C" not in tree else 0 if "H" in tree else 1)
+    play_probes(gate, lambda _, tree: None if "C" not in tree else int(max(tree - {"X"}) in moved_at))
     assert change.because_of == (gate.ids["C"],)
 
 

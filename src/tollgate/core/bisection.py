@@ -56,6 +56,7 @@ class Bisection:
         self._verdict, self._landed = verdict, landed
         self._guessed = [point for point, each in enumerate(landed, 1) if each.change in guesses]
         self._failed = [(wanted.point, build) for wanted, build in probes if build.state == "failed"]
+        self._tried_whole = {wanted.point for wanted, _ in probes if wanted.is_whole}
         # If tests move between shards, one shard's pass says nothing.
         self._tests_move = any(
             self._is_alike(build) and _failed_shard(build) != _failed_shard(verdict)
@@ -92,7 +93,8 @@ class Bisection:
         # The failure does not follow the history. If tests have no names, one such may be any flake.
         strays = sum(point <= low and self._is_alike(build) for point, build in self._failed)
         if strays > (0 if _failed_test(self._verdict) else 1):
-            return Outcome("unclear")
+            # Or else the test has moved to a shard that was left out.
+            return Outcome("unclear") if low in self._tried_whole else [Wanted(low, is_whole=True)]
         high = min((point for point, _ in self._failed if point > low), default=last)
         if high > low + 1:
             guessed = sorted({at for each in self._guessed for at in (each - 1, each) if low < at < high})
