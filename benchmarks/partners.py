@@ -46,7 +46,8 @@ def play(name: str, policy: str, suite: Suite, seed: int) -> tuple[Counter[str],
     for change in map(sim.world.change, sim.names):
         if change.reason == "tests":
             tree = sim.origin.content(change.failed_on).plus(sim.origin.ancestry(change.commit))
-            firing = sim.origin.firing(tree)
+            # A flaky test that has landed is in every later tree.
+            firing = [each for each in sim.origin.firing(tree) if each.defect.chance == 1]
             involved = {name for each in firing for name in (each.owner, *each.defect.with_)}
             is_pair = bool(firing) and all(each.defect.with_ for each in firing)
             wrong = {
