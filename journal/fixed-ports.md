@@ -39,3 +39,4 @@ another port before its job is stopped.
 
 A client that finishes with its neighbour's server before its own server has tried to bind is not noticed. Catching that means watching every `connect`.
 UDP, abstract sockets, ports that a container engine binds, and jobs without isolation are not watched. A test that fails in the second before its job is stopped is still sent as a hint.
+A `bind` now takes about 0.3 ms on a busy host, and a signal that arrives before the reaper has taken the call can interrupt it.

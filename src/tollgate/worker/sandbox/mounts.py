@@ -3,8 +3,10 @@
 A file can't be renamed or hard-linked from one mount to another, so only those paths get a mount.
 """
 
+import contextlib
 import itertools
 import os
+import stat
 from collections.abc import Iterable, Iterator
 from enum import Enum
 from pathlib import Path
@@ -34,14 +36,18 @@ class Mounts:
         self._stage = stage
         self._mount_points = mount_points
         self._access: dict[Path, Access] = {}
+        self._files: set[str] = set()
         self._links: dict[Path, Path] = {}
         self._texts: dict[str, str] = {}
 
     def allow(self, access: Access, paths: Iterable[Path]) -> None:
         for path in paths:
-            # Unlike Path.exists, this takes a path that the account can't reach for a missing one.
-            if os.path.exists(path):  # noqa: PTH110
+            # A path that the account can't reach counts as a missing one.
+            with contextlib.suppress(OSError):
+                is_folder = stat.S_ISDIR(path.stat().st_mode)
                 self._access[real := Path(os.path.realpath(path))] = access
+                if not is_folder:
+                    self._files.add(str(real))
                 if access in (Access.READ, Access.COPY):
                     below = (Path(each) for each in self._mount_points if each.startswith(f"{real}/"))
                     self._access |= dict.fromkeys(filter(os.path.exists, below), Access.READ)
@@ -85,7 +91,7 @@ class Mounts:
         return steps
 
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
-        if access in EMPTIED and not os.path.isdir(path):  # noqa: PTH112
+        if access in EMPTIED and path in self._files:
             return [] if inherited in EMPTIED or path in self._texts else ["blank"]
         if access == inherited == Access.READ:
             return ["seal"] if path in self._mount_points else []
