@@ -19,11 +19,13 @@ from tests.mutations.catalog import MUTATIONS
 from tests.mutations.mutation import Mutation
 
 ROOT = Path(__file__).parents[2]
-SCRATCH = shutil.ignore_patterns("__pycache__", "scratch")
+CACHES = shutil.ignore_patterns("__pycache__")
 
 
 def first_failure(copy: Path, suite: str) -> str | None:
-    command = [sys.executable, "-m", "pytest", suite, "-xq", "--tb=no", f"--basetemp={copy / 'scratch'}"]
+    # Not inside the copy: that is on Python's path, where what a job writes ends with it.
+    scratch = copy.with_name("scratch")
+    command = [sys.executable, "-m", "pytest", suite, "-xq", "--tb=no", f"--basetemp={scratch}"]
     env = os.environ | {"PYTHONPATH": str(copy / "src"), "COLUMNS": "300"}
     env["TOLLGATE_GITHUB_SCHEMAS"] = str(schemas.FOLDER)  # The copy has no tools of its own.
     done = subprocess.run(command, cwd=copy, env=env, capture_output=True, text=True, check=False)
@@ -37,7 +39,7 @@ def first_failure(copy: Path, suite: str) -> str | None:
 
 def remove(original: Path, check: Mutation, suites: list[str]) -> list[str | None]:
     with tempfile.TemporaryDirectory() as folder:
-        copy = Path(shutil.copytree(original, Path(folder, "copy"), ignore=SCRATCH))
+        copy = Path(shutil.copytree(original, Path(folder, "copy"), ignore=CACHES))
         path = copy / "src/tollgate" / check.file
         path.write_text(path.read_text().replace(check.code, check.without))
         return [first_failure(copy, suite) for suite in suites]
@@ -51,9 +53,9 @@ def remove(original: Path, check: Mutation, suites: list[str]) -> list[str | Non
 def main(only: str, jobs: int) -> None:
     checks = [check for check in MUTATIONS if re.search(only, f"{check.file} {check.name}")]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(jobs) as threads:
-        original, unnoticed = Path(folder), 0
+        original, unnoticed = Path(folder, "copy"), 0
         for part in ("src", "tests"):
-            shutil.copytree(ROOT / part, original / part, ignore=SCRATCH)
+            shutil.copytree(ROOT / part, original / part, ignore=CACHES)
         shutil.copy(ROOT / "pyproject.toml", original)
         for check in checks:
             if not check.matches():
