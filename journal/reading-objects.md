@@ -26,6 +26,9 @@ a batch's trees level by level should win most of it back, and was not built.
 Workers already read this way, so both now share `git/reader.py` and one parser of trees. Refs are still read by libgit2, which opens no pack for them. Git reports a
 ref whose object is damaged as missing, and a missing fence means something else.
 
+On a running gate, one more case showed that those tests had missed. With an index overwritten, a good approval was refused as having "no history in common with
+main": `git rev-list` passes over an unreadable commit on the excluded side, and succeeds. Such a refusal now walks main first, and answers 503 if that fails.
+
 ## Caches
 
 The same damage to the leader's clones of submodules and to a machine's cache (`tests/worker/test_damaged_caches.py`) blamed no tree and healed in every case.

@@ -51,3 +51,20 @@ async def test_damage_under_a_running_leader(host, leader, files, harm, seed):
             break
     assert host.tree("main") == expected
     host.git("fsck")
+
+
+async def test_a_hole_in_mains_history_refuses_no_approval(host, leader):
+    commit = host.change("a")
+    await leader.mirror.require([commit])
+    before = set(leader.folder.glob("fetched.git/objects/pack/*"))
+    host.set_main(host.change("hole"))
+    await leader.origin.read_main()
+    hole = set(leader.folder.glob("fetched.git/objects/pack/*")) - before
+    host.set_main(host.change("tip", host.main))
+    main = await leader.origin.read_main()
+    for path in hole:
+        path.unlink()
+    with pytest.raises(Unavailable):
+        await leader.mirror.inspect([commit], main)
+    [found] = await leader.mirror.inspect([commit], await leader.origin.read_main())
+    assert found.covers == (commit,)

@@ -10,6 +10,13 @@ DROPPED = "tests/worker/test_dropped_content.py"
 # As (file, tests that answer for it, name, code, what stands there without it).
 LISTED = (
     (
+        "git/mirror/inspection.py",
+        "tests/git/test_damage.py",
+        "a refusal needs a whole main",
+        'await git("rev-list", "--quiet", main, "--")',
+        "pass",
+    ),
+    (
         "worker/checkout/verify.py",
         DAMAGE,
         "a written file is hashed",

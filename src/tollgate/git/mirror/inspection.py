@@ -62,6 +62,9 @@ async def spans(git: Run, commits: Sequence[str], main: str, branch: str) -> dic
         else:
             order = {commit: place for place, commit in enumerate(graph)}
             results |= {commit: _span(graph, order, commit, branch) for commit in part}
+    if not all(isinstance(each, Span | Conflict) for each in results.values()):
+        # Git passes over a commit of main that it can't read, and what lies behind it then seems new.
+        await git("rev-list", "--quiet", main, "--")
     return results
 
 
