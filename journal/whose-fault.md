@@ -33,6 +33,9 @@ A 404 is the hard case, since hosts give it both for a typo and for a login that
 own repositories with the same login, and blames the change only if that works. On a host that is only listed there is no such control, so a refusal gets as
 long as an outage. An operator who leaves an expired token there for ten minutes does fail that change, with a verdict that names the file.
 
+The first version took the origin's LFS server for one that main always needs. An independent run then stalled behind one change that added a pointer, on an origin
+with no LFS server, where 0.2.0 had failed that change. Main now needs an LFS server only if it has a pointer, and otherwise git is the control for the login.
+
 A commit that a working server lacks is still the change's fault at once. A missing LFS object waits a minute, since a server whose storage is away says the
 same. That verdict took 1.8 s before.
 
@@ -51,5 +54,5 @@ The time beyond the limit goes to the four aborted builds that the core requires
 ## Left open
 
 - A new leader starts the clocks again.
-- A misspelt LFS URL holds the queue, as a named stall, if its host is the origin's and serves no LFS at all.
+- A change's first LFS pointer holds the queue, as a named stall, if the origin's host has no web server at all. That looks like an outage.
 - A host that sends data for ever, however slowly, is neither down nor refusing.

@@ -111,6 +111,20 @@ async def test_a_repository_that_main_needs_is_never_the_changes_fault(machine, 
     assert await blamed_after(machine, supply, clock) is NEVER
 
 
+@pytest.mark.parametrize("status", [404, 405])
+@pytest.mark.parametrize(("main_has", "minutes"), [("nothing", 1), ("attributes", 1), ("a file", NEVER)])
+async def test_an_origin_with_no_lfs_server_is_the_changes_fault_unless_main_needs_one(
+    machine, server, clock, status, main_has, minutes
+):
+    host = machine.host
+    if main_has != "nothing":
+        files = {"old.bin": server.upload("origin.git", b"old")} if main_has == "a file" else {}
+        host.set_main(with_lfs(host, files))
+    supply = await machine.supply(with_lfs(host, {"a.bin": pointer(b"a")}, host.main))
+    server.failing, server.troubled = status, "/info/lfs/"
+    assert await blamed_after(machine, supply, clock) == minutes
+
+
 @pytest.mark.parametrize("status", [401, 403, 404])
 async def test_a_wrong_login_of_the_operators_blames_nobody(machine, server, tmp_path, clock, status):
     (tmp_path / "git-credentials").write_text(server.url.replace("://", "://reader:expired@"))

@@ -129,7 +129,8 @@ class Blame:
         peers = [need for need in on_host if need.service == service]
         if not isinstance(error, NoRepository) or any(str(need.address) == str(address) for need in peers):
             return False
-        for need in peers:
+        # A host may have no LFS server at all. If main needs none there, git shows that the login works.
+        for need in peers or on_host:
             with contextlib.suppress(TollgateError):
                 await need.probe()
                 return True

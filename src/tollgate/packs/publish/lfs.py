@@ -33,6 +33,7 @@ MOST_ANSWER_BYTES = 2**22
 MOST_REDIRECTS = 10
 _MEDIA = {"Accept": "application/vnd.git-lfs+json", "Content-Type": "application/vnd.git-lfs+json"}
 _ABSENT = (404, 410, 422)
+_NO_SUCH_METHOD = (405, 501)
 _DENIED = (401, 403)
 _REDIRECTS = (301, 302, 303, 307, 308)
 _TRY_LATER = (408, 429)
@@ -186,7 +187,7 @@ class LfsServer:
         """For an answer about one object, or else about the repository."""
         if status in _ABSENT and pointer:
             raise self._absent(pointer)
-        if status in _ABSENT:
+        if status in (*_ABSENT, *_NO_SUCH_METHOD):
             raise NoRepository(
                 f"{self.address} has no LFS server, or hides it from the gate's login ({status})"
             )

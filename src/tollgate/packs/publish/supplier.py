@@ -13,7 +13,7 @@ import structlog
 
 from tollgate.base.config import Checkout
 from tollgate.base.errors import NotFound, Unavailable
-from tollgate.git.command import git
+from tollgate.git.command import GitFailed, git
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import Credentials
 from tollgate.packs.declarations import LIST_CONFIG, lfs_url, parse_config, submodule_urls
@@ -128,8 +128,9 @@ class Supplier:
                 lfs, submodules = await _declared_in(clone.git_dir, commit)
                 if self._checkout.submodules:
                     repositories += [((*via, url), commit) for url, commit in submodules]
-                server = await self._lfs_server(via, lfs)
-                needs.append(Need(server.address, "lfs", server.probe))
+                if await _has_lfs_files(clone.git_dir, commit):
+                    server = await self._lfs_server(via, lfs)
+                    needs.append(Need(server.address, "lfs", server.probe))
         return needs
 
     async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
@@ -172,6 +173,18 @@ class Supplier:
         for pointer in question.pointers:
             async for chunk in chunks_of(store.path(pointer)):
                 yield chunk
+
+
+async def _has_lfs_files(git_dir: Path, commit: str) -> bool:
+    """The attributes come first, since the search for a pointer may read every file."""
+    try:
+        await git(git_dir, "grep", "--quiet", "filter=lfs", commit, "--", "*.gitattributes")
+        await git(git_dir, "grep", "--quiet", "^oid sha256:", commit, "--")
+    except GitFailed as error:
+        if error.exit_status != 1:
+            raise
+        return False
+    return True
 
 
 async def _declared_in(git_dir: Path, commit: str) -> tuple[str | None, list[tuple[str, str]]]:
