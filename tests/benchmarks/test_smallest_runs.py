@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import ROOT
+from tests.cluster.harness import ROOT, Project
 from tollgate.lab.workloads.workload import Approve, Header, Workload, save_workload
 
 BENCHMARKS = ROOT / "benchmarks"
@@ -65,6 +65,15 @@ def test_latency():
 
 def test_partners():
     assert "| smoke | " in run("partners", "smoke", "--seeds=1", "--processes=1")
+
+
+def test_real_history(tmp_path):
+    project = Project(tmp_path, {"a/first.py": "", "docs/first.md": ""})
+    for number, path in enumerate(("a/one.py", "docs/two.md", "src/it/core/three.py", "a/four.py")):
+        project.branch(f"step{number}", {path: "pass\n"}, on="HEAD", push=False)
+    options = (f"--repo={project.clone}", "--commits=4", "--workers=6", "--speed=40")
+    figures = json.loads(run("real_history", *options))
+    assert (figures["merged"], figures["failed"], figures["wrong"]) == (4, 1, [])
 
 
 def test_real_suite():
