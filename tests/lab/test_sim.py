@@ -7,9 +7,9 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.cli.main import main
 from tollgate.core import rules
-from tollgate.lab.sim import Simulation, sim_config
+from tollgate.lab.sim import Simulation, Suite, sim_config
 from tollgate.lab.workloads.catalog import generate
-from tollgate.lab.workloads.workload import Approve, Defect, Fault, OutsidePush
+from tollgate.lab.workloads.workload import Approve, Defect, Fault, Header, OutsidePush, Workload
 from tollgate.policy.registry import POLICIES
 
 
@@ -117,3 +117,21 @@ def test_an_unknown_workload_gets_one_line():
     result = CliRunner().invoke(main, ["sim", "nonsense"])
     assert (result.exit_code, len(result.output.splitlines())) == (1, 1)
     assert "neither a file nor" in result.output
+
+
+@pytest.mark.parametrize("selective", [False, True])
+@pytest.mark.parametrize(
+    "outages",
+    [[(2, 4)], [(2, 2.7)], [(half / 2, half / 2 + 0.1) for half in range(2, 8)]],
+    ids=["long", "short", "many"],
+)
+def test_outages_fail_nobody_and_leave_no_crawl(outages, selective):
+    broken = {number: defect(0.5, test=f"t{number}") for number in range(20, 150, 37)}
+    workload = Workload(
+        Header(workload="test", workers=600, run_minutes=RUN / 60), tuple(changes(150, 30, broken))
+    )
+    suite = Suite(selective, tuple((start * RUN, end * RUN) for start, end in outages))
+    simulation = Simulation(workload, sim_config(workload, Queue(policy="wide")), suite=suite)
+    report = simulation.run()
+    assert (report.clean, report.failed, report.wrongly_failed) == (True, len(broken), 0)
+    assert report.wait_max * 60 < 7 * RUN

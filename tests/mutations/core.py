@@ -71,6 +71,10 @@ LISTED = {
             "if True:",
         ),
     ],
+    "core/outages.py": [
+        ("a short outage excuses failures", ">= FAILURES_IN_A_ROW", "< 0"),
+        ("a flake excuses nothing", ">= FAILURES_IN_A_ROW", "> 0"),
+    ],
     "core/bases.py": [
         ("a retry keeps the base", "builds if build.failure]", "builds if False]"),
         ("no newer than a build on top", "candidate.oldest_base or main", "main"),
@@ -130,6 +134,7 @@ LISTED = {
     "core/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
+        ("a lost pool ends a pause once", " or pause.change == state.pool_lost_over", ""),
         ("one outage is one death", " and build.started_index > last_loss", ""),
     ],
     "core/ledger.py": [

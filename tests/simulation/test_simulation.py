@@ -10,7 +10,7 @@ SEEDS_PER_TEST = 50
 LANDMARKS = (
     *("landed", "landing_cancelled", "arrived", "archived", "promoted", "withdrawn", "voided", "key_added"),
     *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout", "unbuildable")),
-    "stalled",
+    *("stalled", "landed on an older base", "prioritized"),
 )
 
 

@@ -2,9 +2,11 @@
 
 import pytest
 
+from tests.stories.test_proposals import start, withdraw_the_rest
 from tollgate.core import records as r
 from tollgate.core.control_planner import RETRY_SECONDS
 from tollgate.core.main_health import likely_fix
+from tollgate.core.policy import Idle
 
 any_job = pytest.mark.parametrize("selective", [False, True])
 
@@ -194,3 +196,16 @@ def test_a_policy_may_keep_several_controls_running(gate):
         assert gate.running.count("-B") == 3
         gate.fails("-B")
     gate.play()
+
+
+@pytest.mark.parametrize(("names", "is_outage"), [("ABC", False), ("ABCDEFGH", True)])
+def test_failures_in_a_row_are_excused_once_one_of_those_trees_passes(begin, names, is_outage):
+    gate = begin(Idle)
+    gate.approve(*names)
+    chain = [names[:count] for count in range(1, len(names) + 1)]
+    builds = [start(gate, each) for each in chain]
+    gate.fails(*chain, test="service")
+    assert not any(build.excused for build in builds)
+    gate.passes("A")
+    assert [build.excused for build in builds] == [is_outage] * len(names)
+    withdraw_the_rest(gate)

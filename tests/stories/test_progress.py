@@ -141,6 +141,16 @@ def test_a_deadly_change_that_is_resumed_gets_as_many_tries_again(gate):
     gate.withdraw("K")
 
 
+def test_a_pool_that_goes_down_machine_by_machine_ends_the_pause_over_a_change_once(gate):
+    gate.approve("K")
+    for is_paused in (False, True):
+        kill_machines(gate, bool)
+        gate.has_workers(0)
+        gate.has_workers(60)
+        assert bool(gate.paused) == is_paused
+    gate.withdraw("K")
+
+
 def test_a_main_that_takes_machines_down_pauses_the_gate_until_it_moves(gate):
     gate.pushes_to_main("X")
     gate.approve("A")
@@ -273,6 +283,18 @@ def test_nothing_more_is_stored_after_an_error_that_a_request_handler_swallowed(
         gate.world.gate.requests.pause(gate.world.now, "release freeze")
     with pytest.raises(BrokenInvariant):
         gate.world.gate.take_output()
+
+
+def test_a_policy_that_raises_when_it_is_made_does_not_end_the_term(monkeypatch, gate):
+    gate.world.tolerated = (KeyError,)
+    with monkeypatch.context() as patch:
+        patch.setattr(Classic, "__init__", fail)
+        gate.fail_over()
+        gate.approve("A")
+        gate.wait(10_000)
+        assert "the policy keeps raising KeyError" in stall(gate)
+    gate.play()
+    gate.expect(merged="A")
 
 
 def test_a_policy_that_keeps_raising_is_named(monkeypatch, gate):

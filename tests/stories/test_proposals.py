@@ -263,6 +263,16 @@ def test_one_outage_under_many_copies_of_a_build_does_not_make_its_change_deadly
     assert gate.paused is None
 
 
+def test_a_waiting_build_can_be_moved_ahead_of_another(gate):
+    gate.has_workers(2)
+    start(gate, "A")
+    _, last = start(gate, "AB"), start(gate, "ABC")
+    gate.planner.prioritize(last, -1)
+    gate.settle()
+    gate.passes("A")
+    assert (gate.running, last.priority) == (["ABC"], -1)
+
+
 def test_only_a_scout_may_leave_out_shards_and_only_real_ones(gate):
     with pytest.raises(RuleViolation, match="only a scout"):
         start(gate, "A", only=(1,))

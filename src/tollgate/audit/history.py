@@ -258,6 +258,9 @@ class History:
         else:
             self.paused_over = event["change"]
 
+    def _on_pool_lost(self, event: Event) -> None:
+        self.paused_over = None
+
     def _on_resumed(self, event: Event) -> None:
         self.paused = self.paused_over = None
 

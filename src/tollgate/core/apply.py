@@ -111,6 +111,9 @@ def apply(state: State, record: r.Record) -> None:
             _pause(state, record)
         case r.Resumed():
             _resume(state)
+        case r.PoolLost():
+            _end_pause_over(state, record.change)
+            state.resumed_index, state.pool_lost_over = state.index, record.change
         case r.PauseChanged():
             state.paused_at = state.paused_at if state.announced_pause else record.at
             state.announced_pause = record.kind
@@ -275,6 +278,7 @@ def _land(state: State, record: r.Landed) -> None:
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
             if passed is not new_root:
                 passed.void = "it has landed"
+                apply_doubt.tree_passed(state, passed, state.builds[step.build])
         apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
         for id in step.changes:
@@ -374,6 +378,8 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     state.trend.add_build(build, record.at)
     if build.state == "passed":
         state.last_pass_index = state.index
+        if not build.only:
+            apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
     if build.kind == "main" and build.candidate == state.root_id:
         apply_doubt.main_tested(state, build)
 

@@ -1,8 +1,8 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
-from tollgate.core import controls
+from tollgate.core import controls, outages
 from tollgate.core.doubt import Doubt
-from tollgate.core.model import Build
+from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
@@ -82,4 +82,18 @@ def _excuse(state: State, started_before: int) -> None:
             build.live or build.ended_index > state.doubt.since
         )
         if ran_then and build.state != "passed":
-            build.excused = True
+            _mark(state, build)
+
+
+def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
+    """`passed` is a build of the candidate, or one that has landed it."""
+    for build in state.builds_of(candidate):
+        same_tests = build.subject == passed.subject and passed.base_depth <= build.base_depth
+        if same_tests and build.failure and not build.excused and build.kind == passed.kind:
+            for struck in outages.struck_with(state, build):
+                _mark(state, struck)
+
+
+def _mark(state: State, build: Build) -> None:
+    state.excused += not build.excused
+    build.excused = True

@@ -76,6 +76,8 @@ class Gate:
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
+        # Of the state from which the policy was made.
+        self._excused = state.excused
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)
@@ -308,6 +310,8 @@ class Gate:
         state, ledger, pauses = self.state, self._at(now), self.pauses
         self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
+        if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
+            ledger.write(lost)
         self._note_records()
         wakes, error = [ledger.dispatch_due()], None
         if state.main and self._is_configured():
@@ -348,7 +352,7 @@ class Gate:
         state, planner = self.state, self.planner
         unobserved, self._unobserved = self._unobserved, []
         is_searching = state.health == "red" and planner.now < (main_health.recovers_at(state) or math.inf)
-        if self._policy_is_stale or is_searching != self._is_searching:
+        if self._policy_is_stale or is_searching != self._is_searching or state.excused != self._excused:
             self._make_policy_anew(is_searching=is_searching)
         else:
             with self._in_policy():
@@ -397,7 +401,7 @@ class Gate:
         make_policy = self._while_red if is_searching else self._make_policy
         with self._in_policy():
             self.policy = make_policy(self._config, state, self.policy.memory)
-        self._policy_is_stale, self._is_searching = False, is_searching
+        self._policy_is_stale, self._is_searching, self._excused = False, is_searching, state.excused
 
     @contextlib.contextmanager
     def _in_policy(self) -> Iterator[None]:

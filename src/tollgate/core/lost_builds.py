@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from tollgate.core.model import Build, Candidate
-from tollgate.core.records import MAIN, Paused
+from tollgate.core.records import MAIN, Paused, PoolLost
 from tollgate.core.state import State
 
 UNBUILDABLE_ABORTS = 3
@@ -104,6 +104,17 @@ def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) 
         return Paused(now, "the builds of main itself keep taking workers down: push a fix, or resume", MAIN)
     reason = f"the builds of change {candidate.change} keep taking workers down: withdraw it, or resume"
     return Paused(now, reason, candidate.change)
+
+
+def pool_lost(state: State, now: float) -> PoolLost | None:
+    """For when no worker is left. An outage that takes machines one by one looks like deadly builds.
+
+    Such builds may take the last machine too, so each change gets this benefit only once.
+    """
+    pause = state.pauses.get("deadly_builds")
+    if pause is None or pause.change is None or pause.change == state.pool_lost_over:
+        return None
+    return PoolLost(now, pause.change)
 
 
 def _deaths(state: State, candidate: Candidate) -> list[str]:

@@ -256,6 +256,12 @@ class Resumed(Fact, frozen=True):
     by: str = ""
 
 
+class PoolLost(Fact, frozen=True):
+    """Every worker went away during the pause over this change's builds. So an outage may explain them."""
+
+    change: int
+
+
 class PauseChanged(Fact, frozen=True):
     """Merging has stopped, has resumed, or is now stopped by another kind of pause."""
 
@@ -311,6 +317,7 @@ Record = (
     | LandingCancelled
     | Paused
     | Resumed
+    | PoolLost
     | PauseChanged
     | Drained
     | Learned

@@ -62,6 +62,8 @@ class State(Struct, kw_only=True):
     doubt: Doubt = field(default_factory=Doubt)
     # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
     blame_from: int = 0
+    # How many builds have ever been excused.
+    excused: int = 0
     # The end of the last pass.
     last_pass_index: int = 0
 
@@ -73,6 +75,8 @@ class State(Struct, kw_only=True):
     # Those that wait for an admin, oldest first. `Pauses` adds the ones that are not stored.
     pauses: dict[PauseKind, Pause] = field(default_factory=dict)
     resumed_index: int = 0
+    # Of the last `PoolLost`.
+    pool_lost_over: int | None = None
     # Of the last `PauseChanged`.
     announced_pause: PauseKind | None = None
     # When merging last stopped, whatever the cause.

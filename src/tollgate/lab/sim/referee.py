@@ -229,6 +229,9 @@ class Referee:
     def _on_paused(self, record: Json) -> None:
         self._pauses.add(record["change"])
 
+    def _on_pool_lost(self, record: Json) -> None:
+        self._pauses.discard(record["change"])
+
     def _on_resumed(self, record: Json) -> None:
         self._pauses.clear()
 

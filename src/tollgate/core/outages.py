@@ -1,0 +1,38 @@
+"""Recognises an outage that was over before main could be found red.
+
+It looks like a break at first: a build fails, and so do all that start after it. But then one of those trees
+passes. Left standing, each of the other failures would make a suspect, and then be learnt as a flake.
+"""
+
+from collections.abc import Iterable
+
+from tollgate.core.model import Build
+from tollgate.core.state import State
+
+# So many builds in a row hardly ever flake alike.
+FAILURES_IN_A_ROW = 6
+# Builds meet an outage at about the same point of their run. One that got this much further did not.
+FURTHER_FACTOR = 1.25
+MOST_NEIGHBOURS = 5000
+
+
+def struck_with(state: State, flake: Build) -> list[Build]:
+    """The builds of the outage to which this failure of a good tree was due. None if it was a mere flake."""
+    before = _failed_alike(state, flake, range(flake.id - 1, max(0, flake.id - MOST_NEIGHBOURS), -1))
+    after = _failed_alike(state, flake, range(flake.id, min(state.next_build, flake.id + MOST_NEIGHBOURS)))
+    return [*before, *after] if len(before) + len(after) >= FAILURES_IN_A_ROW else []
+
+
+def _failed_alike(state: State, flake: Build, ids: Iterable[int]) -> list[Build]:
+    """Up to the first build that shows that the test system worked."""
+    assert flake.failure
+    found, seconds = [], flake.failure.seconds
+    for build in filter(None, map(state.builds.get, ids)):
+        if build.failure and build.failure.test == flake.failure.test:
+            found.append(build)
+            continue
+        reached = max((each.seconds for each in build.results), default=0.0)
+        # A pass that was much quicker had other tests to run.
+        if reached > (seconds / 2 if build.state == "passed" else FURTHER_FACTOR * seconds):
+            break
+    return found
