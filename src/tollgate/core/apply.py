@@ -8,7 +8,7 @@ import msgspec
 from tollgate.core import apply_doubt
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
-from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR, Passes
+from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
 from tollgate.core.model import Approval, Base, Build, Candidate, Change, ChangeState, Pause, ShardResult
 from tollgate.core.state import BUILD_ID_GAP, State
 
@@ -70,7 +70,7 @@ def apply(state: State, record: r.Record) -> None:
             change.build, change.reason = record.build, state.builds[record.build].reason
             change.control, change.note, change.failed_on = record.control, record.note, record.main
             if change.reason == "timeout":
-                _grow_patience(state, change.commit)
+                _lengthen_timeout(state, change.commit)
         case r.Arrived():
             change = _end_change(state, record.change, "merged", record.at)
             change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
@@ -141,8 +141,8 @@ def _approve(state: State, record: r.Approved) -> None:
     _cover(state, change)
 
 
-def _grow_patience(state: State, commit: str) -> None:
-    state.patience[commit] = min(state.patience.pop(commit, 1) * PATIENCE_FACTOR, MOST_PATIENCE)
+def _lengthen_timeout(state: State, commit: str) -> None:
+    state.patience[commit] = min(state.patience.pop(commit, 1) * RETRY_TIMEOUT_FACTOR, MOST_TIMEOUT_FACTOR)
     if len(state.patience) > REMEMBERED_TIMEOUTS:
         del state.patience[next(iter(state.patience))]
 

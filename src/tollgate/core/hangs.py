@@ -28,8 +28,8 @@ SILENCE_MARGIN_SECONDS = 5.0
 # A timeout is excused once a pass has been nearly as silent.
 EXCUSED_FACTOR = 1.2
 # A suite may really have grown slower. So each further try at main, or at an approved commit, gets longer.
-PATIENCE_FACTOR = 4
-MOST_PATIENCE = 1024
+RETRY_TIMEOUT_FACTOR = 4
+MOST_TIMEOUT_FACTOR = 1024
 # A running shard is not sent a new limit that is this close to its own.
 TOLERANCE = 0.1
 

@@ -13,7 +13,7 @@ from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release
-from tollgate.core.hangs import MOST_PATIENCE, PATIENCE_FACTOR
+from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
 from tollgate.core.rules import RuleViolation, was_only_slow
 from tollgate.core.state import State
@@ -211,11 +211,11 @@ class Ledger:
         state, candidate = self.state, self.state.candidates[build.candidate]
         factor: int
         if build.kind == "main":
-            factor = PATIENCE_FACTOR ** (1 + max(state.doubt.failing.values(), default=0))
+            factor = RETRY_TIMEOUT_FACTOR ** (1 + max(state.doubt.failing.values(), default=0))
         else:
             excused = sum(was_only_slow(state, other) for other in state.builds_of(candidate))
-            factor = candidate.patience * PATIENCE_FACTOR**excused
-        return min(factor, MOST_PATIENCE)
+            factor = candidate.patience * RETRY_TIMEOUT_FACTOR**excused
+        return min(factor, MOST_TIMEOUT_FACTOR)
 
 
 def _workers_wanted(build: Build) -> int:
