@@ -1,6 +1,6 @@
 """How often a simulated verdict falls within the range that the gate gave for it, and how wide that is.
 
-    python benchmarks/forecast.py                       # field, seeds 201-206
+    python benchmarks/forecast.py                       # field, seeds 301-306
     python benchmarks/forecast.py peak quiet --policy classic --seeds 2
     python benchmarks/forecast.py quiet small --by-diff  # a job whose run time follows the changes
     python benchmarks/forecast.py drain                 # 330 changes at once, on 16 workers
@@ -27,7 +27,6 @@ from tollgate.lab.workloads.tidy import Recipe
 from tollgate.lab.workloads.truth import Fate
 
 POLL_SECONDS = 60
-FIRST_SEED = 201
 DRAIN = Recipe("a backlog on a small pool", ((4, 2), (0.3, 1100)), header={"workers": 16, "shards": 1})
 # The share of a whole run that a change's tests take. Each is as likely as the others.
 TEST_SHARES = (0.03, 0.03, 0.03, 0.03, 0.15, 0.15, 0.15, 0.4, 0.4, 1.0)
@@ -111,14 +110,17 @@ def play(name: str, policy: str, by_diff: bool, seed: int) -> tuple[Score, Score
 @click.argument("workloads", nargs=-1)
 @click.option("--policy", default=Queue().policy)
 @click.option("--by-diff", is_flag=True)
+@click.option("--first-seed", default=301)
 @click.option("--seeds", default=6)
 @click.option("--processes", default=3)
-def main(workloads: tuple[str, ...], policy: str, by_diff: bool, seeds: int, processes: int) -> None:
+def main(
+    workloads: tuple[str, ...], policy: str, by_diff: bool, first_seed: int, seeds: int, processes: int
+) -> None:
     columns = "had a range | within (early, late) | median width, min | median time left, min"
     print(f"| | on approval: {columns} | while waiting: {columns} |\n{'| --- ' * 9}|")
     with ProcessPoolExecutor(processes) as pool:
         for name in workloads or ["field"]:
-            numbers = range(FIRST_SEED, FIRST_SEED + seeds)
+            numbers = range(first_seed, first_seed + seeds)
             runs = list(pool.map(partial(play, name, policy, by_diff), numbers))
             means = [
                 Score(*map(statistics.mean, zip(*scores, strict=True))) for scores in zip(*runs, strict=True)

@@ -27,12 +27,12 @@ class Range(NamedTuple):
 
 # The share of verdicts that should come before each. Misses come in bunches, so it aims at over 90%.
 TARGETS = Range(0.03, 0.5, 0.95)
-# Margins are multiples of what a rebuild would cost the change.
+# The likely and the late margin are multiples of what a rebuild would cost the change.
 FIRST_MARGINS: dict[Stage, Range] = {
     "built": Range(0.0, 0.05, 0.8),
-    "building": Range(-0.05, 0.0, 0.55),
-    "next": Range(-0.05, 0.2, 0.9),
-    "in_line": Range(-0.85, 0.0, 0.5),
+    "building": Range(-0.05, 0.0, 0.6),
+    "next": Range(-0.05, 0.2, 1.0),
+    "in_line": Range(-0.3, 0.0, 0.6),
 }
 LEAST_MARGINS, MOST_MARGIN = Range(-1.0, -1.0, 0.1), 4.0
 # How far a margin moves in a run time during which every range misses.
@@ -126,7 +126,7 @@ class Forecast:
         waited = now - self._state.changes[self._state.queue[ahead]].approved_at
         kind = Kind(stage, is_new=waited < trend.long_run_seconds / 2)
         rebuild = trend.long_run_seconds + LINE_RISK * line
-        units = Range(trend.short_run_seconds + (line if stage == "in_line" else 0), rebuild, rebuild)
+        units = Range(max(plain.early, trend.short_run_seconds), rebuild, rebuild)
         plain = plain._replace(late=max(plain.late, OVERDUE_RISK * self._overdue_seconds(build, now)))
         waits = (
             max(0.0, wait + margin * unit)
@@ -140,12 +140,15 @@ class Forecast:
             return "built", Range(0, 0, 0)
         runs, ran = trend.sorted_runs, _running_seconds(build, now)
         longer = runs[bisect(runs, ran) :] or [ran]
-        totals = (trend.short_run_seconds, longer[len(longer) // 2], trend.long_run_seconds)
+        totals = Range(trend.short_run_seconds, longer[len(longer) // 2], trend.long_run_seconds)
         if build and build.started_at is not None:
             return "building", Range(*(max(0, total - ran) for total in totals))
         if ahead < self._at_once:
             return "next", Range(*totals)
-        return "in_line", Range(*(total + ahead * self._pace for total in totals))
+        # Whatever its pace so far, a line may move at once as fast as passes can carry it.
+        fewest_runs = max(1, ahead / (self._at_once * self._gate.planner.max_carry))
+        line = ahead * self._pace
+        return "in_line", Range(fewest_runs * totals.early, totals.likely + line, totals.late + line)
 
     def _overdue_seconds(self, build: Build | None, now: float) -> float:
         """Of its own build, or of the first change's, which everyone waits for."""
