@@ -207,6 +207,62 @@ LISTED = (
         "pass",
         f"{CLEARANCE}when_no_pull_request_can_be_read_a_new_leader_pauses_and_withdraws_none[False]",
     ),
+    (
+        "forge/github/rules.py",
+        "the default ruleset is understood",
+        'case "require_extra_approval_for_unattributed_changes":',
+        'case "":',
+        f"{RULES}the_default_ruleset_queues_and_asks_one_more_approval_of_copilot",
+    ),
+    (
+        "forge/github/pulls.py",
+        "a withheld part leaves the rest readable",
+        " if not each.is_withheld]",
+        "]",
+        f"{RULES}a_private_apps_check_counts_as_that_apps_and_leaves_the_rest_readable",
+    ),
+    (
+        "forge/github/checks.py",
+        "a commit status has an App",
+        "if not result.bot:",
+        "if True:",
+        f"{RULES}a_commit_status_counts_as_its_apps",
+    ),
+    (
+        "forge/github/rules.py",
+        "Apps on a push list restrict nobody",
+        "> len(pushers.apps)",
+        "> 1",
+        f"{RULES}another_private_app_on_the_push_list_keeps_nobody_from_merging",
+    ),
+    (
+        "forge/github/settings.py",
+        "classic required checks are named",
+        "            found.classic.checks\n",
+        "            False\n",
+        f"{RULES}classic_required_checks_stop_the_gates_push_and_connect_says_so",
+    ),
+    (
+        "forge/github/ruling.py",
+        "a classic merge queue blocks",
+        "=reading.is_merge_queue_enabled",
+        "=False",
+        f"{RULES}a_classic_merge_queue_is_noticed",
+    ),
+    (
+        "forge/github/rules.py",
+        "the Free plan has no rules",
+        "return Rules(are_offered=False)",
+        "raise",
+        f"{RULES}a_private_repository_on_the_free_plan_has_no_rules",
+    ),
+    (
+        "forge/reconciler.py",
+        "one gate answers a command",
+        "return self._terms.branch == (",
+        "return True or (",
+        f"{RULES}a_gate_leaves_a_command_to_the_gate_of_its_branch",
+    ),
 )
 
 MUTATIONS = {Mutation(*check): [suite] for *check, suite in LISTED}
