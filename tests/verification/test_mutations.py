@@ -186,6 +186,10 @@ LIES = {
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
     "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
     "pauses_end: the fix for a red main is never built": lambda s: red_main(s, fix=8),
+    "pauses_end: the request for it was denied": lambda s: (
+        s.call(99, "POST", "/v1/pause", {"error": "no"}, status=403),
+        s.stand_still(150, paused="an admin"),
+    ),
     "no_crawl: one change in 10 s": lambda s: s.back_up(20, seconds_each=10),
     "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }

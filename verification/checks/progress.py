@@ -8,7 +8,8 @@ from statistics import median
 
 from verification.checks.failures import SHORTEST_HANG_SECONDS
 from verification.evidence import Run, grouped, target
-from verification.history import is_broken
+from verification.history import is_broken, is_unbuildable
+from verification.wire import UNSETTLED
 
 # Without an answer to `status` for this long, a pause may have gone unseen.
 UNSEEN_SECONDS = 3
@@ -21,6 +22,8 @@ PACE_RUNS = 6
 CRAWL_BUILDS_PER_CHANGE = 8
 # After a fault or a push, every build may have to run again, and the first few a second time.
 RECOVERY_RUNS = 2
+# A server has to refuse a change's content for this long before the change is blamed.
+REFUSAL_SECONDS = 60
 
 
 @dataclass
@@ -83,7 +86,7 @@ def _causes_of_pauses(run: Run) -> list[tuple[float, float]]:
     """When a fault struck, the host refused, an admin had paused, or main was red with no fix promoted."""
     spans = [(each["from"], each["to"]) for each in run.entries["outage"] + run.entries["refusing"]]
     resumes = run.calls("POST", "/v1/resume", 200)
-    for pause in run.calls("POST", "/v1/pause"):
+    for pause in run.calls("POST", "/v1/pause", 200, *UNSETTLED):
         spans.append((pause["sent"], min((c["at"] for c in resumes if c["sent"] > pause["at"]), default=inf)))
     tree = {}
     for index, commit in enumerate(run.line):
@@ -112,7 +115,7 @@ def pauses_end(run: Run):
 
 
 def _held_up(run: Run) -> list[tuple[float, float]]:
-    """When main or the order was upset, or a change that hangs or is slow was first in the queue."""
+    """When main or the order was upset, or a change that hangs, is slow or is refused was first."""
     spans = [(entry["sent"], entry["at"]) for entry in [*run.outside.values(), *run.promotes]]
     spans += [
         (report["at"], report["at"] + SHORTEST_HANG_SECONDS) for report in run.jobs if _by_chance(report)
@@ -120,8 +123,11 @@ def _held_up(run: Run) -> list[tuple[float, float]]:
     first_at = 0.0
     for change in sorted(run.changes.values(), key=lambda change: change["seq"]):
         not_before, ended_by = run.ending(change["id"])
-        if any("/hang-" in path or "/slow-" in path for path in run.files(change["commit"])):
-            spans.append((max(first_at, run.acknowledged_at(change["id"])), ended_by))
+        files, since = run.files(change["commit"]), max(first_at, run.acknowledged_at(change["id"]))
+        if any("/hang-" in path or "/slow-" in path for path in files):
+            spans.append((since, ended_by))
+        elif is_unbuildable(files):
+            spans.append((since, min(ended_by, since + REFUSAL_SECONDS)))
         first_at = max(first_at, not_before)
     return spans
 
