@@ -6,7 +6,7 @@
 share would pass, and so would a record that is consistent but untrue. So [`verification/`](../verification/README.md)
 was written from the requirements and the manual alone, without reading the core, the coordinator, the policies or the
 audit. It uses the API, git and the standard library. Its README lists the checks, and what it leaves out. There were 34 for 0.1.0, and
-[eight more](#the-second-round) for 0.2.0.
+[eight more](#the-second-round) for 0.2.0, and [five more](#the-third-round) for 0.3.0.
 
 ## The method
 
@@ -257,3 +257,51 @@ No good change was failed for its tests. The changes that stayed queued fail `ne
 | test | as strict? | done |
 | --- | --- | --- |
 | `5932060`: the simulation's referee matches a result to its build by shard and worker, not by the whole list of seats | No. It now takes a pass whose shards came from different offers, whatever their attempt and tree. In seeds 1508 and 3976 the offers had the same attempt and tree, so the gate was right there. A landing still needs one offer with all the seats, and its tree. | Nothing. Asking for one attempt and one tree among the matched shards would close the gap. |
+
+## The third round
+
+0.2.0 passed the second round, and then landed a broken change and failed good ones under a job that selects by diff, or during an outage of the test
+system. No run had either. `progress` also missed the crawl of runs L and M, and took any pause as an excuse. The additions were written by a model that
+wrote none of the gate. It had read the new rules for controls, so they are less independent of that code than the first checks were.
+
+| question | choice | why not the alternative |
+| --- | --- | --- |
+| Was a failure an outage's? | The recorder is the service, and each job reports what it answered. | The times of an outage can't tell which jobs met it. |
+| Did a pass skip a failed test? | The jobs report their bases, and the recorder reads each failing chain build until it has ended. | A job's own report does not show that the gate ever learnt of the failure. |
+| What is a crawl? | In six calm runs, fewer endings than an eighth of the builds that the pool could run. At the peak that is 94 a run, against 180 arrivals. | A bound on waits would depend on the faults. Runs L and O ended about 36 and 10 a run. Their records were not kept, so the check was not run on them. |
+| Is a pause true? | It must end within six runs and 30 s of a cause that the record shows. | Matching its words to the cause would tie the check to the wording. So a pause with the wrong reason still passes. |
+| How is a cluster upgraded? | One node at a time, in the foreground, with a run between them, and six more with only the workers old. | `up` restarts them all within seconds, and none at all while the version number is unchanged. |
+
+### Runs on one machine
+
+Each had real, isolated jobs of 3 or 4 s on 12 to 24 workers, and 0.8 to 5 changes a second. Every fault found 4 to 99 changes queued.
+
+| run | commit | seed | job and method | faults | changes | breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| P | 0.2.0 | 2001 | selective, merge | Five outages, a restore after the origin took no pushes, a killed leader | 120 | `same_tests`, `outages_blame_nobody`, `own_fault`, `withdrawals`, `keys` and six more: the faults that had been reported |
+| Q1 | `bc9800e` | 2001 | the same | The same | 119 | `pauses_end` and `no_crawl`. 80 stayed queued. |
+| Q2 | `1151cc0` | 2001 | the same | The same | 119 | The same, from another cause. 63 stayed queued. |
+| R1 | `bc9800e` | 2002 | plain, squash | An upgrade from 0.2.0, lost replies in a failover, an outage | 65 | `pauses_end`. 36 stayed queued. |
+| R2 | `73ba350` | 2002 | the same | The same | 65 | 0 |
+| S | `73ba350` | 2003 | plain, merge | An origin over HTTP, an upgrade from 0.2.0, a restore, four failovers | 79 | `progress` and `no_crawl`, with 61 still queued. `refused_push`, under the leader of 0.2.0. |
+| T | `e8f3f62` | 2004 | plain, merge | An upgrade from 0.1.0, a restore, a frozen leader | 82 | 0 |
+| U | `e8f3f62` | 2005 | plain, merge | An origin over HTTP, lost replies, killed machines, damaged caches, an emptied gate machine | 91 | 0 |
+| V1, V2 | `152d734` | 2006, 2007 | plain, both | Two gates on one repository: a rival, a dry run, lost replies, a restore, a takeover, no quorum, each kind of damage | 77, 86 | 0 |
+| W | `1151cc0` | 2008 | plain, merge | A backlog of 119 with two changes that can't be built | 240 | 0 |
+| X | `65dd6dd` | 2009 | selective, squash | Four outages, a service that hangs, a killed leader | 112 | As Q2. 81 stayed queued. |
+
+No run on the new code gave a wrong verdict or lost an approval. Every breach was a queue that stopped.
+
+- **A break that had landed unseen paused everybody** (Q1, Q2, X). A job that selects by diff lets a pair land if the second is first built after the first has
+  landed. In X a promote voided the build that had shown the break. Controls then met that break, through an old base or as the stand-in for a new folder, and main
+  counted as red with nothing queued that could fix it.
+- **A promoted fix was never built** (R1), since the leader did not run the search for a fix. `61eedca` fixed it. In Q2 one waited for 37 runs after an outage,
+  while seven changes that merely skipped the red test were each shown as the likely fix.
+- **One LFS pointer stopped the queue, with no pause** (S), as the origin had no LFS server. `2161dd8` fails such a change after a minute.
+
+### Mistakes in the checker
+
+- A request to pause that was denied counted as a pause without end, which turned off `no_crawl` and `pauses_end`. The coverage showed it: a run without faults had no calm time.
+- The first `no_crawl` cut calm time into fixed stretches, so one that began with a short queue hid the crawl after it. They now overlap.
+- `job_base` refused a made base for the scout that looks for a partner, which the interface allows. It now allows one after a failure, and never for a chain build.
+- Most small runs have no six calm runs with a backlog, so `no_crawl` saw nothing in R2, T, V1 and V2.

@@ -54,8 +54,8 @@ def outage(s: Sample, good: bool, outcome: str = "outage") -> None:
         s.find("commit", commit="work-2")[0].update(files={"p/2": "good"})
 
 
-def control(s: Sample, kind: str) -> None:
-    job = s.find("job", build=6, outcome="pass")[0]
+def control(s: Sample, kind: str, beside: int = 6) -> None:
+    job = s.find("job", build=beside, outcome="pass")[0]
     made = {"build": 60, "run": "60/0", "place": "other", "base": "made", "fork": "made", "build_kind": kind}
     s.record.append(job | made)
 
@@ -182,6 +182,7 @@ LIES = {
     "own_fault: after two runs": lambda s: s.blame_main(2, "its tests fail without it too"),
     "own_fault: the verdict does not say so": lambda s: s.blame_main(3, "its tests failed"),
     "job_base: a chain build on a base that the gate made": lambda s: control(s, "chain"),
+    "job_base: a made base before anything has failed": lambda s: control(s, "scout", beside=1),
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
     "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
@@ -205,6 +206,7 @@ TRUTHS = {
     "a long pause": lambda s: long_pause(s, cause_ends=240),
     "a flake, and a retry on the same base": lambda s: s.fail_first("main-7"),
     "a broken change that an outage fails first": lambda s: outage(s, good=False),
+    "a scout that repeats a failure": lambda s: control(s, "scout"),
     "a control": lambda s: control(s, "main"),
 }
 # These leave the sample untrue in other ways, so each is held against one check.

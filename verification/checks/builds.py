@@ -1,6 +1,7 @@
 """Promise 4: void and lost builds never count. Also what a job is promised."""
 
 from itertools import pairwise
+from math import inf
 
 from verification.evidence import FAILURES, Run, grouped
 
@@ -82,8 +83,10 @@ def drains(run: Run):
 def job_base(run: Run):
     """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD.
 
-    Only a build of main may get a base that the gate made, to select a suspect's tests.
+    A base that the gate made selects the tests of a build that failed. A chain build never gets one.
     """
+    failures = (report["at"] for report in run.jobs if report["outcome"] not in ("started", "pass"))
+    first_failure = min(failures, default=inf)
     for number, reports in run.reports.items():
         if any(report["at"] < run.left_0_1_at for report in reports):
             continue
@@ -96,7 +99,7 @@ def job_base(run: Run):
             kind = report["build_kind"] or (build or {"kind": "main"})["kind"]
             if (build and kind != build["kind"]) or (not report["build_kind"] and began > run.upgraded_at):
                 yield f"build {number} was told that its kind is `{report['build_kind']}`"
-            elif kind == "main" and base and report["fork"] == base:
+            elif (kind == "main" or (kind == "scout" and began > first_failure)) and _is_made(report, index):
                 continue
             elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
                 yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
@@ -104,6 +107,10 @@ def job_base(run: Run):
                 yield f"build {number} got the base {base}, which is not on the way from {build['base']}"
             elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
                 yield f"the HEAD of build {number} is dated {report['date']}"
+
+
+def _is_made(report: dict, index: int | None) -> bool:
+    return index is None and bool(report.get("base")) and report["fork"] == report["base"]
 
 
 def _counts(build: dict) -> range:
