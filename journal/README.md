@@ -75,6 +75,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [operations](operations.md): The command line and `up`
 - [dashboard](dashboard.md): The dashboard
 - [expected-time](expected-time.md): Predicting when a verdict comes
+- [expected-time-margins](expected-time-margins.md): Narrowing that range, and making it hold in a backlog
+- [partners](partners.md): Finding the change that a failed one clashes with
+- [proven-flakes](proven-flakes.md): Telling a proven flake from a guess
 
 ## Testing
 
