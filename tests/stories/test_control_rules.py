@@ -1,0 +1,91 @@
+"""Which controls allow a verdict. The policy proposes nothing, and the story proposes in its place."""
+
+import pytest
+
+from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
+from tollgate.core import bases
+from tollgate.core.control_planner import RETRY_SECONDS
+from tollgate.core.model import Base
+from tollgate.core.policy import Idle
+
+
+@pytest.fixture
+def gate(begin):
+    story = begin(Idle, selective=True)
+    story.approve(*"ABC")
+    yield story
+    withdraw_the_rest(story)
+    story.play()
+
+
+def suspect(gate, names):
+    """Returns the suspect's own build."""
+    gate.planner.suspect(candidate(gate, names), 0)
+    gate.settle()
+    return gate.world.state.chain_builds(candidate(gate, names))[-1]
+
+
+def fail(gate, build):
+    gate.shard_ends(gate.workers.history[build.id][0], 0, "failed")
+    return build
+
+
+def test_the_own_build_goes_to_the_pool_only_once_its_control_has_started(gate):
+    world = gate.world
+    gate.planner.suspect(own := candidate(gate, "A"), 0)
+    world.merge(own.id)
+    world.step()
+    assert [gate.name(build) for build in world.leader.unreleased] == ["-A"]
+    gate.settle()
+    assert gate.running == ["-A", "A"]
+
+
+def test_a_control_that_had_ended_shows_nothing_about_a_first_failure(gate):
+    own = suspect(gate, "A")
+    gate.passes("-A")
+    gate.planner.cancel(own, "no longer suspected")
+    assert not reject(gate, fail(gate, start(gate, "A")))
+
+
+def test_a_control_on_a_newer_base_may_have_skipped_the_test(gate, monkeypatch):
+    old_main = Base(0, gate.origin.main)
+    landing = start(gate, "A")
+    gate.passes("A")
+    gate.planner.land([landing])
+    gate.settle()
+    suspect(gate, "B")
+    monkeypatch.setattr(bases, "of_chain_build", lambda *_: old_main)
+    failure = fail(gate, start(gate, "B"))
+    gate.passes("-B")
+    assert not reject(gate, failure)
+
+
+def test_a_control_from_before_a_red_spell_shows_nothing_after_it(gate):
+    fail(gate, start(gate, "A"))
+    gate.passes("-A")
+    fail(gate, start(gate, "", "main"))
+    gate.fails("-A")
+    assert gate.paused
+    gate.passes("-A")
+    assert not gate.paused and not reject(gate, fail(gate, start(gate, "A")))
+
+
+def test_nobody_is_blamed_while_main_fails_the_tests_of_others(gate):
+    for name in "BC":
+        gate.planner.controls.test_main(gate.change(name), "proposed")
+        suspect(gate, name)
+    gate.fails("-B", "-B", "-C", "-C")
+    gate.passes(*(name for name in gate.running if name == "-A"))
+    own = suspect(gate, "A")
+    gate.passes(*(name for name in gate.running if name == "-A"))
+    assert gate.paused and not reject(gate, fail(gate, own))
+
+
+def test_two_runs_are_too_few_if_the_control_fails_too(gate):
+    first = fail(gate, suspect(gate, "A"))
+    gate.fails("-A")
+    for is_enough in (False, True):
+        gate.wait(RETRY_SECONDS)
+        gate.fails("A", "-A")
+        gate.passes("-B")
+        assert reject(gate, first) == is_enough
