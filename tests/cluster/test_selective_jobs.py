@@ -82,6 +82,18 @@ def test_a_broken_new_package_fails_and_a_good_one_lands(gate, project):
     gate.check_promises()
 
 
+def test_broken_new_packages_fail_though_the_package_that_stands_in_for_them_is_red(gate, project):
+    project.branch("red", {"a/test.sh": "false\n"})
+    project.git("push", "origin", "red:main")
+    commits = [project.branch(name, {f"{name}/test.sh": "false\n"}) for name in ("new", "newer")]
+    api = gate.up()
+    gate.hold()
+    changes = list(map(api.approve, (*commits, project.branch("good", {"b/more": ""}))))
+    gate.release()
+    assert api.endings(*changes) == ["failed", "failed", "merged"]
+    gate.check_promises()
+
+
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
     gate.job += f"; {CHANGED} | grep -q ^news/"
     api = gate.up()

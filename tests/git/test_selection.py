@@ -8,10 +8,12 @@ from tollgate.git.merge.selection import before_recent_landings, write_base
 FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/deep/lib.py": "1"}
 
 
-async def selected(leader, host, change, base=None):
+async def selected(leader, host, change, base=None, stand_in=0):
     """What the job sees, as git's letters and paths."""
     main = await leader.origin.read_main()
-    made = await write_base(leader.mirror, base or main.commit, main.tree, change, main.history, 10**9)
+    made = await write_base(
+        leader.mirror, base or main.commit, main.tree, change, main.history, 10**9, stand_in
+    )
     git_dir = leader.mirror.git_dir
     run_git(git_dir, "fsck", "--no-dangling", made)
     assert run_git(git_dir, "rev-parse", f"{made}^") == (base or main.commit)
@@ -39,6 +41,16 @@ async def selected(leader, host, change, base=None):
 async def test_the_diff_holds_the_paths_of_the_change_or_their_nearest_neighbours(leader, host, edits, seen):
     host.set_main(host.commit(host.first, FILES))
     assert await selected(leader, host, host.commit(host.main, edits)) == seen
+
+
+async def test_each_stand_in_for_a_new_folder_comes_from_another(leader, host):
+    host.set_main(host.commit(host.first, FILES))
+    change = host.commit(host.main, {"c/x.py": "", "b/deep/own.py": ""})
+    assert [await selected(leader, host, change, stand_in=number) for number in range(3)] == [
+        ["A a/main.py", "A b/deep/lib.py"],
+        ["A b/deep/lib.py"],
+        ["A b/deep/lib.py", "D c/x.py"],
+    ]
 
 
 async def test_an_older_base_keeps_what_has_landed_in_the_diff(leader, host):

@@ -67,7 +67,7 @@ LISTED = {
         ("an outage excuses failures", "build.excused = True", "pass"),
         (
             "only the tests that failed end a doubt",
-            "if (build.subject or MAIN) in doubt.failing:",
+            "if build.subject == (first and first.id):",
             "if True:",
         ),
     ],

@@ -138,7 +138,7 @@ def test_the_queue_is_built_again_once_a_retest_outlasts_the_failures(gate):
     gate.approve(*"ABC")
     gate.play(everything_fails, rounds=6)
     gate.wait(60)
-    assert gate.running == ["-A"]
+    assert gate.running == ["-A", "A"]
     gate.wait(1000)
     assert gate.paused and gate.running == ["-A", "A", "AB", "ABC"]
     gate.fails("AB")
@@ -209,3 +209,24 @@ def test_failures_in_a_row_are_excused_once_one_of_those_trees_passes(begin, nam
     gate.passes("A")
     assert [build.excused for build in builds] == [is_outage] * len(names)
     withdraw_the_rest(gate)
+
+
+def test_after_an_outage_on_a_red_main_only_the_real_fix_is_shown_and_a_promoted_one_lands(begin, policy):
+    gate = begin(policy, selective=True)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve(*"AB", touches="X")
+    gate.approve(*"CD")
+    gate.approve("F", touches="X", repairs="X")
+    gate.play(everything_fails, rounds=8)
+    shown = set()
+    for _ in range(20):
+        gate.play(rounds=1)
+        shown.add((fix := likely_fix(gate.world.state)) and fix.commit)
+    assert shown == {None, "F"}
+    gate.withdraw("F")
+    gate.approve("G", touches="X", repairs="X")
+    gate.promote("G")
+    gate.play(everything_fails, rounds=6)
+    gate.play(rounds=3)
+    assert gate.change("G").state == "merged"
+    gate.play()

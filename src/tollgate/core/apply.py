@@ -330,6 +330,7 @@ def _plan(state: State, record: r.Planned) -> None:
         purpose=record.purpose,
         subject=record.subject,
         with_landed=record.with_landed,
+        stand_in=record.stand_in,
         planned_at=record.at,
     )
     candidate.builds.append(build.id)

@@ -50,10 +50,12 @@ def _failed(state: State, build: Build) -> None:
 def _passed(state: State, build: Build) -> None:
     doubt = state.doubt
     state.main_passed = True
-    if (build.subject or MAIN) in doubt.failing:
+    first = controls.first_failing(state)
+    if build.subject == (first and first.id):
         doubt.failing.clear()
     elif controls.runs_tests(build):
         doubt.others_pass = True
+        doubt.failing.pop(build.subject or MAIN, None)
         # Main's own tests only stand in for those of other changes.
         doubt.failing.pop(MAIN, None)
 

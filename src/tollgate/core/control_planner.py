@@ -2,10 +2,12 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tollgate.core import bases, controls
+from tollgate.core.doubt import Doubt
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import FIRST, Base, Build, Candidate, Change
 from tollgate.core.pauses import Pauses
@@ -19,6 +21,13 @@ EARLY_ROUNDS = 2
 RETRY_SECONDS = 5.0
 # When a control fails on main, main also runs the tests of some other changes from the front of the queue.
 MOST_OTHERS, OTHERS_AMONG = 3, 32
+
+
+class _Selection(NamedTuple):
+    """`Build` says what these mean."""
+
+    with_landed: bool = False
+    stand_in: int = 0
 
 
 class ControlPlanner:
@@ -44,13 +53,13 @@ class ControlPlanner:
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
         is_in_doubt = change is state.head and change.id in state.doubt.failing
         holds_up = min(len(state.queue) - state.position(change), self._pauses.workers // self._shards)
-        with_landed = any(
-            each.subject == change.id and each.with_landed and each.state == "passed"
-            for each in state.builds_of(ahead)
-        )
+        passed = [
+            each for each in state.builds_of(ahead) if each.subject == change.id and each.state == "passed"
+        ]
+        selection = _Selection(passed[-1].with_landed, passed[-1].stand_in) if passed else _Selection()
         why = f"runs the tests of change {change.id} without it"
         for _ in range(1 if is_in_doubt else copies or 1 + bisect_left(COPY_AT, holds_up)):
-            self._start(ahead, change, priority, why, base, with_landed=with_landed)
+            self._start(ahead, change, priority, why, base, selection)
         for other in (self.others_than(change) or [None]) if is_in_doubt else ():
             self.test_main(other, f"tells whether main fails only the tests of change {change.id}")
 
@@ -61,11 +70,14 @@ class ControlPlanner:
         failing = (each for each in front[1:] if _failed_last(state.builds_of(each)))
         return [*front[:1], *failing][:MOST_OTHERS]
 
-    def test_main(self, change: Change | None, why: str, *, with_landed: bool = False) -> None:
+    def test_main(self, change: Change | None, why: str) -> None:
         """Has main run the tests of this change, or with None those of what has just landed."""
         state = self._state
-        with_landed = state.root.depth > 0 if change is None else with_landed
-        self._start(state.root, change, FIRST, why, bases.of_main(state), with_landed=with_landed)
+        if change is None:
+            selection = _Selection(with_landed=state.root.depth > 0)
+        else:
+            selection = _varied(state.doubt, state.doubt.failing.get(change.id, 0))
+        self._start(state.root, change, FIRST, why, bases.of_main(state), selection)
 
     def _start(
         self,
@@ -74,12 +86,20 @@ class ControlPlanner:
         priority: int,
         why: str,
         base: Base,
-        *,
-        with_landed: bool,
+        selection: _Selection,
     ) -> None:
         planned = self._ledger.planned(tested, "main", self._shards, priority, why, base)
         subject = change.id if change else None
-        self._ledger.begin(replace(planned, purpose="control", subject=subject, with_landed=with_landed))
+        self._ledger.begin(replace(planned, purpose="control", subject=subject, **selection._asdict()))
+
+
+def _varied(doubt: Doubt, failures: int) -> _Selection:
+    """Controls may fail for several changes only because of their diffs. So retests try other diffs.
+
+    A job may demand something of a diff, such as a news file, which the landed changes had. And a package
+    that stands in for a new one may be broken itself.
+    """
+    return _Selection(with_landed=failures % 2 == 1, stand_in=failures // 2 if doubt.others_pass else 0)
 
 
 def _failed_last(builds: Sequence[Build]) -> bool:

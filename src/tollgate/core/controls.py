@@ -11,7 +11,7 @@ build fails the control too:
 These are questions about the state. `Planner.suspect` starts the builds, and `rules` demands them.
 """
 
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 
 # A change whose tests fail with it and without it, while others pass, fails after so many runs.
@@ -31,6 +31,12 @@ def of(state: State, suspect: Candidate) -> list[Build]:
 def of_main(state: State) -> list[Build]:
     """Every build of today's main alone, whoever's tests it runs."""
     return [build for build in state.builds_of(state.root) if build.kind == "main"]
+
+
+def first_failing(state: State) -> Change | None:
+    """The first change in the queue whose tests main fails. Main is well again once it passes those."""
+    failing = (state.changes[id] for id in state.doubt.failing if id)
+    return min(failing, key=lambda change: change.place, default=None)
 
 
 def stands_beside(state: State, control: Build, build: Build) -> bool:

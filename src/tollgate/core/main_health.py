@@ -1,7 +1,9 @@
 """Tests main while it is in doubt, and says when it looks well again, and which change may be its fix."""
 
+from collections.abc import Iterator, Sequence
+
 from tollgate.core import controls, rules
-from tollgate.core.model import FIRST, Candidate, Change
+from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.core.pauses import Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.records import MAIN
@@ -10,6 +12,8 @@ from tollgate.core.state import State
 MAX_RETEST_SECONDS = 60.0
 # A retest that has outlasted the last failures by this factor and this margin will probably pass.
 OUTLASTS_FACTOR, OUTLASTS_SECONDS = 1.3, 1.0
+# The share of the pool that may go to checking changes which pass on a red main.
+CHECKS_SHARE = 0.25
 
 
 def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
@@ -48,19 +52,16 @@ def _why_test_main(state: State, planner: Planner, head: Candidate | None, machi
 
 def _whose_tests(state: State) -> Change | None:
     """Only a pass of tests that have failed ends the doubt. Any change's tests can replace main's own."""
-    if failing := [state.changes[id] for id in state.doubt.failing if id != MAIN]:
-        return min(failing, key=lambda change: change.place)
-    return state.head if state.doubt.failing else None
+    return controls.first_failing(state) or (state.head if state.doubt.failing else None)
 
 
 def _retest_red_main(state: State, planner: Planner) -> float | None:
     tests, change = controls.of_main(state), _whose_tests(state)
-    # These show whether main fails for everybody, and whether a change that passes on it is what mends it.
     tried = {*state.doubt.failing, *(build.subject for build in tests if build.state != "lost")}
-    for other in (*planner.controls.others_than(change), *_passing_alone(state)[:1]):
-        if other and other.id not in tried and other is not change:
-            tried.add(other.id)
+    for other in planner.controls.others_than(change):
+        if other and other.id not in tried:
             planner.controls.test_main(other, f"tells whether main fails the tests of change {other.id} too")
+    _check_passes(state, planner)
     retests = [build for build in tests if build.subject == (change and change.id)]
     if retests and retests[-1].live:
         return due if (due := recovers_at(state)) and due > planner.now else None
@@ -68,9 +69,7 @@ def _retest_red_main(state: State, planner: Planner) -> float | None:
     # A clock that went back must not put the retest off.
     if retests and planner.now < (due := (retests[-1].ended_at or 0) + wait) <= planner.now + wait:
         return due
-    # Several changes that lack what the job demands of a diff look like a red main. Those that landed had it.
-    with_landed = change is not None and state.doubt.failing.get(change.id, 0) % 2 == 1
-    planner.controls.test_main(change, "main failed its last test", with_landed=with_landed)
+    planner.controls.test_main(change, "main failed its last test")
     return None
 
 
@@ -87,27 +86,49 @@ def recovers_at(state: State) -> float | None:
     return (retests[-1].started_at or 0) + OUTLASTS_FACTOR * max(lasted) + OUTLASTS_SECONDS
 
 
-def alone(state: State, change: Change) -> Candidate | None:
-    """The candidate with only this change and its parents, if there is one."""
-    candidate: Candidate | None = state.root
-    for member in state.with_parents(change):
-        candidate = candidate and state.child(candidate, member.id)
-    return candidate
+def _passes_alone(state: State) -> Iterator[tuple[Change, Build]]:
+    """The queued changes that pass on main with only their parents, each with that pass."""
+    for change in map(state.changes.__getitem__, state.queue):
+        candidate: Candidate | None = state.root
+        for member in state.with_parents(change) if change.builds else ():
+            candidate = candidate and state.child(candidate, member.id)
+        if change.builds and candidate and (passed := state.passed(candidate)):
+            yield change, passed
 
 
-def _passing_alone(state: State) -> list[Change]:
-    """The queued changes that pass on main, but for those whose tests main is known to pass too."""
-    passed = {build.subject for build in controls.of_main(state) if build.state == "passed"}
-    changes = (state.changes[id] for id in state.queue if id not in passed)
-    return [each for each in changes if each.builds and (own := alone(state, each)) and state.passed(own)]
+def _since(tests: Sequence[Build], passed: Build) -> list[Build]:
+    """An earlier failure may have been an outage's, which was over when the pass began."""
+    return [build for build in tests if build.id > passed.id and build.state not in ("cancelled", "lost")]
+
+
+def _check_passes(state: State, planner: Planner) -> None:
+    """A change may pass on a red main merely because its diff does not select the broken tests."""
+    tests = controls.of_main(state)
+    room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in tests)
+    for change, passed in _passes_alone(state):
+        if room >= 0 and not any(build.subject == change.id for build in _since(tests, passed)):
+            planner.controls.test_main(change, f"tells whether change {change.id} is what mends main")
+            room -= 1
 
 
 def likely_fix(state: State) -> Change | None:
     """While main is red, the first queued change that passes tests which main fails."""
     if state.health != "red":
         return None
-    failing = state.doubt.failing
-    fails_every_test = any(
-        not controls.runs_tests(each) and each.state == "failed" for each in controls.of_main(state)
-    )
-    return next((each for each in _passing_alone(state) if fails_every_test or each.id in failing), None)
+    tests = controls.of_main(state)
+    # What main fails with an empty diff, it fails with any.
+    bare = (each for each in tests if not controls.runs_tests(each) and each.state == "failed")
+    always_fail = set(map(_failed_test, bare)) if MAIN in state.doubt.failing else set()
+    for change, passed in _passes_alone(state):
+        later = _since(tests, passed)
+        if not any(each.subject == change.id and each.state == "passed" for each in later) and any(
+            each.subject == change.id or _failed_test(each) in always_fail
+            for each in later
+            if each.state == "failed"
+        ):
+            return change
+    return None
+
+
+def _failed_test(build: Build) -> str | None:
+    return build.failure.test if build.failure else None

@@ -188,6 +188,7 @@ class Planned(Fact, frozen=True):
     landed_since: int = 0
     subject: int | None = None
     with_landed: bool = False
+    stand_in: int = 0
 
 
 class Prioritized(Fact, frozen=True):

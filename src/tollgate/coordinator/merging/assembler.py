@@ -281,7 +281,9 @@ class Assembler:
         base = before_recent_landings(mirror.objects, build.base) if build.with_landed else build.base
         if subject := state.changes.get(build.subject or 0):
             history = self.require_main().history
-            base = await write_base(mirror, base, tree, subject.commit, history, build.planned_at)
+            base = await write_base(
+                mirror, base, tree, subject.commit, history, build.planned_at, build.stand_in
+            )
             self._made_bases = {id: each for id, each in self._made_bases.items() if id in state.live_builds}
             self._made_bases[build.id] = base
         return base

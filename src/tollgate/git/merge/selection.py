@@ -34,14 +34,16 @@ def before_recent_landings(objects: Objects, commit: str) -> str:
     return commit
 
 
-async def write_base(mirror: Mirror, base: str, tree: str, change: str, main: str, at: float) -> str:
+async def write_base(
+    mirror: Mirror, base: str, tree: str, change: str, main: str, at: float, stand_in: int = 0
+) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
-    `main` is a `Main.history`.
+    `main` is a `Main.history`. Each `stand_in` takes neighbours from another folder, where that is a guess.
     """
     objects = mirror.objects
     await mirror.require([change])
-    tested, edits = _Tree(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
+    tested, edits = _Tree(objects, bytes.fromhex(tree), stand_in), dict[bytes, Entry]()
     sides = [bytes.fromhex(objects.tree_of(commit)) for commit in (await _fork(mirror, main, change), change)]
     for count, changed in enumerate(differences(objects.entries_of, *sides), start=1):
         if not changed.is_directory:
@@ -76,8 +78,8 @@ def _selecting(tested: "_Tree", path: bytes, changed: Entry) -> dict[bytes, Entr
 
 
 class _Tree:
-    def __init__(self, objects: Objects, id: bytes) -> None:
-        self._objects, self._id = objects, id
+    def __init__(self, objects: Objects, id: bytes, stand_in: int = 0) -> None:
+        self._objects, self._id, self._stand_in = objects, id, stand_in
         self._entries = functools.cache(lambda id: by_name(objects.entries_of(id)))
         self.nearest_files = functools.cache(self._nearest_files)
 
@@ -89,12 +91,20 @@ class _Tree:
     def _nearest_files(self, folder: bytes, suffix: bytes) -> list[bytes]:
         """Jobs select by folder or by type of file: so one of that folder, and the nearest of that type."""
         found: list[bytes] = []
-        for above in self._folders_to(folder):
-            files = list(islice(self._files_in(*above), NEAREST_FILES))
-            if alike := next((path for path in files if _suffix(path) == suffix), None):
-                return [*found, alike]
+        for above, id in self._folders_to(folder):
+            files = list(islice(self._files_in(above, id), NEAREST_FILES))
+            if alike := [path for path in files if _suffix(path) == suffix]:
+                return found + (alike[:1] if above == folder else self._choose(above, alike))
             found = found or files[:1]
         return found
+
+    def _choose(self, folder: bytes, files: list[bytes]) -> list[bytes]:
+        """The first of these files in one of that folder's entries. The last choice of all is none."""
+        firsts: dict[bytes, list[bytes]] = {}
+        for path in files:
+            firsts.setdefault(path.removeprefix(folder).lstrip(b"/").partition(b"/")[0], [path])
+        choices = [*firsts.values(), []]
+        return choices[self._stand_in % len(choices)]
 
     def _folders_to(self, folder: bytes) -> list[tuple[bytes, bytes]]:
         """The path and id of each folder on the way to this one that the tree has, deepest first."""
