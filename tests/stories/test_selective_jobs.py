@@ -83,3 +83,11 @@ def test_a_change_runs_every_test_that_a_build_on_top_of_it_does(gate):
     on_top = start(gate, "ABC")
     land_a(gate)
     assert start(gate, "B").base == on_top.base
+
+
+def test_a_promotion_voids_a_failed_build_but_its_change_keeps_that_base(gate):
+    first = start(gate, "AB")
+    gate.fails("AB")
+    land_a(gate)
+    gate.promote("G")
+    assert start(gate, "GB").base == first.base != gate.origin.main

@@ -167,6 +167,12 @@ def _promote(state: State, record: r.Promoted) -> None:
     if tuple(state.queue[:count]) == record.changes:
         return
     state.progress_at = record.at
+    for candidate in state.subtree(state.root):
+        failed = [Base(each.base_depth, each.base) for each in state.chain_builds(candidate) if each.failure]
+        if failed and candidate.change and candidate is not state.root:
+            state.failed_bases[candidate.change] = min(
+                *failed, state.failed_bases.get(candidate.change, failed[0])
+            )
     first = min(0, state.changes[state.queue[0]].place) - count
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
@@ -204,6 +210,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)
+    state.failed_bases.pop(id, None)
     apply_doubt.change_left(state, id)
     return change
 
@@ -295,6 +302,7 @@ def _new_root(state: State, id: int, tree: str | None, why: str) -> None:
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
     state.root_id, state.next_candidate = id, id + 1
     state.main_passed = False
+    state.failed_bases.clear()
 
 
 def _extend(state: State, record: r.Extended) -> None:

@@ -27,7 +27,8 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     top of it: that one might fail a test which this one skips, and the wrong change would be blamed.
     """
     main = of_main(state)
-    builds = [build for each in _carried(state, candidate, max_carry) for build in state.chain_builds(each)]
+    carried = list(_carried(state, candidate, max_carry))
+    builds = [build for each in carried for build in state.chain_builds(each)]
     matched = [build for build in builds if build.failure]
     nearest = next((build for build in builds if build.live), None)
     ahead = candidate.depth - main.depth - 1
@@ -37,7 +38,9 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
         and main.depth - nearest.base_depth <= MOST_LANDED_PER_AHEAD * ahead
     ):
         matched.append(nearest)
-    return min([candidate.oldest_base or main, *(Base(build.base_depth, build.base) for build in matched)])
+    before_promotion = (state.failed_bases.get(each.change or 0, main) for each in carried)
+    own = candidate.oldest_base or main
+    return min(own, *before_promotion, *(Base(build.base_depth, build.base) for build in matched))
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from tollgate.core.doubt import Doubt
 from tollgate.core.hangs import Passes
-from tollgate.core.model import Build, Candidate, Change, Health, Landing, Pause, PauseKind
+from tollgate.core.model import Base, Build, Candidate, Change, Health, Landing, Pause, PauseKind
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
 
@@ -56,6 +56,9 @@ class State(Struct, kw_only=True):
     passes: dict[int, Passes] = field(default_factory=dict)
     # For the last commits that were failed by a timeout: the patience that they get if approved again.
     patience: dict[str, int] = field(default_factory=dict)
+
+    # For queued changes whose failed builds a promotion made void: the oldest of their bases.
+    failed_bases: dict[int, Base] = field(default_factory=dict)
 
     # Whether main's tree has passed.
     main_passed: bool = False
