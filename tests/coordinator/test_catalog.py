@@ -61,7 +61,7 @@ async def test_a_new_leader_indexes_the_newest_first_and_says_how_much_it_lacks(
     await three_endings(site)
     await all_archived(site)
     monkeypatch.setattr(indexer, "BATCH", 1)
-    monkeypatch.setattr(service, "PATIENCE_SECONDS", 0)
+    monkeypatch.setattr(service, "CATCH_UP_SECONDS", 0)
     await site.elect()
     page = await site.ask(lambda service: service.changes(ended=True))
     assert ([change.id for change in page.changes], page.unindexed) == ([3], 2)

@@ -32,7 +32,7 @@ class Indexer:
     def __init__(self, config: Config, folder: Path, store: Store, state: State) -> None:
         self.catalog = Catalog(folder / FILE, config.queue)
         self._config, self._state, self._archive = config, state, Archive(store, state)
-        self._turn = asyncio.Lock()
+        self._lock = asyncio.Lock()
         # For each id, 1 if the catalog has its final row or there is none. Empty until the catalog is open.
         self._done: dict[Table, bytearray] = {}
         self._provisional: dict[Table, set[int]] = {}
@@ -59,9 +59,9 @@ class Indexer:
         except TollgateError as error:
             log.warning("can't index the history", error=str(error))
 
-    async def refresh(self, *tables: Table, patience: float = 0) -> int:
-        """Adds the latest to these tables. Returns how many older ids they lack after `patience` seconds."""
-        deadline = time.monotonic() + patience
+    async def refresh(self, *tables: Table, timeout_seconds: float = 0) -> int:
+        """Adds the latest to these tables. Returns how many older ids they lack when the time is up."""
+        deadline = time.monotonic() + timeout_seconds
         while True:
             missing = sum([await self._step(table, provisional=True) for table in tables])
             if not missing or time.monotonic() >= deadline:
@@ -72,7 +72,7 @@ class Indexer:
         self._done, self._damaged = {}, error.damaged
 
     async def _step(self, table: Table, *, provisional: bool = False) -> int:
-        async with self._turn:
+        async with self._lock:
             try:
                 if not self._done:
                     await self._open()

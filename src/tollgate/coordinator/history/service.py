@@ -15,7 +15,7 @@ from tollgate.coordinator.history.usage import usage
 T = TypeVar("T")
 
 # While the catalog is being built, an answer waits this long for it, and then says what it lacks.
-PATIENCE_SECONDS = 2.0
+CATCH_UP_SECONDS = 2.0
 
 
 class Attempts(NamedTuple):
@@ -35,15 +35,17 @@ class HistoryQueries:
 
     async def search(self, search: Search, offset: int, limit: int) -> tuple[list[int], int, int]:
         """A page of ended changes' ids, how many match in all, and how many could not be searched yet."""
-        unindexed = await self._indexer.refresh("endings", patience=PATIENCE_SECONDS if search.narrows else 0)
+        unindexed = await self._indexer.refresh(
+            "endings", timeout_seconds=CATCH_UP_SECONDS if search.narrows else 0
+        )
         return *await self._read(lambda db: search.ended(db, offset, limit)), unindexed
 
     async def flakes(self, limit: int) -> Flakes:
-        unindexed = await self._indexer.refresh("endings", "builds", patience=PATIENCE_SECONDS)
+        unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)
         return Flakes(flakes=await self._read(lambda db: flaky_tests(db, limit)), unindexed=unindexed)
 
     async def report(self, now: float, days: int, limit: int, slow_now: list[Delay]) -> Report:
-        unindexed = await self._indexer.refresh("endings", "builds", patience=PATIENCE_SECONDS)
+        unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)
         since = (now // DAY_SECONDS - days + 1) * DAY_SECONDS
         total, by_day, by_project = await self._read(lambda db: usage(db, since))
         return Report(
@@ -58,7 +60,7 @@ class HistoryQueries:
 
     async def require_changes_from(self, id: int) -> None:
         """The catalog is built from the newest back, so the count of what it lacks bounds their ids."""
-        if await self._indexer.refresh("endings", patience=PATIENCE_SECONDS) >= id:
+        if await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS) >= id:
             raise Unavailable("this leader is still indexing the history: try again shortly")
 
     async def attempts(self, commit: str) -> Attempts:
