@@ -10,7 +10,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## The core
 
 - [candidate-tree](candidate-tree.md): Why builds hang from a tree of candidates
-- [blaming-main](blaming-main.md): Why a verdict needs a passing build of main
+- [blaming-main](blaming-main.md): Why a verdict needed a passing build of main
+- [controls](controls.md): Telling a broken change from an outage, whatever the job selects
+- [selective-jobs](selective-jobs.md): Which base a build gets
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds
 
