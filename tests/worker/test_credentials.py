@@ -17,6 +17,14 @@ GIT = {
     "quotes": {".gitconfig": '[core]\nsshCommand = ssh -i \\"$HOME\\"/keys/login\n'},
     "a function": {".gitconfig": '[credential]\nhelper = "!f() { echo password=$(cat ~/keys/login); }; f"\n'},
     "a script": {".gitconfig": "[core]\naskPass = ~/ask\n", "ask": "#!/bin/sh\ncat $HOME/keys/login\n"},
+    "a default": {".gitconfig": '[credential]\nhelper = "!cat ${UNSET_FOLDER:-${HOME}/keys}/login"\n'},
+    "a joined option": {".gitconfig": "[core]\nsshCommand = sshpass -f$HOME/keys/login ssh\n"},
+    "a helper's short name": {
+        ".gitconfig": "[credential]\nhelper = corp --quiet\n",
+        "bin/git-credential-corp": "#!/bin/sh\ncat ~/keys/login\n",
+    },
+    "a command": {".gitconfig": "[core]\naskPass = ask\n", "bin/ask": "#!/bin/sh\ncat ~/keys/login\n"},
+    "a proxy's key": {".gitconfig": "[http]\nproxySSLKey = ~/keys/login\n"},
     "an include": {".gitconfig": "[include]\npath = a/b\n", "a/b": "[include]\npath = c\n", "a/c": STORE},
     "a condition": {".gitconfig": '[includeIf "gitdir:/srv/"]\npath = ~/a/b\n', "a/b": STORE},
     "a file that holds it": {
@@ -27,6 +35,8 @@ GIT = {
 SSH = {
     "the home token": {".ssh/config": "IdentityFile %d/keys/login\n"},
     "a variable in braces": {".ssh/config": "Host forge\n  IdentityFile=${HOME}/keys/login\n"},
+    "a comment": {".ssh/config": "Host forge\nIdentityFile '~/keys/login' # For the gate.\n"},
+    "a jump host": {".ssh/config": "Host forge\nProxyCommand ssh -i ~/keys/login -W %h:%p jump\n"},
     "a public half": {".ssh/config": 'IdentityFile "~/keys/login.pub"\n'},
     "an include of ssh's": {".ssh/config": "Include HOME/more/*\n", "more/a": "IdentityFile ~/keys/login\n"},
     "other settings": {".gitconfig": OWN_SSH, "ssh-settings": "Host forge\nIdentityFile HOME/keys/login\n"},
@@ -44,11 +54,12 @@ SSH = {
     [*GIT.values(), *(pytest.param(each, marks=needs_ssh) for each in SSH.values())],
     ids=[*GIT, *SSH],
 )
-async def test_a_credential_that_the_settings_lead_to_is_hidden(tmp_path, home, files):  # noqa: F811
+async def test_a_credential_that_the_settings_lead_to_is_hidden(tmp_path, home, monkeypatch, files):  # noqa: F811
+    monkeypatch.setenv("PATH", f"{home}/bin:{os.environ['PATH']}")
     write(home / "keys/login")
     write(home / "keys/unnamed", "shown")
     for name, text in files.items():
-        write(home / name, text.replace(" HOME/", f" {home}/"))
+        write(home / name, text.replace(" HOME/", f" {home}/")).chmod(0o700 if "bin/" in name else 0o600)
     assert await output_of(tmp_path, "cat ~/keys/login 2>&-; cat ~/keys/unnamed") == "shown"
 
 
@@ -58,3 +69,9 @@ async def test_a_key_that_is_named_after_the_worker_started_is_hidden(tmp_path, 
     os.utime(write(home / ".gitconfig", STORE), (1, 1))
     await run(runner, output.extend)
     assert SECRET.encode() not in output
+
+
+@pytest.mark.parametrize("scheme", ["", "socks5://"])
+async def test_a_proxy_with_a_login_is_left_out_of_the_jobs_settings(tmp_path, home, scheme):  # noqa: F811
+    write(home / ".gitconfig", f"[http]\nproxy = {scheme}gate:{SECRET}@proxy:3128\n[user]\nname = Gate\n")
+    assert await output_of(tmp_path, "git config --global --list") == "user.name=Gate\n"

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,8 +11,8 @@ from typing import NamedTuple
 from tollgate.worker.sandbox.named_files import files_named_in
 
 _SECRET = re.compile(
-    r"^(credential\.|core\.(sshcommand|askpass)\n)|\.(extraheader|cookiefile|sslkey|sslcert)\n"
-    r"|^[^\n]*(token|pass)[^.\n]*\n|https?://[^/\s]*@"
+    r"^(credential\.|core\.(sshcommand|askpass)\n)|\.(extraheader|cookiefile|(proxy)?ssl(key|cert))\n"
+    r"|^[^\n]*(token|pass)[^.\n]*\n|https?://[^/\s]*@|\.proxy\n.*@"
 )
 _INCLUDE = re.compile(r"include(if\..*)?\.path")
 _STORE_HELPER = re.compile(r"^store\b|credential-store\b")
@@ -64,6 +65,8 @@ class GitSettings:
             self.named |= (named := files_named_in(setting.value))
             if setting.key.endswith(".helper") and _STORE_HELPER.search(setting.value):
                 self.stores |= named or {Path.home() / ".git-credentials"}
+            if setting.key.endswith(".helper") and (program := _helper_program(setting.value)):
+                self.named |= files_named_in(program)
             if setting.key == "core.sshcommand":
                 self.ssh_commands.append(setting.value)
 
@@ -88,6 +91,12 @@ def _listed(*options: str) -> Iterator[_Setting]:
         key, has_value, value = setting.partition("\n")
         file = origin.partition("file:")[2]
         yield _Setting(scope == "system", Path(file) if file else None, key, value if has_value else "true")
+
+
+def _helper_program(value: str) -> str | None:
+    """Git takes a plain name as short for this one."""
+    name = re.match(r"[\w.-]+", value)
+    return shutil.which(f"git-credential-{name[0]}") if name else None
 
 
 def _is_secret(setting: _Setting) -> bool:

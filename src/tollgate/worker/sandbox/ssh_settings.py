@@ -11,10 +11,14 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from tollgate.worker.sandbox.git_settings import ask_git
+from tollgate.worker.sandbox.named_files import files_named_in, is_public
 
 ANSWER_SECONDS = 10
 _READ = re.compile(r"Reading configuration data (.*?)\r?$", re.MULTILINE)
-_NAMING = re.compile(r'^\s*(?:identityfile|identityagent|controlpath)[\s=]+"?(.*?)"?\s*$', re.I | re.M)
+_NAMING = re.compile(
+    r"""^\s*(?:identityfile|identityagent|controlpath)[\s=]+["']?(.*?)["']?(?:[ \t]+#.*)?\s*$""", re.I | re.M
+)
+_PROXY_COMMAND = re.compile(r"^\s*proxycommand[\s=]+(.*)", re.I | re.M)
 
 
 def account_homes() -> set[Path]:
@@ -40,6 +44,8 @@ class SshSettings:
             texts = [answer, *map(_text_of, files)]
             for name in {name for text in texts for name in _NAMING.findall(text)}:
                 self.named.update(self._expanded(command, name))
+            for proxy in {proxy for text in texts for proxy in _PROXY_COMMAND.findall(text)}:
+                self.named.update(path for path in files_named_in(proxy) if not is_public(path))
         # Ssh also takes the name of a key's public half.
         self.named |= {path.with_suffix("") for path in self.named if path.suffix == ".pub"}
 
