@@ -35,8 +35,10 @@ Giving a port to the first job that binds it, until that job ends, would stop tw
 one that a neighbour has finished with. So a claim counts only while the port is really bound. The other tries 8000, then 8001. So a refused process gets a second to bind
 another port before its job is stopped.
 
+Only TCP was watched at first. A suite that bound one UDP port then failed 2 of 6 good changes, so UDP takes turns too.
+
 ## Limits
 
 A client that finishes with its neighbour's server before its own server has tried to bind is not noticed. Catching that means watching every `connect`.
-UDP, abstract sockets, ports that a container engine binds, and jobs without isolation are not watched. A test that fails in the second before its job is stopped is still sent as a hint.
+Abstract sockets, ports that a container engine binds, and jobs without isolation are not watched. A test that fails in the second before its job is stopped is still sent as a hint.
 A `bind` now takes about 0.3 ms on a busy host, and a signal that arrives before the reaper has taken the call can interrupt it.

@@ -33,6 +33,13 @@ for port in itertools.count(PORT):
         break
 time.sleep(1.5)'
 """
+BINDS_UDP = f"""
+{PYTHON} -c '
+import socket, time
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("127.0.0.1", PORT))
+time.sleep(1)'
+"""
 
 
 @pytest.fixture
@@ -56,3 +63,9 @@ def test_jobs_that_move_on_to_a_free_port_run_together_and_reach_a_local_service
         change = api.approve(project.branch("a"))
         assert api.endings(change) == ["merged"]
     assert "starts again" not in gate.cli("logs", change).stdout
+
+
+def test_shards_take_turns_at_a_udp_port(gate, project, port):
+    gate.job = BINDS_UDP.replace("PORT", port)
+    api = gate.up("--workers", 3, "--shards", 3)
+    assert api.endings(api.approve(project.branch("a"))) == ["merged"]

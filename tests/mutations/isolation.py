@@ -49,7 +49,7 @@ LISTED = {
     ),
     "worker/sandbox/ports.py": (
         ("tests/cluster/test_ports.py",),
-        ("a port in use is refused", " and _is_bound(family, host, port)", " and False"),
+        ("a port in use is refused", " and _is_bound(family, kind, host, port)", " and False"),
         ("a job that moves on is left alone", "self._refused.pop(process, None)", "pass"),
     ),
     "worker/sandbox/slots.py": (

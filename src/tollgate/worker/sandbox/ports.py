@@ -1,4 +1,4 @@
-"""Has the jobs of a machine take turns at a fixed TCP port. They share its network, for its services' sake.
+"""Has the jobs of a machine take turns at a fixed port. They share its network, for its services' sake.
 
 A job that finds its port taken would fail, or would test its neighbour's server and pass. So the kernel shows
 the reaper each `bind`, and the reaper refuses one whose port another job is using. Unless the job then moves
@@ -36,6 +36,13 @@ _NOTIFY, _ALLOW = 0x7FC00000, 0x7FFF0000
 _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
 _RECEIVE, _ANSWER, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _PR_SET_NO_NEW_PRIVS = 38
+# By the kernel's name for a socket's protocol.
+_SOCKETS = {
+    b"TCP": (socket.AF_INET, socket.SOCK_STREAM),
+    b"TCPv6": (socket.AF_INET6, socket.SOCK_STREAM),
+    b"UDP": (socket.AF_INET, socket.SOCK_DGRAM),
+    b"UDPv6": (socket.AF_INET6, socket.SOCK_DGRAM),
+}
 _libc = ctypes.CDLL(None)
 
 
@@ -53,14 +60,14 @@ class Claims:
             return not self._held_by_another(port, _USED)
         return False
 
-    def use(self, family: int, host: str, port: int) -> bool:
+    def use(self, family: int, kind: int, host: str, port: int) -> bool:
         """Returns False if the port is another job's for now."""
         self._lock(fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, port, _DECIDING)
         try:
             if port not in self._used and self._held_by_another(port, _RESERVED):
                 return False
             # Jobs that each pick a free port will sometimes pick one that another has finished with.
-            if self._held_by_another(port, _USED) and _is_bound(family, host, port):
+            if self._held_by_another(port, _USED) and _is_bound(family, kind, host, port):
                 return False
             self._lock(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, port, _USED)
             self._used.add(port)
@@ -113,16 +120,16 @@ class BindWatch:
             fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, *answer))
 
     def _allows(self, thread: Path, descriptor: int, address: int) -> bool:
-        protocol = os.getxattr(thread / f"fd/{descriptor}", "system.sockprotoname")
-        if not protocol.startswith(b"TCP") or not (thread / "ns/net").samefile("/proc/self/ns/net"):
+        protocol = os.getxattr(thread / f"fd/{descriptor}", "system.sockprotoname").rstrip(b"\0")
+        if protocol not in _SOCKETS or not (thread / "ns/net").samefile("/proc/self/ns/net"):
             return True
         with (thread / "mem").open("rb", 0) as memory:
             name = os.pread(memory.fileno(), 24, address)
-        family = socket.AF_INET6 if protocol.startswith(b"TCPv6") else socket.AF_INET
+        family, kind = _SOCKETS[protocol]
         host = socket.inet_ntop(family, name[8:24] if family == socket.AF_INET6 else name[4:8])
         port = int.from_bytes(name[2:4])
         process = (thread / "status").read_bytes().partition(b"\nTgid:")[2].split()[0].decode()
-        if not port or self._claims.use(family, host, port):
+        if not port or self._claims.use(family, kind, host, port):
             self._refused.pop(process, None)
             return True
         self._refused.setdefault(process, (port, time.monotonic() + MOVE_ON_SECONDS))
@@ -146,9 +153,9 @@ def listen_to_binds() -> list[int]:
     return [listener] if listener >= 0 else []
 
 
-def _is_bound(family: int, host: str, port: int) -> bool:
+def _is_bound(family: int, kind: int, host: str, port: int) -> bool:
     time.sleep(SETTLE_SECONDS)
-    with socket.socket(family) as probe:
+    with socket.socket(family, kind) as probe:
         try:
             probe.bind((host, port))
         except OSError as error:
