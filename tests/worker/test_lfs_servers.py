@@ -167,3 +167,27 @@ async def test_a_pointer_with_an_extension_is_filled_as_git_lfs_would(
 async def test_an_untidy_pointer_is_filled(machine, server, untidy):
     commit = with_lfs(machine.host, {"a.bin": untidy(server.upload("origin.git", b"a"))})
     assert await content_of(machine, commit) == b"a"
+
+
+@pytest.mark.parametrize(
+    ("file", "text", "origin"),
+    [
+        (".netrc", "machine 127.0.0.1\n  login gate\n  password push\n", "http://HOST/origin.git"),
+        ("gitconfig", '[url "http://gate:push@HOST/"]\ninsteadOf = http://HOST/', "http://HOST/origin.git"),
+        ("gitconfig", '[url "http://gate:push@HOST/"]\ninsteadOf = localhost:', "localhost:origin.git"),
+        (
+            "gitconfig",
+            '[url "http://HOST/"]\ninsteadOf = http://HOST/x/',
+            "http://gate:push@HOST/x/origin.git",
+        ),
+    ],
+    ids=["netrc", "a rule with the login", "an alias", "a rule that keeps the login"],
+)
+async def test_the_origin_is_found_and_signed_in_to_as_git_is_told(
+    machine, server, gitconfig, file, text, origin
+):
+    host = server.url.removeprefix("http://")
+    gitconfig.with_name(file).write_text(text.replace("HOST", host))
+    await machine.network.elect(url=origin.replace("HOST", host))
+    commit = with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")})
+    assert await content_of(machine, commit) == b"a"

@@ -13,7 +13,7 @@ from msgspec import Struct
 from yarl import URL
 
 from tollgate.base.redaction import redact
-from tollgate.git.command import environment
+from tollgate.git.command import environment, git
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.http import HttpSettings
 from tollgate.packs.requests import Via
@@ -50,6 +50,19 @@ class Address(Struct, frozen=True):
         env = environment(settings, remote=True) | variables
         anonymous = {"HOME": os.devnull, "GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1"}
         return {name: value for name, value in env.items() if name not in _IDENTITY} | anonymous
+
+    async def rewritten(self, git_dir: Path) -> "Address":
+        """Where the account's `insteadOf` sends git and git-lfs. Only trusted addresses follow it."""
+        if not self.trusted:
+            return self
+        answer = await git(git_dir, "ls-remote", "--get-url", REMOTE, env=await self.environment(git_dir))
+        text = os.fsdecode(answer).removesuffix("\n")
+        url = None if text == sign_in(self.text).url else parse_url(sign_in(text).url)
+        if not (url and self.url):
+            return self
+        if site_of(url) == site_of(self.url) and sign_in(text).user is None:
+            text = str(url.with_user(self.url.user).with_password(self.url.password))
+        return Address(text, url, trusted=True)
 
 
 class Addresses:

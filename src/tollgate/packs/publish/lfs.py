@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import netrc
 import re
 import shlex
 from collections.abc import AsyncIterator, Iterator, Sequence
@@ -25,6 +26,7 @@ from tollgate.packs.publish.clone import denied
 from tollgate.packs.publish.http import HttpSettings
 from tollgate.packs.requests import Pointer
 from tollgate.packs.transfer import CHUNK_BYTES, chunks_of
+from tollgate.runtime.git_auth import sign_in
 from tollgate.runtime.logins import host_of, site_of
 from tollgate.runtime.net import client_session
 
@@ -312,13 +314,13 @@ class LfsServer:
             raise Damaged("it gave a link that is not a web address") from None
 
     async def _endpoint(self, operation: _Operation) -> _Link:
-        address, told = self.address, _Link()
+        address, told = await self.address.rewritten(self._git_dir), _Link()
         assert address.url
         if address.url.scheme == "ssh":
-            if (told := await self._ask_over_ssh(address.url, operation)).href:
+            if (told := await self._ask_over_ssh(address, operation)).href:
                 return told
             address = self._addresses.over_the_web(address.url)
-        url = URL(address.text).with_user(None)
+        url = URL(sign_in(address.text).url).with_user(None)
         url = url.with_scheme("https") if url.scheme == "git" else url
         href = str(url).rstrip("/")
         if not self._is_endpoint:
@@ -327,24 +329,28 @@ class LfsServer:
 
     async def _login(self, address: Address, url: URL) -> dict[str, str] | None:
         """Git knows the account's credential helpers, and the password in the address."""
+        given = sign_in(address.text)
+        if address.trusted and given.password is None and (login := _netrc_login(url, given.user)):
+            return _basic(login)
         asked = f"url={url.origin()}{url.raw_path}\n".encode()
         with contextlib.suppress(GitFailed):
             known = await self._git(address, "credential", "fill", stdin=asked)
             fields = dict(line.split(b"=", 1) for line in known.splitlines())
-            basic = base64.b64encode(b"%s:%s" % (fields[b"username"], fields[b"password"])).decode()
-            return {"Authorization": f"Basic {basic}"}
+            return _basic(b"%s:%s" % (fields[b"username"], fields[b"password"]))
         return None
 
-    async def _ask_over_ssh(self, url: URL, operation: _Operation) -> _Link:
+    async def _ask_over_ssh(self, address: Address, operation: _Operation) -> _Link:
         """The link has no address if the host names none, or lacks the command."""
-        path = url.path if "://" in self.address.text else self.address.text.rpartition(":")[2]
+        url = address.url
+        assert url
+        path = url.path if "://" in address.text else address.text.rpartition(":")[2]
         port = ["-p", str(url.explicit_port)] if url.explicit_port else []
         host = f"{url.user}@{url.host}" if url.user else str(url.host)
         # As an alias, ssh runs with git's deadline, and as git would choose it.
         ssh = 'alias.ssh=!eval "${GIT_SSH_COMMAND:-$(git config core.sshCommand || echo "${GIT_SSH:-ssh}")}"'
         words = [*port, "--", host, shlex.join(["git-lfs-authenticate", path, operation])]
         try:
-            told = await self._git(self.address, "-c", ssh, "ssh", shlex.join(words))
+            told = await self._git(address, "-c", ssh, "ssh", shlex.join(words))
         except GitFailed as error:
             if error.exit_status == 127 or re.search(r"git-lfs-authenticate: .*not found", str(error)):
                 return _Link()
@@ -354,3 +360,16 @@ class LfsServer:
     async def _git(self, address: Address, *arguments: str, stdin: bytes = b"") -> bytes:
         env = await address.environment(self._git_dir)
         return await git(self._git_dir, *arguments, stdin=stdin, env=env, timeout=self._timeout_seconds)
+
+
+def _basic(login: bytes) -> dict[str, str]:
+    return {"Authorization": f"Basic {base64.b64encode(login).decode()}"}
+
+
+def _netrc_login(url: URL, user: str | None) -> bytes | None:
+    """Git and git-lfs both look there before they ask a helper, but `git credential` does not."""
+    with contextlib.suppress(OSError, UnicodeError, netrc.NetrcParseError):
+        entry = netrc.netrc(Path.home() / ".netrc").authenticators(url.host or "")
+        if entry and user in (None, entry[0]):
+            return f"{entry[0]}:{entry[2]}".encode()
+    return None
