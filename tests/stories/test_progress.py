@@ -181,6 +181,7 @@ def test_the_limit_is_learnt_from_passes_and_outlives_the_leader_but_not_the_job
     gate.fail_over()
     limit = gate.world.gate.hang_limit(0)
     assert limit.length == 3600 and 50 < limit.silence < 250
+    assert 1000 < gate.world.state.passes[0].limit.length < 1500
     gate.approve("B")
     assert {job.held.limit for job in gate.workers.jobs} == {limit}
     gate.fail_over(jobs=(type(gate.world.config.jobs[0])(command="slower", shards=2),))

@@ -1,10 +1,10 @@
 """What an isolated job can and can't reach, with a home, secrets and sockets that each test makes."""
 
 import os
-import re
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -104,12 +104,13 @@ async def test_a_job_cannot_plant_what_the_gate_or_a_login_would_run(tmp_path, h
 
 
 async def test_not_even_a_job_of_root_can_change_python_git_or_the_systems_settings(tmp_path):
-    paths = f"{os.__file__} $(command -v git sh) $(git --exec-path) /etc /usr/local"
-    command = f"for path in {paths}; do test -w $path && findmnt -no OPTIONS -T $path | tail -1; done; true"
-    # What it can write is a copy in its own memory.
-    assert all(
-        re.search(r"upperdir=\d+,", line) for line in (await output_of(tmp_path, command)).splitlines()
-    )
+    paths = f"{os.__file__} $(command -v git) $(command -v sh) $(git --exec-path) /etc /usr/local"
+    # A file's time shows whether a write gets through, and does no harm if it does.
+    stamp = int(time.time()) - 1000
+    command = f"for path in {paths}; do touch -m -d @{stamp} $path 2>&-; echo $path; done"
+    tried = (await output_of(tmp_path, command)).splitlines()
+    assert len(tried) == 6
+    assert [path for path in tried if Path(path).stat().st_mtime == stamp] == []
 
 
 def test_the_gates_git_finds_no_program_in_a_checkout(monkeypatch):
