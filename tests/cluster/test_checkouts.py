@@ -118,3 +118,16 @@ def test_a_worker_outlives_a_job_that_fills_its_disk(gate, project):
         gate.cli("up")
         assert api.endings(api.approve(project.branch("after-restart"))) == ["merged"]
         gate.down()
+
+
+def test_the_origins_lfs_server_pauses_the_gate_while_it_refuses(gate, project, tmp_path):
+    with content_server(tmp_path) as server:
+        server.failing, server.troubled = 403, "info/lfs"
+        gate.cli("up", "--repo", f"{server.url}/origin.git", "--job", "grep model a.bin", "--workers", 2)
+        files = {".gitattributes": LFS_ATTRIBUTES, "a.bin": server.upload("origin.git", b"model")}
+        change = gate.api.approve(project.branch("a", files))
+        paused = until(lambda: "LFS content" in (reason := gate.api.status()["paused"] or "") and reason)
+        assert "refuses access" in paused and "git-credentials" in paused
+        server.failing = None
+        assert gate.api.endings(change) == ["merged"]
+        assert gate.api.status()["paused"] is None

@@ -130,6 +130,14 @@ LISTED = (
     ),
     ("packs/publish/blame.py", HOSTS, "a refusal must last", ">= REFUSAL_SECONDS", ">= 0"),
     ("packs/publish/blame.py", HOSTS, "main's hosts blame nobody", "if not on_host:", "if True:"),
+    (
+        "packs/publish/blame.py",
+        HOSTS,
+        "a stranger's trouble is no pause",
+        "if trouble.is_mains else None",
+        "",
+    ),
+    ("packs/publish/lfs.py", SOURCES, "strangers get no .netrc", "if address.trusted and given", "if given"),
     ("packs/publish/blame.py", HOSTS, "the login must work elsewhere", "await need.probe()", "pass"),
     ("packs/publish/blame.py", HOSTS, "two blips are no outage", "now - began + LONGEST_GAP_SECONDS", "1e9"),
     (

@@ -141,6 +141,18 @@ def test_a_pause_is_one_record_while_its_particulars_change(begin):
     assert [each.kind for each in gate.records(r.PauseChanged)[before:]] == ["too_few_workers", None]
 
 
+def test_a_failing_content_host_is_a_pause_only_while_it_holds_up_the_first_change(gate):
+    gate.approve(*"AB")
+    gate.world.gate.content_outage_seen(gate.world.now, "it answered 503")
+    gate.loses("AB", machine_died=False)
+    assert gate.paused is None
+    gate.passes("A")
+    assert "it answered 503" in gate.paused
+    gate.play()
+    gate.expect(merged="AB")
+    assert gate.paused is None
+
+
 def test_every_kind_of_pause_has_a_rule_and_a_sentence():
     assert set(get_args(PauseKind)) == STOPS.keys() == SENTENCES.keys()
 

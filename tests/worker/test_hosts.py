@@ -181,3 +181,21 @@ async def test_a_host_that_repeats_the_password_is_not_quoted(machine, server, t
     server.denial = 400
     with pytest.raises(ServerFault, match=r"reader:\*\*\* may not read"):
         await machine.build(naming("submodule", machine, server))
+
+
+@pytest.mark.parametrize("status", [401, 403, 500, 503])
+@pytest.mark.parametrize("kind", KINDS)
+async def test_only_trouble_on_a_host_of_mains_is_an_outage(machine, server, stranger, clock, kind, status):
+    supplier = machine.network.publisher.supplier
+    for host in (stranger, server):
+        supply = await machine.supply(naming(kind, machine, host, f"lib{host.server_port}"))
+        host.failing, host.troubled = status, "lib"
+        for _ in range(2):
+            assert supplier.outage is None
+            clock.now += 10
+            with pytest.raises(ServerFault):
+                await machine.check_out(supply)
+    assert server.url in supplier.outage
+    server.failing = None
+    await machine.check_out(supply)
+    assert supplier.outage is None

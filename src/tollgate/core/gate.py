@@ -85,6 +85,7 @@ class Gate:
         self._dropped: set[int] = set()
         self._policy_error: Exception | None = None
         self._main_is_fresh = False
+        self._content_outage: str | None = None
         self._archived: r.Archived | None = None
         # The changes that were explained since the last batch was chosen for the archive.
         self._explained: set[int] = set()
@@ -170,6 +171,10 @@ class Gate:
         self._at(now).write(r.LandingCancelled(now, self.state.landing.id, why))
         if refused:
             self.pauses.push_refused(now, why)
+
+    def content_outage_seen(self, now: float, outage: str | None) -> None:
+        """Why a server that main needs gives no LFS content or submodules. None once it does again."""
+        self._content_outage = outage
 
     # Merges.
 
@@ -324,6 +329,10 @@ class Gate:
             self._search_for_partners()
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
+        pauses.end("content_host")
+        # Changes that need nothing new from that server go on merging.
+        if self._content_outage and stalls.front_is_losing_builds(state):
+            pauses.begin(Pause("content_host", self._content_outage))
         kind = pause.kind if (pause := pauses.current) else None
         if kind != state.announced_pause:
             ledger.write(r.PauseChanged(now, pauses.reason, kind))

@@ -32,6 +32,7 @@ PauseKind = Literal[
     "forge",
     "pull_request",
     "push_refused",
+    "content_host",
     "red_main",
     "dry_run",
 ]

@@ -14,6 +14,10 @@ SENTENCES: dict[PauseKind, str] = {
     "forge": "the forge can't clear pull requests for landing: {detail}",
     "pull_request": "change {change} waits for its pull request: {detail}",
     "push_refused": "the origin refused to take change {change}: {detail}",
+    "content_host": (
+        "a server of LFS content or submodules is failing: {detail}."
+        " Repair it or the gate's access to it, and merging resumes"
+    ),
     "red_main": "main itself fails its tests: promote a fix or push one, unless the test system is down",
     "dry_run": "dry run: changes are built, and none is landed or failed",
 }

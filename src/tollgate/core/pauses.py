@@ -39,6 +39,7 @@ STOPS: dict[PauseKind, Stops] = {
     # It holds back only the changes in `held`, and so those behind them.
     "pull_request": Stops.NOTHING,
     "push_refused": Stops.NOTHING,
+    "content_host": Stops.NOTHING,
     "red_main": Stops.NOTHING,
     "dry_run": Stops.DECISIONS,
 }

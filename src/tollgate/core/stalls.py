@@ -25,10 +25,7 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
     if state.head is None:
         return None
     head = state.child(state.root, state.head.id)
-    builds = state.chain_builds(head) if head else []
-    if any(build.state == "failed" for build in builds) and not any(build.live for build in builds):
-        # Its verdict waits for these.
-        builds = [build for build in state.builds_of(state.root) if build.kind == "main"]
+    builds = _awaited_builds(state)
     run, seconds = state.trend.run_seconds or ASSUMED_RUN_SECONDS, seconds_without_progress(state, now)
     lost = _lost_in_a_row(builds)
     if seconds < max(STALLED_AFTER_RUNS * run, LEAST_STALL_SECONDS) and not _keeps_losing(lost, builds, now):
@@ -39,6 +36,20 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
         why = "it has failed, and its verdict waits for a control that shows that main is not at fault"
     why = why or "it has no build"
     return f"change {state.head.id} has been first in the queue for {_roughly(seconds)}: {why}"
+
+
+def front_is_losing_builds(state: State) -> bool:
+    return bool(_lost_in_a_row(_awaited_builds(state)))
+
+
+def _awaited_builds(state: State) -> list[Build]:
+    """Those that the first change waits for."""
+    head = state.child(state.root, state.head.id) if state.head else None
+    builds = state.chain_builds(head) if head else []
+    if any(build.state == "failed" for build in builds) and not any(build.live for build in builds):
+        # Its verdict waits for these.
+        return [build for build in state.builds_of(state.root) if build.kind == "main"]
+    return builds
 
 
 def _roughly(seconds: float) -> str:

@@ -63,6 +63,7 @@ log = structlog.get_logger()
 OUTSIDE_PUSH_NOTICE_SECONDS = 3600
 HOST_CHECK_DELAY_SECONDS = 5.0
 HOST_RECHECK_SECONDS = 60.0
+CONTENT_CHECK_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -186,6 +187,7 @@ class Leader:
             self._snapshots.run(),
             self._indexer.run(),
             self._check_host(),
+            self._report_content_outages(),
             self._standbys.run(),
             *([self.bridge.run()] if self.bridge else []),
         )
@@ -234,6 +236,13 @@ class Leader:
             else:
                 self._host_problem = None
                 await asyncio.Event().wait()
+
+    async def _report_content_outages(self) -> None:
+        reported = None
+        while True:
+            await asyncio.sleep(CONTENT_CHECK_SECONDS)
+            if (outage := self.publisher.supplier.outage) != reported:
+                self.engine.submit(Gate.content_outage_seen, reported := outage)
 
     def is_cut_off(self) -> bool:
         lacks_origin = self.engine.view.pauses.find("origin", "main_unread")

@@ -31,6 +31,10 @@ REFUSAL_SECONDS = 60.0
 OUTAGE_SECONDS = 600.0
 # Of the time between two failed tries, only so much counts. The server may have been well for the rest.
 LONGEST_GAP_SECONDS = 20.0
+# Trouble that no change can be blamed for is shown as an outage once it has lasted this long.
+SHOWN_AFTER_SECONDS = 5.0
+# Retries come sooner than this, so an outage that no try has met for so long no longer matters.
+FORGOTTEN_AFTER_SECONDS = 120.0
 KEPT_TROUBLES = 1024
 
 Service = Literal["git", "lfs"]
@@ -71,6 +75,10 @@ class _Trouble:
     seconds: float = 0.0
     # Since the last failure that was not a refusal.
     refused_seconds: float = 0.0
+    # Whether main needs its host. None until that has been asked.
+    is_mains: bool | None = None
+    # The last error, if only the operator can end the trouble.
+    outage: str | None = None
 
 
 class Blame:
@@ -79,6 +87,13 @@ class Blame:
         self._main_needs = main_needs
         # By address, service and missing object. The longest unseen is first.
         self._troubles: dict[tuple[str, Service, str], _Trouble] = {}
+
+    @property
+    def outage(self) -> str | None:
+        """The latest trouble that will never be a change's fault."""
+        since = time.monotonic() - FORGOTTEN_AFTER_SECONDS
+        recent = (each for each in reversed(self._troubles.values()) if each.seen_at > since)
+        return next((each.outage for each in recent if each.outage), None)
 
     @contextlib.asynccontextmanager
     async def asking(self, address: Address, service: Service) -> AsyncIterator[None]:
@@ -97,11 +112,16 @@ class Blame:
             return Unbuildable(str(error)) if isinstance(error, Refused) else error
         trouble = self._note((str(address), service, getattr(error, "oid", "")), error, began)
         if isinstance(error, Refused) and (problem := read_logins(self._tokens).problem):
-            return Unavailable(f"{problem}. So the gate can't tell why {error}")
+            trouble.outage = f"{problem}. So the gate can't tell why {error}"
+            return Unavailable(trouble.outage)
         refuses = isinstance(error, Refused) and trouble.refused_seconds >= REFUSAL_SECONDS
         is_overdue = refuses or trouble.seconds >= OUTAGE_SECONDS
+        # What is missing may yet prove to be the change's fault, on any host.
+        is_missing = isinstance(error, NoObject) or (isinstance(error, NoRepository) and not is_overdue)
+        trouble.outage = None if is_missing else await self._outage_of_main(address, error, trouble)
         if not (is_overdue and await self._is_the_changes(address, service, error, trouble)):
             return error
+        trouble.outage = None
         return Unbuildable(f"{error} (tried for {duration(trouble.seconds)})")
 
     def _note(self, key: tuple[str, Service, str], error: Down | Refused, began: float) -> _Trouble:
@@ -115,15 +135,21 @@ class Blame:
             del self._troubles[next(iter(self._troubles))]
         return trouble
 
+    async def _outage_of_main(self, address: Address, error: Exception, trouble: _Trouble) -> str | None:
+        if trouble.is_mains is None and trouble.seconds >= SHOWN_AFTER_SECONDS:
+            try:
+                trouble.is_mains = bool(_on_host(address, await self._main_needs()))
+            except Unavailable as mains_own:
+                return str(mains_own)
+        return str(error) if trouble.is_mains else None
+
     async def _is_the_changes(
         self, address: Address, service: Service, error: Down | Refused, trouble: _Trouble
     ) -> bool:
         """For trouble that has lasted one of the two limits."""
         if isinstance(error, NoObject):
             return True
-        assert address.url
-        host, needs = host_of(address.url), await self._main_needs()
-        on_host = [need for need in needs if need.address.url and host_of(need.address.url) == host]
+        on_host = _on_host(address, await self._main_needs())
         if not on_host:
             return not address.trusted or trouble.seconds >= OUTAGE_SECONDS
         peers = [need for need in on_host if need.service == service]
@@ -135,6 +161,11 @@ class Blame:
                 await need.probe()
                 return True
         return False
+
+
+def _on_host(address: Address, needs: Sequence[Need]) -> list[Need]:
+    assert address.url
+    return [need for need in needs if need.address.url and host_of(need.address.url) == host_of(address.url)]
 
 
 async def _sharpened(address: Address, error: Down | Refused) -> Down | Refused:

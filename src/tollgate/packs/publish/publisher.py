@@ -70,7 +70,8 @@ class Publisher:
         self._mirror = mirror
         self._packer = Packer(mirror.git, mirror.scratch)
         self._checkout = checkout or Checkout()
-        self._sources = ResponseCache(Supplier(mirror, folder, tokens, self._checkout, credentials).answer)
+        self.supplier = Supplier(mirror, folder, tokens, self._checkout, credentials)
+        self._sources = ResponseCache(self.supplier.answer)
         self._folder = folder
         self._tokens = tokens
         self._epoch = epoch

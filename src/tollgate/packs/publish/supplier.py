@@ -63,6 +63,10 @@ class Supplier:
         self._tag_lists: dict[str, bytes] = {}
         self._blame = Blame(tokens, self._main_needs)
 
+    @property
+    def outage(self) -> str | None:
+        return self._blame.outage
+
     async def answer(self, request: SourceRequest, fresh: bool) -> PackStream:
         """`fresh`: the last answer to this arrived damaged."""
         question = msgspec.json.decode(request.json, type=_Question)
