@@ -289,8 +289,10 @@ Each had real, isolated jobs of 3 or 4 s on 12 to 24 workers, and 0.8 to 5 chang
 | V1, V2 | `152d734` | 2006, 2007 | plain, both | Two gates on one repository: a rival, a dry run, lost replies, a restore, a takeover, no quorum, each kind of damage | 77, 86 | 0 |
 | W | `1151cc0` | 2008 | plain, merge | A backlog of 119 with two changes that can't be built | 240 | 0 |
 | X | `65dd6dd` | 2009 | selective, squash | Four outages, a service that hangs, a killed leader | 112 | As Q2. 81 stayed queued. |
+| Y | `8d86567` | 2010 | plain, merge | Outages, too few workers, a restore after the origin took no pushes, a frozen leader, all nodes killed, a wiped member | 94 | `no_crawl` |
+| Z | `8d86567` | 2003 | plain, squash | An origin over HTTP with no LFS server, outages, a restore, four failovers | 68 | `no_crawl`. `job_base`, by the check's mistake. |
 
-No run on the new code gave a wrong verdict or lost an approval. Every breach was a queue that stopped.
+No run on the new code gave a wrong verdict or lost an approval. Every breach there was a queue that stopped or crawled.
 
 - **A break that had landed unseen paused everybody** (Q1, Q2, X). A job that selects by diff lets a pair land if the second is first built after the first has
   landed. In X a promote voided the build that had shown the break. Controls then met that break, through an old base or as the stand-in for a new folder, and main
@@ -298,10 +300,12 @@ No run on the new code gave a wrong verdict or lost an approval. Every breach wa
 - **A promoted fix was never built** (R1), since the leader did not run the search for a fix. `61eedca` fixed it. In Q2 one waited for 37 runs after an outage,
   while seven changes that merely skipped the red test were each shown as the likely fix.
 - **One LFS pointer stopped the queue, with no pause** (S), as the origin had no LFS server. `2161dd8` fails such a change after a minute.
+  In Z that took over 100 s, across failovers. This is open.
+- **The head waited ten runs for workers** (Y). All were held by builds behind it that had a slow change in them. This is open.
 
 ### Mistakes in the checker
 
 - A request to pause that was denied counted as a pause without end, which turned off `no_crawl` and `pauses_end`. The coverage showed it: a run without faults had no calm time.
 - The first `no_crawl` cut calm time into fixed stretches, so one that began with a short queue hid the crawl after it. They now overlap.
-- `job_base` refused a made base for the scout that looks for a partner, which the interface allows. It now allows one after a failure, and never for a chain build.
+- `job_base` refused a made base for the scout that looks for a partner, and an older one for a control. The interface allows both. A chain build still gets neither, unless its own `base` says so.
 - Most small runs have no six calm runs with a backlog, so `no_crawl` saw nothing in R2, T, V1 and V2.

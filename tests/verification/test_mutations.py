@@ -207,6 +207,11 @@ TRUTHS = {
     "a flake, and a retry on the same base": lambda s: s.fail_first("main-7"),
     "a broken change that an outage fails first": lambda s: outage(s, good=False),
     "a scout that repeats a failure": lambda s: control(s, "scout"),
+    "a control on an older main": lambda s: (
+        control(s, "main"),
+        s.edit("job", {"build": 60}, base="root", fork="root"),
+        s.call(50, "GET", "/v1/builds/60", s.builds[6] | {"kind": "main", "state": "running"}),
+    ),
     "a control": lambda s: control(s, "main"),
 }
 # These leave the sample untrue in other ways, so each is held against one check.

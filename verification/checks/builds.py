@@ -83,7 +83,8 @@ def drains(run: Run):
 def job_base(run: Run):
     """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD.
 
-    A base that the gate made selects the tests of a build that failed. A chain build never gets one.
+    A control may get an older base, or one that the gate made, to select the tests of a build that failed.
+    So may a scout after a failure. A chain build never gets a made one.
     """
     failures = (report["at"] for report in run.jobs if report["outcome"] not in ("started", "pass"))
     first_failure = min(failures, default=inf)
@@ -103,6 +104,8 @@ def job_base(run: Run):
                 continue
             elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
                 yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
+            elif kind == "main" and build and index <= run.index.get(build["base"], -1):
+                continue
             elif build and index not in (run.reached(build, build["ahead"][:n]) for n in _counts(build)):
                 yield f"build {number} got the base {base}, which is not on the way from {build['base']}"
             elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
