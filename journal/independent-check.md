@@ -281,6 +281,7 @@ Each had real, isolated jobs of 3 or 4 s on 12 to 24 workers, and 0.8 to 5 chang
 | P | 0.2.0 | 2001 | selective, merge | Five outages, a restore after the origin took no pushes, a killed leader | 120 | `same_tests`, `outages_blame_nobody`, `own_fault`, `withdrawals`, `keys` and six more: the faults that had been reported |
 | Q1 | `bc9800e` | 2001 | the same | The same | 119 | `pauses_end` and `no_crawl`. 80 stayed queued. |
 | Q2 | `1151cc0` | 2001 | the same | The same | 119 | The same, from another cause. 63 stayed queued. |
+| Q3 | `91906a8` | 2001 | the same | The same | 119 | 0 |
 | R1 | `bc9800e` | 2002 | plain, squash | An upgrade from 0.2.0, lost replies in a failover, an outage | 65 | `pauses_end`. 36 stayed queued. |
 | R2 | `73ba350` | 2002 | the same | The same | 65 | 0 |
 | S | `73ba350` | 2003 | plain, merge | An origin over HTTP, an upgrade from 0.2.0, a restore, four failovers | 79 | `progress` and `no_crawl`, with 61 still queued. `refused_push`, under the leader of 0.2.0. |
@@ -296,7 +297,7 @@ No run on the new code gave a wrong verdict or lost an approval. Every breach th
 
 - **A break that had landed unseen paused everybody** (Q1, Q2, X). A job that selects by diff lets a pair land if the second is first built after the first has
   landed. In X a promote voided the build that had shown the break. Controls then met that break, through an old base or as the stand-in for a new folder, and main
-  counted as red with nothing queued that could fix it.
+  counted as red with nothing queued that could fix it. `aa88068`, `26c184e` and `f89e0af` address these. Q3 passed, though its timing differs from run to run.
 - **A promoted fix was never built** (R1), since the leader did not run the search for a fix. `61eedca` fixed it. In Q2 one waited for 37 runs after an outage,
   while seven changes that merely skipped the red test were each shown as the likely fix.
 - **One LFS pointer stopped the queue, with no pause** (S), as the origin had no LFS server. `2161dd8` fails such a change after a minute.
