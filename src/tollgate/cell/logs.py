@@ -96,7 +96,9 @@ def _write(path: Path, offset: int, data: bytes) -> int:
     with path.open("ab") as file:
         if offset > (size := file.seek(0, os.SEEK_END)):
             return size
-        file.truncate(offset)
+        # Only for a repeat: it costs as much as the rest, even when it cuts nothing.
+        if offset < size:
+            file.truncate(offset)
         file.write(data)
     return offset + len(data)
 
