@@ -82,3 +82,21 @@ goes with its last pin. Until then, a group still keeps the commits of its ended
 An approval that arrives alone is taken at once. While several are in hand, batches begin 0.45 s apart.
 With `repo.pushes_per_minute`, pins and landings take turns, and each push holds all that waited for it. A large commit is fetched
 and checked aside, so approvals that were sent later may be acknowledged first.
+
+## The look at the fence after a pin
+
+A pin has no lease, so a gate that has been taken over could pin and acknowledge a change that its successor never sees. In 0.2.0 each batch of pins was
+therefore followed by a fetch of main and the fence. An outside review found that this doubled the acknowledgement's p99. The fetch was cheap at the median.
+Its tail came from waiting for the lander's own fetch, and from fetching main.
+
+The benchmark above was run with 600 queued, for 15 s, on a VM at a load of 20-36. Each figure is one run, in seconds.
+
+| option | the look, p99 | acknowledgement, p99 | |
+| --- | --- | --- | --- |
+| Fetch main and the fence | 0.76, 1.29, 0.64 | 2.06, 4.57, 2.23 | Was |
+| `ls-remote` for the fence | 0.10 | 1.26 | Rejected. Git asks the host for a prefix only with `--heads` or `--tags`, so a forge would list every pull request's refs. |
+| **Fetch the fence alone, into the repository that wrote it** | 0.10, 0.13, 0.11 | 1.33, 1.31, 1.28 | Chosen. It reads the same ref at the same moment, and takes no lock. |
+| No look, which is unsafe | 0 | 4.50 | For comparison. Other work on the machine disturbed this run, which shows how noisy the second column is. |
+
+Two designs would need no round trip at all, and were not built. A second ref that every pin moves under a lease would not stop a gate that is taken over by
+0.2.0, and hooks would have to allow it. Having the successor wait before it reads the pins would make safety rest on clocks.

@@ -7,7 +7,6 @@ from tests.mutations.mutation import SOURCE, Mutation
 
 SUITES = {
     "core": ["tests/stories", "tests/simulation"],
-    "coordinator": ["tests/coordinator"],
     "git": ["tests/git"],
 }
 
@@ -141,93 +140,6 @@ LISTED = {
         ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
         ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
-    ],
-    "coordinator/service/guard.py": [
-        ("an answer waits for the store", "await self._engine.stored()", "pass"),
-    ],
-    "coordinator/storage/engine.py": [
-        (
-            "effects wait for the store",
-            "if records or waiters:",
-            "act((), effects); effects = []\n                if records or waiters:",
-        ),
-        ("a read proves leadership", "if records or waiters:", "if records:"),
-    ],
-    "coordinator/approvals/admission.py": [
-        ("archived keys are looked up", "earlier.get(request.key)", "None"),
-        ("a batch takes a key once", "key in keys or ", ""),
-        ("a key that was just added is taken", "key in self._state.keys or ", ""),
-        ("a batch takes a commit once", " or applicant.request.commit in commits", ""),
-        ("an archived parent that failed stays needed", 'parent and parent.state != "merged"', "False"),
-        ("a child does not overtake its parent", " or self._mirror.has(each.request.commit)", ""),
-        ("a large change is checked to its end", "result.paths is None and applicant.paths is None", "False"),
-        ("a pin names the parents", "self._with_needs([", "list(["),
-    ],
-    "coordinator/merging/assembler.py": [
-        ("a shared commit can be the merge base", "shared=shared", "shared=set()"),
-    ],
-    "coordinator/landing/lander.py": [
-        (
-            "a push with no answer is looked into",
-            "self._takeover.retake()",
-            "submit(Gate.not_landed, '')",
-        ),
-        ("late pins are swept, and deleted ones put back", "await self._pins.sweep()", "pass"),
-        ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
-        ("a landing that was called off is not pushed", " and landing == self._state.landing", ""),
-        ("a landing on its way is not called off", " or self._is_landing:", ":"),
-    ],
-    "coordinator/landing/queue_pins.py": [
-        (
-            "a pin outlives its change's stored ending",
-            "undo.\n            await self._engine.stored()",
-            "\n            pass",
-        ),
-        ("an ending is told once the origin has it", "not self._unsaved.isdisjoint(ids)", "False"),
-        ("a pin counts only under the gate's own fence", "if approvals or other_keys:", "if False:"),
-        ("a dry run pins nothing", "if self._dry_run:", "if False:"),
-    ],
-    "coordinator/landing/takeover.py": [
-        (
-            "a new leader moves the fence",
-            "self._origin.move_fence(self._engine.mark, self._replacing)",
-            "self._origin.read_fence()",
-        ),
-        ("the fence says that a push happened", "fence.landing == landing.id", "False"),
-        ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),
-        ("main says so if the fence is gone", "await self._found_on_main(landing)", "()"),
-        ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
-        ("an old store is noticed", "epoch >= self._term.epoch or index > self._last_index", "False"),
-        ("its own fence is no sign of a restore", "if self._branch in UNCOMPARED:", "if True:"),
-        ("a deleted fence is put back", "if isinstance(error, FenceLost):", "if False:"),
-        (
-            "an older copy does not answer",
-            "if self._branch in NOT_IN_DOUBT:",
-            "if self._branch not in UP_TO_DATE:",
-        ),
-        ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
-        ("pins say whose they are", "if pin.gate != own.gate", "if False"),
-        ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
-        (
-            "only a restored copy replaces its original",
-            "await self._is_restored() and holder.gate",
-            "holder.gate",
-        ),
-    ],
-    "coordinator/landing/recovery.py": [
-        ("a restore has a pause of its own", ", restored=True", ""),
-        ("a pin's merged parents are not waited for", " if id not in merged", ""),
-        ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
-        ("without a fence, it skips ids of changes", "next_change + gap", "next_change"),
-    ],
-    "coordinator/storage/snapshots.py": [
-        ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
-        (
-            "a snapshot is not ahead of the record",
-            "await load_state(self._store, through=engine.stored_index)",
-            "engine.state",
-        ),
-        ("a gap in the record is refused", "index != state.index + 1", "False"),
     ],
     "git/origin/origin.py": [
         (

@@ -6,14 +6,8 @@ import pytest
 
 from tests.cluster.harness import run
 from tests.upgrade.make_fixture import METHODS
-from tests.upgrade.old_data import OldData
 
-
-@pytest.fixture
-def old(request, tmp_path):
-    data = OldData(tmp_path, 1, getattr(request, "param", "sqlite"))
-    yield data
-    data.gate.down()
+STORED_FORMAT = 1
 
 
 @pytest.mark.parametrize("old", METHODS, indirect=True)

@@ -5,17 +5,12 @@ import pytest
 
 from tests.cluster.harness import until
 from tests.upgrade.make_fixture import METHODS
-from tests.upgrade.old_data import OldData, events
+from tests.upgrade.old_data import events
 from tollgate.coordinator.storage.upgrade import upgrade_snapshot
 from tollgate.core.model import Pause
 from tollgate.core.state import State
 
-
-@pytest.fixture
-def old(request, tmp_path):
-    data = OldData(tmp_path, 2, getattr(request, "param", "sqlite"))
-    yield data
-    data.gate.down()
+STORED_FORMAT = 2
 
 
 @pytest.mark.parametrize("old", METHODS, indirect=True)
