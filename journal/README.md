@@ -30,6 +30,8 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## Coordinators and the store
 
 - [failover](failover.md): How a new leader gets its state
+- [one-way-in](one-way-in.md): One way in for events, one value for a pause, and one state for the branch
+- [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went
 - [store-design](store-design.md): One store over SQLite and etcd
 - [store-guard](store-guard.md): Keeping an old disk out of the quorum
 - [store-review](store-review.md): The store, checked against etcd's and SQLite's manuals

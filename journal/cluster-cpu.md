@@ -18,13 +18,13 @@ on a shared 32-core VM at a load of 12-27. The policy was still that of 0.2.0. T
 | All | 1.39 | 2.38, 2.24 | 2.09 | 1.47 |
 | Runs per change | 1.57 | 1.91, 1.89 | 1.90 | 1.90 |
 
-The guess was wrong. The leader's Python took 0.16 of a core, of which the policy was a tenth, and its profile was flat.
+The guess was wrong. The leader's Python took 0.16 of a core, of which the policy was 7%, and its profile was flat.
 Most of the growth is the benchmark's own. The fake job now prints 20 times a run, so that silence can be told from work, and each print is an upload to a cell.
 With the job silenced, the cluster takes 1.06 times the time of 693b42d, for 1.2 times the runs.
 
 ## What changed
 
-A cell spent half of its samples writing logs, and an eighth in truncating each file to the length that it already had. It now truncates only for a repeated upload.
+A cell spent 43% of its samples writing logs, and 13% in truncating each file to the length that it already had. It now truncates only for a repeated upload.
 The fake job still prints, since real jobs print far more.
 
 ## Still open

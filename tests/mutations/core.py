@@ -1,4 +1,4 @@
-"""The safety checks of the core, the coordinator and git."""
+"""The safety checks of the core and git."""
 
 import ast
 from collections.abc import Iterator
