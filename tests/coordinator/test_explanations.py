@@ -18,7 +18,9 @@ async def test_one_query_explains_a_waiting_a_failed_and_a_merged_change(site):
     await site.ask(lambda service: service.resume())
     await site.verdict(last.id)
     failed, merged = [await site.ask(lambda service, id=each.id: service.story(id)) for each in (bad, last)]
-    (_, failure), (abandoned, deciding) = failed.builds, merged.builds
+    # A search for a partner may add scouts after the verdict.
+    _, failure = (build for build in failed.builds if build.kind == "chain")
+    abandoned, deciding = merged.builds
     assert (failure.id, failure.ahead, failure.reason) == (failed.change.build, [first.id], "tests")
     assert (abandoned.ahead, deciding.why) == ([first.id, bad.id], f"replaces build {abandoned.id}")
     assert (deciding.id, deciding.base, deciding.ahead) == (merged.change.build, site.host.first, [first.id])

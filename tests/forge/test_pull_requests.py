@@ -227,8 +227,7 @@ def test_with_queue_on_command_only_a_command_or_the_label_queues(new_team):
 def test_a_suspect_is_warned_before_its_verdict(new_team):
     team = new_team
     team.gate.job = f"test -e broken && echo FAILED test_tolls && exit 1; {team.gate.job}"
-    # Held builds keep their workers, and the first failure may give each change a control and a retry.
-    team.start("--policy", "scouted", "--workers", 8, job='failure_pattern = "^FAILED (?P<test>.+)"')
+    team.start("--policy", "scouted", job='failure_pattern = "^FAILED (?P<test>.+)"')
     team.connect()
     team.gate.hold()
     slow, broken = team.open("slow"), team.open("doubtful", {"broken": "yes"})

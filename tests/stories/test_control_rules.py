@@ -87,3 +87,11 @@ def test_two_runs_are_too_few_if_the_control_fails_too(gate):
         gate.fails("A", "-A")
         gate.passes("-B")
         assert reject(gate, first) == is_enough
+
+
+def test_a_short_pool_spends_no_control_on_a_suspect_whose_build_may_yet_pass(gate):
+    gate.has_workers(8)
+    running = start(gate, "A")
+    assert suspect(gate, "A") is running and gate.running == ["A"]
+    fail(gate, running)
+    assert gate.running == ["-A", "A"]

@@ -20,6 +20,8 @@ RECORDS_PER_PASS = 1000
 MAX_STEPS_PER_PUSH = 500
 # The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
 MAX_PULL_REQUESTS_PER_PUSH = 20
+# In a pool of fewer builds than this, a suspect's running build must go wrong before it gets a control.
+SHORT_POOL = 8
 FAILS_WITHOUT_IT = "its tests failed three times, and fail without it too, while other changes' tests pass"
 
 
@@ -146,6 +148,9 @@ class Planner:
             return None
         own = [*failed, *(build for build in state.chain_builds(candidate) if build.live)]
         earlier = controls.of(state, candidate)
+        has_trouble = any(build.failure or build.symptoms for build in state.chain_builds(candidate))
+        if own and not (has_trouble or earlier) and self.capacity < SHORT_POOL:
+            return None
         for build in (*earlier, *own):
             if build.state == "waiting" and build.priority > priority:
                 self.prioritize(build, priority)
