@@ -53,6 +53,15 @@ def test_a_committer_that_git_would_refuse_is_refused_at_once():
         parse_config(LEAST, "file", {"repo": {"committer_name": ""}})
 
 
+@pytest.mark.parametrize("password", ["made/up", "made-up/", "made up/x", "/made-up"])
+def test_a_slash_in_the_origins_password_is_refused_and_not_quoted(password):
+    with pytest.raises(TollgateError, match="%2F") as raised:
+        parse_config(LEAST, "file", {"repo": {"url": f"https://ci:{password}@host/repo.git"}})
+    assert "made" not in str(raised.value)
+    for url in ("https://host:8443/a@b.git", "https://ci:made%2Fup@host/a@b.git", "http://[::1]:80/a@b"):
+        assert parse_config(LEAST, "file", {"repo": {"url": url}}).repo.url == url
+
+
 def test_a_file_saved_on_windows_reads_the_same(tmp_path):
     (tmp_path / "unix").write_text(LEAST)
     (tmp_path / "windows").write_bytes(LEAST.replace("\n", "\r\n").encode("utf-8-sig"))

@@ -47,6 +47,11 @@ class Repo(Section, frozen=True, kw_only=True):
     committer_name: Identity = "Tollgate"
     committer_email: Identity = "tollgate@localhost"
 
+    def __post_init__(self) -> None:
+        # Git would take the user for the host and the password for a port, and quote both in its complaint.
+        if re.match(r"https?://[^/@:\[]*:(?!\d+/)[^/@]*/.*@", self.url):
+            raise ValueError("write each / in the url's password as %2F")
+
 
 class Job(Section, frozen=True, kw_only=True):
     name: Name = "test"
