@@ -36,3 +36,11 @@ A test found that `ext::COMMAND` was read as the SSH host `ext`, and tried over 
 
 On Gitea 1.25 with git-lfs 3.3, with private repositories, a change with unpushed LFS content failed in 1.8 s, one with an unpushed submodule commit in 2.7 s, and one
 with a misspelt submodule URL in 4.6 s. A job's own `git lfs pull` and `git submodule update --init` found nothing to do. LFS over SSH was tried only against a stand-in.
+
+## What a second reading found
+
+With the origin's login in `~/.netrc` or in an `insteadOf` rule, git worked and the first LFS file stalled the queue. `git credential` reads neither, and git-lfs reads both.
+The gate now does too, for trusted hosts only.
+
+That stall was hard to see, since `status` said that the gate was merging. Trouble with a host that main needs is now a pause once it has lasted 5 s, but only while the first
+change is losing builds. Pausing at any such trouble would be simpler, and would raise an alarm while changes that need no new content go on landing. That was argued, not built.
