@@ -15,7 +15,11 @@ from tollgate.core.state import State
 
 async def told(site, change):
     """What a client learns of an ended change and its deciding build."""
-    view = await site.verdict(change.id)
+    await site.verdict(change.id)
+    await until(lambda: not site.current.leader.engine.view.seeks_partner(change.id))
+    # The first answer waits for the store, and so for the leader to see the search's last record.
+    await site.paused()
+    view = await site.change(change.id)
     build = view.build and await site.ask(lambda service: service.build(view.build))
     return msgspec.structs.replace(view, ended_at=None), build
 

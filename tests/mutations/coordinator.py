@@ -55,7 +55,8 @@ LISTED = {
             "for key in (change.key, *change.other_keys)",
             "for key in [change.key]",
         ),
-        ("an ending has every key", ".other_keys == saved.other_keys:", ":"),
+        ("an ending has every key", " == _revisable(saved):", ":"),
+        ("a late explanation is saved", "isinstance(each, Explained | Searched)", "False"),
     ],
     "coordinator/landing/takeover.py": [
         (

@@ -13,6 +13,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Approval, Change, Ending, Landing
+from tollgate.core.records import Explained, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.pins import OtherKey, Pin, pin_name
@@ -81,6 +82,11 @@ class QueuePins:
         self._unsaved.update(pin.approval.id for pin in pins)
         self._adopted = True
         await self._replace_missing()
+
+    def note_revisions(self, records: Iterable[Record]) -> None:
+        """A failure may be explained after its verdict. Its ending is then written again."""
+        if not self._dry_run:
+            self._unsaved.update(each.change for each in records if isinstance(each, Explained | Searched))
 
     async def sweep(self) -> None:
         """The fence does not stop an old leader's late pin, and any writer may delete one."""
@@ -173,8 +179,8 @@ class QueuePins:
     def cleaned(self, cleanup: Cleanup) -> None:
         """The origin has taken the endings. It may have refused to delete the pins."""
         for saved in (ending.change for ending in cleanup.endings):
-            # A key that was added during a landing's push needs the ending written again.
-            if self._state.changes.get(saved.id, saved).other_keys == saved.other_keys:
+            # One that was revised during the push must be written again.
+            if _revisable(self._state.changes.get(saved.id, saved)) == _revisable(saved):
                 self._unsaved.discard(saved.id)
             if saved.state == "withdrawn":
                 self._saved_withdrawals.add(saved.id)
@@ -228,6 +234,10 @@ class QueuePins:
             self._overdue = True
         finally:
             self._waiting -= 1
+
+
+def _revisable(change: Change) -> tuple[object, ...]:
+    return change.other_keys, change.because_of, change.evidence, change.finding, change.searched
 
 
 def _ending(change: Change, row: BuildRow | None) -> Ending:

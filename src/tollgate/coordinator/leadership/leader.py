@@ -202,6 +202,7 @@ class Leader:
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)
+        self._pins.note_revisions(records)
         self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))
