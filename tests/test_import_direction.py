@@ -56,7 +56,7 @@ FORBIDDEN = {
 PURE_LIBRARIES = (
     *("__future__", "abc", "array", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum"),
     *("fnmatch", "functools", "hashlib", "heapq", "itertools", "math", "msgspec", "operator", "re"),
-    *("numpy", "statistics", "threadpoolctl", "typing"),
+    *("numpy", "scipy", "statistics", "typing"),
 )
 
 

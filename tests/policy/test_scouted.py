@@ -1,4 +1,4 @@
-import re
+import statistics
 
 import msgspec
 import pytest
@@ -8,9 +8,9 @@ from tollgate.base.config import Queue
 from tollgate.core import records as r
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Fault, FlakeRate, OutsidePush, Withdraw
-from tollgate.policy.scouted import policy
-from tollgate.policy.scouted.inference import evidence as observe
+from tollgate.policy.scouted.inference import recorder
 from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.tuning import Tuning
 
 
 def windows(play: Play) -> list[int]:
@@ -67,7 +67,7 @@ def test_every_build_on_top_of_a_failed_change_is_cancelled_and_rebuilt_without_
 
 def test_a_suspect_is_explained_and_nobody_else_is():
     play = Play(changes(8, 1000, {3: defect(0.5, test="test_login")})).until(0.9)
-    assert "failed test_login in shard" in " ".join(play.policy.suspicion(play.state.changes[3]))
+    assert "included it, and failed test_login" in " ".join(play.policy.suspicion(play.state.changes[3]))
     assert play.policy.suspicion(play.state.changes[4]) == []
 
 
@@ -82,11 +82,10 @@ def test_a_quiet_queue_needs_no_scouts():
 def test_scouts_find_a_pair_in_one_project_before_the_chain_could(names):
     traffic = changes(450, 150, {320: defect(0.9, 280)}, project={320: 280})
     play = Play(traffic, test_names=names).until(320 / 150 + 1.05)
-    assert re.search(
-        "only together with .*change 280", " ".join(play.policy.suspicion(play.state.changes[320]))
-    )
+    change = play.state.changes[320]
+    assert play.policy.suspicion(change) and play.policy.beliefs.chance(320) > 0.99
     play.to_the_end()
-    assert play.failed == [320]
+    assert (play.failed, change.because_of) == ([320], (280,))
 
 
 @pytest.mark.parametrize(
@@ -122,12 +121,13 @@ def test_learnt_rates_and_evidence_survive_a_failover():
     running = [build for build in play.chain_builds(live=True) if build.candidate in likeliest]
     play.until(2.62)
     assert play.policy is not old
-    assert play.policy.rates.run_lengths()[0] == pytest.approx(RUN)
+    assert statistics.median(play.policy.rates.passes) == pytest.approx(RUN)
     assert play.policy.rates.flakes.value == pytest.approx(old.rates.flakes.value, rel=0.2)
-    assert old.rates.flakes.value > 1.5 * Rates().flakes.value
+    assert old.rates.flakes.value > 2 * Rates().flakes.value
     assert play.policy.rates.flaky_names.keys() >= {"flaky/1", "flaky/2"}
     assert play.policy.suspicion(play.state.changes[330])
     assert running
+    assert not [build for build in running if "expected to fail" in play.state.builds[build.id].note]
     assert not [build for build in running if "is expected to land" in play.state.builds[build.id].note]
 
 
@@ -173,17 +173,16 @@ def test_slow_merges_late_results_and_failovers_blame_only_the_broken():
 
 
 def test_sets_of_changes_do_not_grow_with_history(monkeypatch):
-    monkeypatch.setattr(observe, "COLUMNS_PER_SHIFT", 16)
+    monkeypatch.setattr(recorder, "COLUMNS_PER_SHIFT", 16)
     broken = {number: defect(0.6, test=f"t{number}") for number in range(10, 600, 45)}
     play = Play(changes(600, 50, broken)).until(11)
-    assert len(play.policy.evidence.ids) < 350
-    assert len(play.policy.evidence.trials) < 400
+    assert len(play.policy.recorder.columns.ids) < 250
+    assert len(play.policy.recorder.observations) < 400
     play.to_the_end()
     assert play.failed == list(broken)
 
 
-def test_a_pass_that_takes_many_steps_survives_what_happens_between_them(monkeypatch):
-    monkeypatch.setattr(policy, "WORK_PER_STEP", 200)
+def test_a_pass_that_takes_many_steps_survives_what_happens_between_them():
     broken = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 500, 37)}
     traffic = changes(500, 150, broken, project=dict.fromkeys(range(9, 500, 9), 7))
     for number in (100, 200, 300):
@@ -192,7 +191,9 @@ def test_a_pass_that_takes_many_steps_survives_what_happens_between_them(monkeyp
         Withdraw(at=(number / 150 + number % 13 / 10) * RUN, id=f"c{number}") for number in range(5, 500, 37)
     ]
     delays = Delays(merge=RUN / 5000, push=RUN / 300, step=RUN / 300, read=RUN / 300)
-    play = Play([*traffic, *gone], delays=delays, flake_rate=0.02, run_spread=0.1)
+    play = Play(
+        [*traffic, *gone], delays=delays, tuning=Tuning(work_per_step=200), flake_rate=0.02, run_spread=0.1
+    )
     report = play.to_the_end()
     assert play.failed == sorted([*broken, 100, 200, 300])
     assert report.wait_max < 3.5 * RUN / 60
@@ -220,8 +221,7 @@ def test_archiving_leaves_no_candidate_behind():
             for build in play.state.builds.values()
             if build.change
         )
-    # The last builds of bare main are kept, but not all that has landed since.
-    assert any(build.kind == "main" for build in play.state.builds.values())
+    assert {build.candidate for build in play.state.builds.values()} <= {play.state.root_id}
     assert len(play.state.candidates) < 20
     gate.archived(r.Archived(play.sim.now, (), tuple(play.state.builds)))
     gate.step(play.sim.now)

@@ -8,8 +8,8 @@ from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
-from tollgate.policy.scouted.inference import blame as infer
-from tollgate.policy.scouted.inference import hypotheses as explain
+from tollgate.policy.scouted.inference.findings import Finding, Solver
+from tollgate.policy.scouted.inference.hypotheses import Hypothesis, Kind
 from tollgate.policy.scouted.inference.rates import Rates, Share
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 450, 37)}
@@ -119,18 +119,23 @@ def test_a_thin_chain_costs_less_than_a_run_for_each_change():
 
 
 def blind(*arguments):
-    return None
+    return []
 
 
-def paranoid(failures, unexplained, seed, flake_rate, table, *others):
+def paranoid(solver, *others):
     """Blames a build's last change for any failure in it."""
-    id = table.ids[seed.trial.holds.bit_length() - 1] if seed.trial.holds else 0
-    return id and explain.Cause(seed.name, {id: 0.9}, {id: 0.9}, id, failures=[seed])
+    table, found = solver.table, []
+    for failure in solver.case.failures:
+        if id := table.observations[table.rows[failure.build]].build.change:
+            guess, chances = Hypothesis(Kind.ALONE, id), {id: 0.9}
+            pattern = solver.case.patterns[0]
+            found.append(Finding(pattern, guess, 0.9, chances, chances, 0.9, frozenset([failure]), table.now))
+    return found
 
 
 @pytest.mark.parametrize("blame", [blind, paranoid])
 def test_whatever_blame_believes_the_wait_stays_within_a_few_times_wides(monkeypatch, blame):
-    monkeypatch.setattr(infer, "explain", blame)
+    monkeypatch.setattr(Solver, "solve", blame)
     traffic = changes(200, 60, {number: each for number, each in BROKEN.items() if number <= 200})
     play, wide = (Play(traffic, Queue(policy=name), flake_rate=0.02) for name in ("scouted", "wide"))
     assert play.to_the_end().wait_max < 3.5 * wide.to_the_end().wait_max
@@ -165,7 +170,7 @@ def test_a_bystander_in_every_failed_scout_is_never_left_out():
     play = Play(changes(300, 150, BROKEN | {200: defect(0.5)}, project={200: 199}), workers=2400)
     for step in range(130, 300):
         play.until(step / 100)
-        assert play.policy.blame.chance(199) < 0.9
+        assert play.policy.beliefs.chance(199) < 0.9
     play.to_the_end()
     assert 200 in play.failed
     assert 199 not in play.failed
@@ -192,10 +197,9 @@ def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():
     assert runs(report.wait_max) < 3.3 + 3.5
 
 
-def test_a_promoted_change_is_not_named_as_a_partner():
+def test_a_promoted_change_is_named_as_a_partner_if_it_is_one():
     play = Play(changes(3, 1000, {2: defect(0.2, 3)})).until(0.01)
     change = play.state.changes[2]
     play.sim.gate.requests.promote(play.sim.now, play.state.changes[3])
     play.to_the_end()
-    assert (change.state, change.because_of) == ("failed", ())
-    assert not any("together" in line for line in change.evidence)
+    assert (change.state, change.because_of) == ("failed", (3,))

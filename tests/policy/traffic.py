@@ -1,10 +1,13 @@
 """Hand-written traffic for the simulator. Times are in runs, and change N is called "cN"."""
 
+from functools import partial
+
 from tollgate.base.config import Queue
 from tollgate.core.model import Build
 from tollgate.core.records import Planned, Record
 from tollgate.lab.sim import Delays, Simulation, sim_config
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Workload
+from tollgate.policy.scouted.policy import Scouted
 
 RUN = 600.0
 
@@ -35,10 +38,17 @@ def changes(
 class Play:
     """A simulation that keeps every record and build."""
 
-    def __init__(self, events, queue=None, *, squash=False, delays: Delays | None = None, **header) -> None:
+    def __init__(
+        self, events, queue=None, *, squash=False, delays: Delays | None = None, tuning=None, **header
+    ) -> None:
         settings = {"workers": 1200, "run_minutes": RUN / 60, "flake_rate": 0.0} | header
         workload = Workload(Header(workload="test", **settings), tuple(sorted(events, key=lambda e: e.at)))
-        self.sim = Simulation(workload, sim_config(workload, queue or Queue(), squash=squash), delays=delays)
+        self.sim = Simulation(
+            workload,
+            sim_config(workload, queue or Queue(), squash=squash),
+            tuning and partial(Scouted, tuning=tuning),
+            delays,
+        )
         self.records: list[Record] = []
         self.builds: list[Build] = []
         self.sim.on_record = self._note

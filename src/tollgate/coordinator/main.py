@@ -5,6 +5,8 @@ import contextlib
 import gc
 from pathlib import Path
 
+from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
+
 from tollgate.base.config import Config
 from tollgate.coordinator.http.server import Api
 from tollgate.coordinator.leadership.election import Election
@@ -23,6 +25,8 @@ NEVER = 2**30
 
 
 async def run_coordinator(config: Config, name: str, folder: Path) -> None:
+    # The policy's arrays are small, so more threads would only spin.
+    threadpool_limits(1)
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
     async with contextlib.AsyncExitStack() as stack:

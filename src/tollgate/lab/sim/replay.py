@@ -11,6 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from structlog.testing import capture_logs
+from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 
 from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core import records as r
@@ -42,6 +43,8 @@ RECORDS_BETWEEN_ARCHIVES, CHANGES_PER_ARCHIVE = 10_000, 500
 PATIENCE_RUNS = 100
 # A small pool has smaller machines, so that there are still this many.
 WORKERS_PER_MACHINE, FEWEST_MACHINES = 10, 30
+# The policy's arrays are small, so more threads would only spin.
+_THREADS = ThreadpoolController()
 
 Action = Callable[[], object]
 
@@ -144,7 +147,7 @@ class Simulation:
 
     def run(self, until: float = math.inf) -> Report:
         # The scheduler logs each quarantine.
-        with capture_logs(), _rare_collections():
+        with capture_logs(), _rare_collections(), _THREADS.limit(limits=1):
             try:
                 self._run(until)
             except Breach as breach:

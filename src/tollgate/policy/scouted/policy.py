@@ -1,44 +1,36 @@
-"""The scouted chain. Each pass observes, infers, plans and allocates. docs/policies.md gives the theory."""
+"""The scouted chain. Each round observes, infers, plans and allocates. docs/policies.md gives the theory."""
 
 import math
-from bisect import bisect_right
-from collections.abc import Iterator
-from functools import partial
+from collections.abc import Generator, Iterator
 
 import msgspec
-import numpy as np
-from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from tollgate.base.config import Config
+from tollgate.base.wording import named_changes
 from tollgate.core import records as r
-from tollgate.core.model import Change
+from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state_view import StateView
 from tollgate.policy.landing import land_front
-from tollgate.policy.scouted.inference.blame import Blame
-from tollgate.policy.scouted.inference.evidence import Evidence, Table
+from tollgate.policy.scouted.inference.blame import Beliefs, Inference
+from tollgate.policy.scouted.inference.clock import Clock
+from tollgate.policy.scouted.inference.coverage import cover
 from tollgate.policy.scouted.inference.learn import Learner
+from tollgate.policy.scouted.inference.odds import Odds
+from tollgate.policy.scouted.inference.plain import plain_beliefs
 from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.inference.recorder import Recorder
+from tollgate.policy.scouted.inference.table import Moment, Table
 from tollgate.policy.scouted.planning import verdicts
 from tollgate.policy.scouted.planning.allocate import Allocator
 from tollgate.policy.scouted.planning.cancel import cut
 from tollgate.policy.scouted.planning.futures import FuturePlanner, PlannedChange
-from tollgate.policy.scouted.planning.partners import PartnerSearch
-from tollgate.policy.scouted.planning.scouts import Scouts
+from tollgate.policy.scouted.planning.round import Round
+from tollgate.policy.scouted.planning.scouts import Looks, Scouts, is_scout
 from tollgate.policy.scouted.planning.window import Window
 from tollgate.policy.scouted.tuning import Tuning
 
-# The arrays are small, so more threads would only spin.
-threadpool_limits(1)
-
-# A long queue is planned on a timer, and one this short at every event too.
-SHORT_QUEUE = 32
-MIN_PAUSE_SECONDS = 0.05
-# A pass goes on in the gate's next step once it has looked at about so many changes or builds in this one.
-WORK_PER_STEP = 8000
-# A change that is this likely to fail is taken to be no partner, and to meet no need.
-DOOMED = 0.9
 _NEWS = (r.Approved, r.BuildEnded, r.SymptomSeen, r.Landed, r.Rejected)
 
 
@@ -49,17 +41,22 @@ class Scouted:
         self._state = state
         self._tuning = tuning = tuning or Tuning(own_builds=not config.queue.thin_chain)
         self.rates = Rates.recall(memory)
-        self.evidence = Evidence(state, config.queue, self.rates.flaky_names)
-        self.blame = Blame(state, self.evidence, self.rates)
-        self.scouts = Scouts(tuning, self.evidence, self.rates)
-        self._learner = Learner(state, self.evidence, self.rates)
-        self._partners = PartnerSearch(self.evidence)
-        self._window = Window(config.queue, self.rates, tuning.wasteful)
+        self.recorder = Recorder(state, config.queue, tuning)
+        self._learner = Learner(state, self.rates, tuning)
+        self._clock = Clock(state, self.rates, tuning)
+        self._window = Window(config.queue, tuning, self.rates.window)
+        self._looks = Looks()
+        # As of the last round.
+        self.beliefs = self._blamed = Beliefs()
+        self.odds: Odds | None = None
         self.futures: list[list[PlannedChange]] = [[]]
         self._left_out: dict[int, PlannedChange] = {}
-        # What is left of the pass under way.
+        self._landed_depth = state.root.depth if state.main else 0
+        self._names_scatter = False
+        self._failed: list[Build] = []
+        # What is left of the round under way.
         self._work: Iterator[int] | None = None
-        self._passed_at = -math.inf
+        self._planned_at = -math.inf
         self._news, self._urgent = False, True
 
     @property
@@ -69,102 +66,133 @@ class Scouted:
     @property
     def memory(self) -> Memory:
         memory: Memory = msgspec.to_builtins(self.rates)
-        return memory
+        return memory | {"window": self._window.moved_to}
 
     def observe(self, record: r.Record) -> None:
         self._news |= isinstance(record, _NEWS)
-        self._urgent |= self.evidence.observe(record)
-        self._learner.observe(record, self.blame)
+        self._urgent |= self.recorder.note(record)
+        self._learner.note(record, self._blamed, self._clock.run)
+        if isinstance(record, r.BuildEnded) and record.state == "failed":
+            self._failed += filter(None, [self._state.builds.get(record.build)])
         if isinstance(record, r.Landed):
-            self._window.grow(self._learner.landed(), len(self._state.queue))
+            depth = self._state.root.depth
+            self._window.grow(depth - self._landed_depth, len(self._state.queue))
+            self._landed_depth = depth
 
     def plan(self, planner: Planner) -> float | None:
-        state, now = self._state, planner.now
-        since = now - self._tuning.window_reaches * self._learner.run
-        waiting_long = bisect_right(state.queue, since, key=lambda id: state.changes[id].approved_at)
-        self._window.fit(planner.capacity, waiting_long)
-        land_front(planner, self._learner.straggling)
+        state, now, tuning = self._state, planner.now, self._tuning
+        self._window.capacity = planner.capacity
+        land_front(planner, self._clock.straggling)
         # The margin keeps a wake-up that rounding made a hair early from being lost.
-        due = not 0 <= now - self._passed_at < 0.99 * self._pause
-        if not self._work and (due or self._urgent or (self._news and len(state.queue) <= SHORT_QUEUE)):
-            self._work = self._pass(planner)
+        due = not 0 <= now - self._planned_at < 0.99 * self._pause
+        if not self._work and (
+            due or self._urgent or (self._news and len(state.queue) <= tuning.short_queue)
+        ):
+            self._work = self._round(planner)
         work = 0
         for done in self._work or ():
-            if (work := work + done) >= WORK_PER_STEP:
+            if (work := work + done) >= tuning.work_per_step:
                 return now
         self._work = None
         while self._reject_head(planner):
-            land_front(planner, self._learner.straggling)
+            land_front(planner, self._clock.straggling)
         if self._urgent:
             return now
-        return max(now, self._passed_at + self._pause) if state.live_builds or self._news else None
+        return max(now, self._planned_at + self._pause) if state.live_builds or self._news else None
 
     @property
     def _pause(self) -> float:
-        return max(self._learner.run / self._tuning.passes_per_run, MIN_PAUSE_SECONDS)
+        return max(self._clock.run / self._tuning.rounds_per_run, self._tuning.least_pause_seconds)
 
-    def _pass(self, planner: Planner) -> Iterator[int]:
+    def _round(self, planner: Planner) -> Iterator[int]:
         """Yields the work done so far. The state may move on at a yield, so planning comes last."""
-        evidence, learner = self.evidence, self._learner
         self._news = self._urgent = False
-        for _ in range(len(evidence.unread)):
-            learner.trial_ended(evidence.read(evidence.unread.popleft()))
-            yield 4
-        runs = learner.begin_pass(planner.now)
-        evidence.forget_old(planner.now, learner.run)
-        evidence.retest_unreached(planner.now, learner.run)
-        doomed = {
-            id for id, link in self._left_out.items() if link.unmergeable or self.blame.chance(id) > DOOMED
-        }
-        yield from self.blame.update(Table(evidence, learner.heard_until, learner.run), doomed, planner.now)
-        learner.causes_weighed(self.blame, planner.now)
+        moment = yield from self._observe(planner)
+        table = self.recorder.table(moment, self._left_out)
+        self.odds = odds = Odds(table, self.rates, list(self._blamed.flakes), self._tuning)
+        self._blamed = yield from Inference(table, odds, self._blamed, self._tuning).run()
+        self._learner.causes_weighed(self._blamed, table)
+        self.beliefs = self._blamed if odds.trusts_blame else plain_beliefs(table, self._tuning)
         yield 2 * len(self._state.queue)
-        self._build(planner, runs)
-        self._passed_at = planner.now
+        if table.width < len(self.recorder.columns.ids):
+            table = self.recorder.table(moment, self._left_out)
+        self._build(planner, table, odds)
+        self._planned_at = planner.now
         self._urgent |= planner.spent
 
-    def _build(self, planner: Planner, runs_since_last: float) -> None:
-        state, now, tuning, run = self._state, planner.now, self._tuning, self._learner.run
-        ages = self.evidence.ages(now) / run
-        risks = self.rates.still_hidden(ages)
-        self.futures = FuturePlanner(planner, tuning, self.evidence, self.blame, risks.tolist()).futures()
-        chain = self.futures[0]
-        self._left_out = {link.change.id: link for link in chain if link.out}
+    def _observe(self, planner: Planner) -> Generator[int, None, Moment]:
+        recorder, rates, clock = self.recorder, self.rates, self._clock
+        if self._names_scatter != (scatter := rates.broad.value >= self._tuning.scattered_at):
+            self._names_scatter = scatter
+            recorder.read_again()
+        for before, now in recorder.read(lambda test: not scatter or test in rates.flaky_names, clock.run):
+            self._learner.build_read(before, now)
+            yield 4
+        moment = clock.read(planner.now)
+        self._learner.flakes_proved(recorder.observations, clock.run, clock.straggling)
+        recorder.forget(moment)
+        return moment
 
-        running = [build for build in state.live() if build.kind == "chain" and build.started_at is not None]
-        cancelled = []
-        if not self._learner.is_deaf(now):
-            cancelled = cut(planner, self.futures, self.evidence, self.blame, tuning.cancel_below)
-        self._window.spend(len(running), runs_since_last * run, run)
-        self._window.waste(sum(now - (build.started_at or now) for build in cancelled), now, run)
+    def _build(self, planner: Planner, table: Table, odds: Odds) -> None:
+        state, tuning, beliefs = self._state, self._tuning, self.beliefs
+        if not state.queue:
+            self.futures, self._left_out = [[]], {}
+            for build in filter(is_scout, state.live()):
+                planner.cancel(build, "it can tell nothing more")
+            return
+        coverage = cover(table, beliefs, odds, state, planner.shards, tuning)
+        conflicting, risks = self.recorder.conflicting, coverage.risks.tolist()
+        self.futures = futures = FuturePlanner(state, tuning, beliefs, conflicting, risks).futures()
+        self._left_out = {link.change.id: link for link in futures[0] if link.out}
+        self._cut(planner, table)
+        _allocate(
+            Round(
+                planner, tuning, table, odds, beliefs, coverage, futures, self.window, self._clock.straggling
+            ),
+            self._looks,
+        )
 
-        wanted = partial(verdicts.failures_wanted, planner, self.blame, sure=tuning.sure)
-        allocator = Allocator(planner, tuning, self.rates, run, self._learner.straggling, self.window, wanted)
-        allocator.build_needed(chain, likeliest=True)
-        allocator.build_the_rest(chain, tuning.unscouted_above)
-        self.scouts.send(planner, chain, np.cumsum(risks), ages, self.blame, run)
-        for links in self.futures[1:]:
-            allocator.build_needed(links, likeliest=False)
-        self._partners.search(planner, chain, self.blame)
-        for links in self.futures:
-            allocator.build_the_rest(links, tuning.build_at)
+    def _cut(self, planner: Planner, table: Table) -> None:
+        now, run = planner.now, table.run
+        running = sum(build.kind == "chain" and build.state == "running" for build in self._state.live())
+        self._window.spend(running, min(max(now - self._planned_at, 0), run), run)
+        if not self._clock.is_deaf(now):
+            cancelled = cut(planner, self.futures, table.columns, self.beliefs, self._tuning.cancel_below)
+            wasted = [each for each in (*cancelled, *self._failed) if each.kind == "chain"]
+            self._window.waste(wasted, now, run)
+            self._failed.clear()
 
     def _reject_head(self, planner: Planner) -> bool:
-        state = self._state
+        state, tuning = self._state, self._tuning
         head = state.child(state.root, state.queue[0]) if state.queue else None
-        if not (head and head.builds and planner.failures(head)):
+        if not (head and head.builds and self.odds and planner.failures(head)) or state.passed(head):
             return False
-        links = (link for links in self.futures for link in links if link.candidate is head)
-        link = next(links, None)
-        if (
-            link is None
-            or state.passed(head)
-            or verdicts.failures_wanted(planner, self.blame, link, self._tuning.sure)
-        ):
+        link = next((link for links in self.futures for link in links if link.candidate is head), None)
+        if link is None or verdicts.failures_wanted(planner, self.beliefs, self.odds, tuning, link):
             return False
-        self._partners.tell(planner, link.change, self.blame)
+        if partners := verdicts.partners(self.beliefs, link.change.id, tuning):
+            planner.explain(
+                link.change, partners, [f"Builds without {named_changes(partners)} did not fail so."]
+            )
         return planner.reject(planner.failures(head)[0])
 
     def suspicion(self, change: Change) -> list[str]:
         link = self._left_out.get(change.id)
-        return verdicts.suspicion(self.blame, link) if link else []
+        return verdicts.suspicion(self.beliefs, link, self._tuning) if link else []
+
+
+def _allocate(round: Round, looks: Looks) -> None:
+    """Stage 4: gives out the workers, to what is worth most first."""
+    tuning, chain = round.tuning, round.chain
+    allocator, scouts = Allocator(round), Scouts(round, looks)
+    scouts.recall()
+    allocator.make_way()
+    allocator.build_needed(chain, tuning.unscouted_above, -tuning.scouts_reserve)
+    scouts.look_first()
+    allocator.build_needed(chain, tuning.build_at, 0)
+    scouts.look_again()
+    allocator.build_the_rest(chain, tuning.unscouted_above)
+    for links in round.futures:
+        allocator.build_needed(links, tuning.build_at, tuning.reserve, eager=True)
+    for links in () if scouts.starved else round.futures:
+        allocator.build_the_rest(links, tuning.own_at)

@@ -1,50 +1,222 @@
-"""Every number of `scouted` that was chosen by measurement. docs/policies.md gives the worth of each.
+"""Every number that decides what `scouted` does. They are not settings.
 
-Times are shares of a run. Rates are not here: they are learnt.
+Times are shares of a run. `python -m benchmarks.policies table --set NAME=VALUE` tries another value.
 """
 
-import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
-# As the age of a layer of scouts: it is built on bare main, without its members' projects.
-BARE = math.inf
+
+class Prior(NamedTuple):
+    """A first guess of `hits` in `total`, which about the last `horizon` observations replace."""
+
+    hits: float
+    total: float
+    horizon: float
+
+
+# What is learnt. `Rates` says what each one means.
+FLAKES = Prior(1, 40, 200)
+STRAGGLERS = Prior(1, 40, 1000)
+BREAKS = Prior(4, 100, 600)
+WITHDRAWALS = Prior(1, 100, 1000)
+SHUFFLED = Prior(0.5, 2, 60)
+MOVING = Prior(0.5, 2, 60)
+BLUR = Prior(0.3, 2, 60)
+NAMED = Prior(0.5, 1, 200)
+GOING = Prior(0, 1, 200)
+BROAD = Prior(0, 3, 60)
+MISTAKES = Prior(0, 2, 16)
+DELAY = Prior(0, 1, 200)
+# How many run lengths, flaky tests, defects and withdrawals are remembered.
+REMEMBERED = 64
 
 
 @dataclass(frozen=True)
 class Tuning:
-    passes_per_run: int = 60
+    # Pace. A queue this short is also planned at every event.
+    rounds_per_run: int = 45
+    short_queue: int = 32
+    least_pause_seconds: float = 0.05
+    # A round goes on in the gate's next step once it has looked at about so many changes or builds.
+    work_per_step: int = 8000
+    # After a gap this long between rounds, results may be on their way for as long again.
+    gap: float = 0.08
+    # Given so many passes, a build straggles past their length, this margin and so many median deviations.
+    fewest_passes: int = 8
+    straggler_margin: float = 0.03
+    straggler_deviations: float = 2.5
 
-    # New changes are gathered for this long, or until there are this many, and then scouted together.
+    # Evidence. A failure stopped its shard if that ended within this share of its time. For a job that names
+    # failures as it goes, it must also have ended this early.
+    stopped_within: float = 0.03
+    ended_early: float = 0.7
+    # A late failure may only mean a slow machine, so its shard counts as having got this far towards it.
+    surely_reached: float = 0.85
+    # A build with no failure is dropped at once if it ran less than the first, and soon if it was cancelled
+    # before the second. The others are kept for a while after their last change has ended.
+    too_short: tuple[float, float] = (0.1, 0.6)
+    kept_for: float = 0.5
+    # Names are ignored if this share of builds fail several rare tests at once, as a broad break does.
+    scattered_at: float = 0.2
+    rare_until: int = 3
+    several_if_jobs_stop: int = 3
+    several_if_jobs_go_on: int = 8
+
+    # Priors of a cause. The defects of a broken change, and how many more a culprit has for each known one.
+    breaks_between: tuple[float, float] = (0.005, 0.5)
+    defects_per_break: float = 1.5
+    further_defects: float = 0.7
+    # Beside a change that fails alone: one that fails with a partner, one that fails without a change
+    # ahead, and one that fails until a change behind mends it.
+    pair: float = 0.2
+    need: float = 0.08
+    mended: float = 0.08
+    # That a partner shares a project with the culprit, and how far back from it partners fade.
+    same_project: float = 0.6
+    partner_horizon: float = 1.0
+    # That an untested main is broken.
+    broken_main: float = 0.01
+    # That an unknown cause fails a share of all builds, for each of these shares.
+    unknown: float = 0.005
+    unknown_rates: tuple[float, ...] = (0.02, 0.4)
+    # The shares of defects that fail one given test, that go silent, that can't be checked out, and at
+    # least that name no test. A test with this many further culprits would be half of all defects.
+    one_test: float = 0.01
+    hangs: float = 0.03
+    unbuildable: float = 0.01
+    least_unnamed: float = 0.2
+    common_test: float = 20
+    # As counts beside the learnt ones: the flakes of a test that has had none, and of all such tests.
+    unseen_flakes: float = 0.3
+    all_unseen_flakes: float = 10
+    # The learnt flake rate counts for so many runs beside the builds under way.
+    remembered_runs: float = 100
+    flake_rates_between: tuple[float, float] = (0.002, 0.5)
+    # A test that flakes this often is taken to do so at its own time and in its own shard.
+    unsteady_above: float = 0.1
+
+    # How a defect shows. That a slow machine puts it off, and that a whole shard misses it.
+    late: float = 0.03
+    miss: float = 0.0003
+    # Silence counts from this many blurs after its moment, and only once it is less likely than `slight`.
+    shift: float = 1.0
+    slight: float = 0.7
+    blur_between: tuple[float, float] = (0.03, 0.3)
+    manner_between: tuple[float, float] = (0.01, 0.95)
+    # Below this share of moving tests, only a defect's own shard is looked at.
+    seldom_moving: float = 0.05
+    # A pattern can give a failure whose time and shard are at least this likely, beside a flake's.
+    fits: float = 0.2
+    # Until defects and withdrawals have been seen: times, the shares that come later, and that guess's count.
+    first_guess: tuple[tuple[float, ...], tuple[float, ...]] = ((0, 0.85, 1.1), (1, 0.5, 0))
+    first_guess_count: float = 1.5
+    # How many failures of one defect teach how tests move.
+    lessons: int = 4
+
+    # Blame. A case has at most so many patterns, each for the failures that fit it this well beside its own.
+    most_patterns: int = 5
+    alike: float = 0.1
+    # A build is an alibi once the defect would have stayed silent in it this rarely.
+    alibi: float = 0.15
+    # As logarithms: the alibis at which a hypothesis is in question, and at which it is not even tried.
+    contradicted: float = 3
+    refuted: float = 14
+    # The changes that are tried with partners, and the weight in ranking them of an alibi without one.
+    shortlist: int = 12
+    excusable: float = 0.1
+    # The first choice of causes goes by their alibis once they gain this much. So many swaps improve it.
+    most_gain: float = 6
+    most_swaps: int = 24
+    # A failure is a cause's own if that explains it this much better than the others do.
+    own_gain: float = 0.5
+    negligible: float = 0.02
+    # A culprit is settled at this chance. It is weighed again after these times, if it is and if not, or
+    # once more of its builds have run so many times past its moment.
+    settled: float = 0.97
+    review: float = 0.6
+    review_in_doubt: float = 0.12
+    past_moment: float = 1.2
+    # Blame is wrong if a change that it accused passes, or one that it didn't fails. While it is this
+    # often, a plain rule takes its place, with these chances after one failure and after more.
+    accused_at: float = 0.85
+    # Each change that lands counts this much in blame's favour.
+    forgiven: float = 0.005
+    mistaken_above: float = 0.45
+    plain_chances: tuple[float, float] = (0.3, 0.95)
+
+    # Scouts. New changes are gathered for this long, in batches of at most so many changes and breaks.
     gather: float = 0.07
     largest_batch: int = 28
-    # Each layer of scouts is built on the changes of this age. Younger ones may still stop a shard early.
-    layers_if_jobs_go_on: tuple[float, ...] = (0.15,)
-    layers_if_jobs_stop: tuple[float, ...] = (0.9, 0.0)
-    layers_without_names: tuple[float, ...] = (BARE, 2.0, 1.2)
-    # Whatever their age, a scout is built on changes that hide at least and at most so many dropouts.
-    hidden_between: tuple[float, float] = (0.2, 4.0)
-    # A scout also holds this many of the latest changes to each project of its members.
-    same_project: int = 8
+    breaks_per_batch: float = 2.0
+    # A shard is scouted again if its builds will leave this share of defects unseen.
+    unseen_above: float = 0.15
+    # A change gets a second look, in place, if they will leave this share of its partners untried.
+    untried_above: float = 0.3
+    # The share of breaks that only a second look, or the chain, can find.
+    hidden_pairs: float = 0.1
+    # A mask is a hidden defect that will stop a given shard. It counts by its time, to this power.
+    mask_power: float = 1.5
+    # The masks allowed in a first look's base, among its relatives, and in a scout that is counted on.
+    base_masks: float = 0.035
+    relative_masks: float = 0.08
+    clear_masks: float = 0.35
+    most_relatives: int = 24
+    # Those allowed ahead of a second look, and of a shard of one that is sent again.
+    second_look_masks: float = 0.8
+    resend_masks: float = 0.4
     # A change whose own build starts on a prefix this likely needs no scout.
     unscouted_above: float = 0.6
-    resend: bool = True
+    # A change is probed while its chance of failing is between these.
+    probe_between: tuple[float, float] = (0.05, 0.995)
+    most_looks: int = 24
+    scout_life: float = 1.25
+    # Changes are tested alone if this share of defects show only at the end and with no name. So they are
+    # near this many pairs of culprits that break one test, each within so many places of the other.
+    blind_above: float = 0.3
+    crowd: int = 2
+    neighbours: int = 25
 
-    # A change is built once its prefix is this likely to be right.
+    # The chain. What landing needs is built once its prefix is this likely, and the rest at `own_at`.
     build_at: float = 0.2
-    # Between these waits, the bar for the builds that landing can't do without falls to `urgent_at`.
+    own_at: float = 0.25
+    # With workers to spare, the first bar falls to `urgent_at` between these waits.
     urgent_between: tuple[float, float] = (0.5, 0.9)
-    urgent_at: float = 0.05
-    # False: only those builds are made, and they carry the other changes.
+    urgent_at: float = 0.08
+    most_futures: int = 12
+    # False: only what landing needs is built. So it is in a queue of more than this share of the pool.
     own_builds: bool = True
+    own_builds_within: float = 0.9
+    # A build that began this much earlier will carry a change before its own could pass.
+    head_start: float = 0.12
+    # Once the first change has waited this long for workers, overdue builds behind it give theirs up.
+    make_way_after: float = 0.25
     # A build is cancelled once it rests on an outcome that is less likely than this.
-    cancel_below: float = 0.045
-    # A build that nothing can carry is copied until it is expected to hold up fewer changes than this.
-    held_up: float = 0.5
-    # The share of the pool that is kept free for scouts and for the builds that landing needs.
+    cancel_below: float = 0.1
+    # A control, or a build that nothing can carry, is copied until it is expected to hold up fewer changes
+    # than this. Together they get at most this share of the pool.
+    held_up: float = 0.25
+    copies_share: float = 0.5
+    most_copies: int = 5
+    # The shares of the pool that scouts leave free, and that builds which can wait do.
+    scouts_reserve: float = 0.04
     reserve: float = 0.12
-    # One failed build fails its change if blame is this sure.
+
+    # Verdicts. One failed build fails its change if blame is this sure.
     sure: float = 0.998
-    # The window shrinks when more than this share of the chain's worker time is thrown away.
+    # Otherwise it takes so many that flakes would do it this rarely, within these bounds. A test that has
+    # flaked takes the fewest even then, and else at least `flaky_failures`.
+    wrongly_failed: float = 1e-5
+    failures_between: tuple[int, int] = (4, 12)
+    flaky_failures: int = 8
+    tries_at_once: int = 4
+    partner_named_at: float = 0.99
+
+    # The window, in places for each build that the pool can run: its start, and the least that it shrinks to.
+    window_places: float = 2.0
+    least_places: float = 1.0
+    # So many more let a small pool carry changes.
+    spare_places: int = 64
+    # It shrinks when this share of the chain's worker time is thrown away, and this share of the pool's.
     wasteful: float = 0.4
-    # But it always reaches the changes that have waited this long.
-    window_reaches: float = 0.7
+    least_waste: float = 0.05

@@ -1,229 +1,222 @@
-"""Stage 2, infer: keeps the causes of each name's failures up to date, and with them each change's chance."""
+"""Stage 2, infer: explains each failure, and so gives each change its chance of failing where it stands."""
 
-import itertools
 import math
-import statistics
 from collections import Counter
-from collections.abc import Container, Iterator
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from itertools import compress
 
 import numpy as np
 
-from tollgate.core.state_view import StateView
-from tollgate.policy.scouted.inference.evidence import Evidence, Failure, Table, is_test
-from tollgate.policy.scouted.inference.hypotheses import Cause, ChangeFlags, explain
-from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.inference.evidence import Failure, Signature
+from tollgate.policy.scouted.inference.findings import Finding, Solver
+from tollgate.policy.scouted.inference.hypotheses import Case, Kind
+from tollgate.policy.scouted.inference.likelihood import Likelihood, Pattern
+from tollgate.policy.scouted.inference.odds import Odds
+from tollgate.policy.scouted.inference.table import Flags, Floats, Table
+from tollgate.policy.scouted.tuning import Tuning
 
-# Without news, a cause is weighed again after these shares of a run: if its culprit is settled, and if not.
-SETTLED, REVIEW, REVIEW_IN_DOUBT = 0.95, 0.2, 0.03
-# So many failures of a test are searched one by one. If one of more has no cause, the rest have none either.
-FEW_FAILURES = 4
-# One break can fail hundreds of tests. Past so many, its further causes are seldom weighed again.
-BROAD, REVIEW_IF_BROAD = 4, 0.5
-# Failures that nothing explains raise their name's flake rate, up to this.
-HIGHEST_RECENT_RATE = 0.3
-MOST_FLAKES_A_NAME = 30
-UNLIKELY = 2e-5
+# Failures that are weighed together: their signature, and their shard if that tells causes apart.
+Group = tuple[Signature, int | None]
 
 
-class Blame:
-    def __init__(self, state: StateView, evidence: Evidence, rates: Rates) -> None:
-        self._state, self._evidence, self._rates = state, evidence, rates
-        self._causes: dict[str, list[Cause]] = {}
-        self._recent_rates: dict[str, float] = {}
-        self._broad: set[int] = set()
-        # As of the last whole update.
-        self.by_change: dict[int, list[Cause]] = {}
+@dataclass(frozen=True, eq=False)
+class Cause:
+    """One culprit, perhaps not yet told from a few others, with a finding for each test that it fails."""
+
+    findings: list[Finding]
 
     @property
-    def is_trusted(self) -> bool:
-        """While it is mostly wrong it has no say, and the chain is a plain one. It still keeps score."""
-        return self._rates.mistakes.value < 0.6
+    def lead(self) -> Finding:
+        return self.findings[0]
 
-    @property
-    def unlikely_in_a_row(self) -> int:
-        """So many builds in a row hardly ever flake."""
-        rate = max([2 * self._rates.flakes.value, *(2 * rate for rate in self._recent_rates.values())])
-        return math.ceil(math.log(UNLIKELY) / math.log(min(max(rate, 0.1), 0.55)))
 
-    def causes(self) -> Iterator[Cause]:
-        return (cause for causes in self._causes.values() for cause in causes if self.is_trusted)
+@dataclass(frozen=True)
+class Beliefs:
+    findings: Mapping[Group, Sequence[Finding]] = field(default_factory=dict)
+    # The failures that have been weighed, and are put down to no change.
+    flakes: frozenset[Failure] = frozenset()
 
-    def against(self, id: int) -> list[Cause]:
-        return self.by_change.get(id, []) if self.is_trusted else []
+    def all_findings(self) -> Iterator[Finding]:
+        return (finding for findings in self.findings.values() for finding in findings)
 
-    def belief(self, id: int) -> float:
-        causes = self.by_change.get(id)
-        return 1 - math.prod(1 - cause.chances[id] for cause in causes) if causes else 0.0
+    @cached_property
+    def causes(self) -> list[Cause]:
+        """Tests that point at the same few changes are one piece of news, and not several."""
+        causes: list[Cause] = []
+        by_change: dict[int, list[Cause]] = {}
+        for finding in sorted(self.all_findings(), key=lambda each: -max(each.chances.values(), default=0)):
+            near = by_change.get(finding.culprit, ())
+            if same := next((cause for cause in near if _overlap(cause.lead, finding) > 0.5), None):
+                same.findings.append(finding)
+            else:
+                causes.append(Cause([finding]))
+                for id in finding.chances:
+                    by_change.setdefault(id, []).append(causes[-1])
+        return causes
+
+    @cached_property
+    def against(self) -> Mapping[int, Sequence[Cause]]:
+        against: dict[int, list[Cause]] = {}
+        for cause in self.causes:
+            for id in cause.lead.chances:
+                against.setdefault(id, []).append(cause)
+        return against
 
     def chance(self, id: int) -> float:
         """That the change fails on the changes ahead that are expected to land."""
-        return self.belief(id) if id in self.by_change and self.is_trusted else 0.0
+        causes = self.against.get(id)
+        return 1 - math.prod(1 - cause.lead.chances[id] for cause in causes) if causes else 0.0
 
-    def flake_rate(self, name: str) -> float:
-        return max(self._rates.flake_rate(name), self._recent_rates.get(name, 0.0))
 
-    def proven_flake_rate(self, name: str) -> float:
-        """Recent failures count only once the name has failed in a tree that landed."""
-        return (
-            self.flake_rate(name)
-            if is_test(name) and name in self._rates.flaky_names
-            else self._rates.landed_flake_rate(name)
-        )
+def _overlap(one: Finding, other: Finding) -> float:
+    shared = sum(min(chance, one.culprits.get(id, 0)) for id, chance in other.culprits.items())
+    return shared / other.real
 
-    def update(self, table: Table, doomed: Container[int], now: float) -> Iterator[int]:
-        """Yields the size of each search, so that the caller can bound the work of one step."""
-        failures = self._evidence.failures
-        counts = Counter(cause.culprit for cause in self.causes() if cause.culprits[cause.culprit] > SETTLED)
-        self._broad = {id for id, count in counts.items() if count >= BROAD}
-        self._causes = {name: self._causes.get(name, []) for name in failures}
-        self._recent_rates = {name: rate for name, rate in self._recent_rates.items() if name in failures}
-        # By change, as its bit: the names that it surely fails. It is likelier to fail others too.
-        sure: dict[int, set[str]] = {}
-        for cause in self.causes():
-            if cause.chances[cause.culprit] > SETTLED:
-                sure.setdefault(self._evidence.bit(cause.culprit), set()).add(cause.name)
-        standing = None
-        for name, causes in self._causes.items():
-            news = [failure for failure in failures[name] if failure.flake is None]
-            due = [
-                cause
-                for cause in causes
-                if self._is_due(cause, news, abs(now - cause.weighed_at) / table.run)
+
+@dataclass
+class Inference:
+    table: Table
+    odds: Odds
+    before: Beliefs
+    tuning: Tuning
+
+    def run(self) -> Generator[int, None, Beliefs]:
+        """Yields the size of each case, so that the caller can bound the work of one step."""
+        findings: dict[Group, Sequence[Finding]] = {}
+        flakes: set[Failure] = set()
+        for group, failures in self._groups().items():
+            known = [
+                each for each in self.before.findings.get(group, ()) if not each.failures.isdisjoint(failures)
             ]
-            if due or news:
-                standing = standing or self._standing(table, doomed)
-                guilty = standing.guilty | table.flags(
-                    sum(bit for bit, names in sure.items() if names != {name})
-                )
-                yield from self._review(name, news, due, table, standing._replace(guilty=guilty), now)
-        if standing:
-            # Builds teach the flake rate only once they land, and in a storm that may be a long time.
-            # A build that fails many tests is no flake.
-            named = (
-                [each for each in failures[name] if len(each.trial.failures) <= 2]
-                for name in failures
-                if is_test(name)
-            )
-            flakes = (min(sum(each.flake or 0 for each in few), MOST_FLAKES_A_NAME) for few in named)
-            self._rates.unexplained = sum(flakes) / (table.runs + 40)
-        self.by_change = {}
-        broad = sum(map(self._evidence.bit, self._broad))
-        found = itertools.chain.from_iterable(self._causes.values())
-        for cause in sorted(found, key=lambda cause: -cause.chances[cause.culprit]):
-            if cause.culprits[cause.culprit] < SETTLED and all(
-                each.trial.holds & broad for each in cause.failures
-            ):
-                continue
-            # Several tests that point at the same few changes are one piece of news, and not several.
-            others = self.by_change.get(cause.culprit, ()) if cause.chances[cause.culprit] < SETTLED else ()
-            if not any(_overlap(cause, other) > 0.5 for other in others):
-                for id in cause.chances:
-                    self.by_change.setdefault(id, []).append(cause)
+            if news := failures.difference(self.before.flakes, *(each.failures for each in known)):
+                known = [self._extended(each, news) for each in known]
+                news = news.difference(*(each.failures for each in known))
+            if news or any(self._is_due(each, failures) for each in known):
+                known = self._solve(group, failures, known)
+                yield self.table.width * (1 + len(known))
+            findings[group] = known
+            flakes |= failures.difference(*(each.failures for each in known if each.real > 0.5))
+        return Beliefs(findings, frozenset(flakes))
 
-    def _is_due(self, cause: Cause, news: list[Failure], age: float) -> bool:
-        if any(failure.name != cause.name for failure in cause.failures[:FEW_FAILURES]):
+    def _groups(self) -> dict[Group, set[Failure]]:
+        """One defect fails a build once: under one name, or else in one shard."""
+        groups: dict[Group, dict[int, Failure]] = {}
+        for signature, failures in self.table.failures.items():
+            by_shard = signature.kind in ("unnamed", "hang") and not self.odds.moves
+            for failure in failures:
+                groups.setdefault((signature, failure.shard if by_shard else None), {}).setdefault(
+                    failure.build, failure
+                )
+        return {group: set(failures.values()) for group, failures in groups.items()}
+
+    def _extended(self, finding: Finding, news: set[Failure]) -> Finding:
+        """A finding that is beyond doubt takes the new failures that it predicts, with no new weighing."""
+        table, tuning = self.table, self.tuning
+        if finding.chances.get(finding.culprit, finding.blame) < tuning.sure and not self._has_ended(finding):
+            return finding
+        rows = finding.likeliest.rows(table)
+        if inside := [each for each in news if rows[table.rows[each.build]]]:
+            likelihood = Likelihood(finding.pattern, table, self.odds, tuning)
+            more = set(compress(inside, likelihood.could_give(inside, likelihood.fit(inside))))
+            return replace(finding, failures=finding.failures | more)
+        return finding
+
+    def _has_ended(self, finding: Finding) -> bool:
+        column = self.table.columns.of(finding.culprit)
+        return finding.blame >= self.tuning.settled and not (column is not None and self.table.queued[column])
+
+    def _is_due(self, finding: Finding, failures: set[Failure]) -> bool:
+        tuning, table = self.tuning, self.table
+        age = abs(table.now - finding.weighed_at) / table.run
+        if self._has_ended(finding):
+            # A change that has landed passed, so it can only have needed another that has.
+            kind, landed = finding.likeliest.kind, table.landed
+            column, other = map(table.columns.of, (finding.culprit, finding.likeliest.other))
+            return (
+                column is not None
+                and landed[column]
+                and (kind < Kind.NEED or other is None or not landed[other])
+            )
+        if age > (tuning.review if finding.blame >= tuning.settled else tuning.review_in_doubt):
             return True
-        change = self._state.changes.get(cause.culprit)
-        in_doubt = cause.culprits[cause.culprit] < SETTLED
-        if change is None or change.state != "queued":
-            disproved = change is not None and change.state == "merged" and not cause.needed
-            return disproved or (
-                age > REVIEW and (in_doubt or 0 < cause.partners.get(cause.partner, 0) < SETTLED)
+        return self._alibis(finding, failures) > finding.alibis
+
+    def _alibis(self, finding: Finding, failures: set[Failure]) -> tuple[int, ...]:
+        """What calls for weighing it again: a partner that is out, and the builds that ran past it."""
+        table, pattern, tuning = self.table, finding.pattern, self.tuning
+        other = table.columns.of(finding.likeliest.other)
+        past = table.reach[:, pattern.shard] > tuning.past_moment * pattern.seconds / table.run
+        past[[table.rows[each.build] for each in failures]] = False
+        if finding.blame >= tuning.settled:
+            suspects = [finding.likeliest.rows(table)]
+        else:
+            suspects = [
+                table.holders(id) for id, blame in finding.culprits.items() if blame > tuning.probe_between[0]
+            ]
+        # Each further one says less.
+        count = sum(int(np.count_nonzero(rows & past)).bit_length() for rows in suspects)
+        return other is not None and not table.expected[other], count
+
+    def _solve(self, group: Group, present: set[Failure], known: Sequence[Finding]) -> list[Finding]:
+        table, tuning, failures = self.table, self.tuning, sorted(present)
+        dismissed = self.before.flakes.difference(*(each.failures for each in known))
+        undecided = np.array([each not in dismissed for each in failures])
+        patterns, before = self._patterns(failures, undecided, known)
+        # A change that fails one test is likelier to fail more, and so is a test that several changes fail.
+        guilt = self._guilt.copy()
+        for finding in self.before.findings.get(group, ()):
+            if finding.blame >= tuning.settled and (column := table.columns.of(finding.culprit)) is not None:
+                guilt[column] -= 1
+        priors = (
+            self.odds.breaks * tuning.defects_per_break
+            + np.maximum(guilt, table.guilty) * tuning.further_defects
+        )
+        share, others = (
+            self.odds.share_of_defects(group[0]),
+            max(sum(each.real > 0.5 for each in known) - 1, 0),
+        )
+        share += (1 - share) * others / (others + tuning.common_test)
+        suspected = np.zeros(len(table.holds), bool)
+        for finding in known:
+            suspected |= finding.likeliest.rows(table) & (finding.real > 0.5)
+        case = Case(failures, patterns, suspected, priors, share, table, self.odds, tuning)
+        found = Solver(case, table, tuning).solve(before, present - dismissed)
+        return [replace(each, alibis=self._alibis(each, present)) for each in found]
+
+    @cached_property
+    def _guilt(self) -> Floats:
+        """By column: the defects that it is known to have."""
+        settled = (each.culprit for each in self.before.all_findings() if each.blame >= self.tuning.settled)
+        columns = [column for column in map(self.table.columns.of, settled) if column is not None]
+        return np.bincount(np.array(columns, np.intp), minlength=self.table.width) * 1.0
+
+    def _patterns(
+        self, failures: list[Failure], undecided: Flags, known: Sequence[Finding]
+    ) -> tuple[list[Pattern], list[tuple[int, Finding]]]:
+        """A few that between them fit these failures, and for each known finding the one that fits it."""
+        patterns, fits, left = list[Pattern](), list[Floats](), undecided.copy()
+        while left.any() and len(patterns) < self.tuning.most_patterns:
+            pattern, typical = self._typical(
+                [each for each, flag in zip(failures, left.tolist(), strict=True) if flag]
             )
-        others = self.by_change.get(change.id, [])
-        if cause not in others[:BROAD]:
-            return age > (REVIEW_IF_BROAD if change.id in self._broad else REVIEW)
-        if cause.chances[change.id] < 0.999 and news:
-            anyone = sum(map(self._evidence.bit, cause.culprits))
-            if any(failure.trial.holds & anyone and cause.fits(failure) for failure in news):
-                return True
-        matters = change is self._state.head or (in_doubt and sum(cause.chances.values()) > 1 - SETTLED)
-        return age > (REVIEW_IN_DOUBT if matters else REVIEW)
-
-    def _review(
-        self,
-        name: str,
-        news: list[Failure],
-        due: list[Cause],
-        table: Table,
-        standing: ChangeFlags,
-        now: float,
-    ) -> Iterator[int]:
-        """Fits each due cause again, given the others. Then adds causes for what is still unexplained."""
-        failures, causes = self._evidence.failures[name], self._causes[name]
-        recent = sum(failure.flake or 0 for failure in failures) - 1
-        self._recent_rates[name] = is_test(name) * min(HIGHEST_RECENT_RATE, recent / (table.runs + 10))
-        for cause in causes:
-            cause.covered.update(self._covered(cause, news if cause.real > 0.5 else []))
-
-        def unexplained(by_above: float = 0.0) -> list[Failure]:
-            covered = set[Failure]().union(*(cause.covered for cause in causes if cause.real > by_above))
-            return [failure for failure in failures if failure not in covered]
-
-        def search(seed: Failure, among: list[Failure]) -> bool:
-            cause = explain(failures, set(among), seed, self.flake_rate(name), table, standing, self._rates)
-            if cause:
-                # Without a name, a weak guess says nothing of the other failures in its culprit's builds.
-                claims = (
-                    self._covered(cause, failures) if cause.real > 0.5 or is_test(name) else cause.failures
-                )
-                cause.weighed_at, cause.covered = now, set(claims)
-                causes.append(cause)
-            return bool(cause)
-
-        # A weak cause must not keep a failure from a strong one, so it starts afresh.
-        causes[:] = [cause for cause in causes if cause not in due or cause.real > 0.5]
-        for old in [cause for cause in causes if cause in due]:
-            causes.remove(old)
-            among = unexplained(by_above=0.5)
-            if seeds := [failure for failure in among if failure in old.covered]:
-                search(_typical(seeds), among)
-                yield len(table.ids)
-        tried: set[Failure] = set()
-        while seeds := [failure for failure in unexplained() if not (failure.dismissed or failure in tried)]:
-            tried.add(seed := _typical(seeds))
-            if not search(seed, unexplained()):
-                for failure in seeds if is_test(name) and len(seeds) > FEW_FAILURES else [seed]:
-                    failure.dismissed = True
-            yield len(table.ids)
-        for failure in failures:
-            failure.flake = 1.0
-        for cause in sorted(causes, key=lambda cause: cause.real):
-            flake = max(0.0, 1 - cause.real)
-            for failure in cause.covered:
-                failure.flake = flake
-        causes[:] = [cause for cause in causes if not cause.covered.isdisjoint(failures)]
-
-    def _covered(self, cause: Cause, failures: list[Failure]) -> list[Failure]:
-        bit = self._evidence.bit
-        wanted = bit(cause.culprit) | bit(cause.partner)
-        looked_at = wanted | bit(cause.needed)
-        return [
-            each
-            for each in failures
-            if wanted and each.trial.holds & looked_at == wanted and cause.fits(each)
+            patterns.append(pattern)
+            fits.append(Likelihood(pattern, self.table, self.odds, self.tuning).fit(failures))
+            left &= fits[-1] < fits[-1][failures.index(typical)] * self.tuning.alike
+        logs = np.log(fits)
+        return patterns, [
+            (int((logs @ [f in each.failures for f in failures]).argmax()), each) for each in known
         ]
 
-    def _standing(self, table: Table, doomed: Container[int]) -> ChangeFlags:
-        landed = table.flags(self._evidence.holds(self._state.root))
-        queued, guilty = np.zeros((2, len(table.ids)), bool)
-        for column, id in enumerate(table.ids):
-            if (change := self._state.changes.get(id)) is None:
-                guilty[column] = not landed[column]
-            elif change.state == "queued":
-                queued[column] = id not in doomed
-            else:
-                landed[column] = change.state == "merged"
-                guilty[column] = change.reason in ("tests", "timeout")
-        return ChangeFlags(landed, landed | queued, guilty, self._evidence.related)
-
-
-def _overlap(one: Cause, other: Cause) -> float:
-    return sum(min(chance, other.chances.get(id, 0)) for id, chance in one.chances.items())
-
-
-def _typical(failures: list[Failure]) -> Failure:
-    """The middle one by time, in the shard that has the most."""
-    shard = Counter(failure.shard for failure in failures).most_common(1)[0][0]
-    there = {failure.seconds: failure for failure in failures if failure.shard == shard}
-    return there[statistics.median_low(there)]
+    def _typical(self, failures: list[Failure]) -> tuple[Pattern, Failure]:
+        """The middle one by time, in the shard that has the most."""
+        table = self.table
+        shard = Counter(each.shard for each in failures).most_common(1)[0][0]
+        there = sorted((each.seconds, each) for each in failures if each.shard == shard)
+        seconds, failure = there[(len(there) - 1) // 2]
+        stopped = (table.observations[table.rows[each.build]].stopped for each in failures)
+        everywhere = any(
+            count > 1 and each.signature == failure.signature for some in stopped for each, count in some
+        )
+        return Pattern(failure.signature, seconds, shard, everywhere), failure

@@ -1,276 +1,333 @@
-"""Finds the likeliest cause of some failures of one name, by Bayes' rule over the recent builds.
+"""Lists what could have caused some alike failures, and what speaks against each.
 
-A hypothesis says which builds have the defect: those that hold a change, those that hold it with a partner,
-or those that hold it without a change that it needs. Each such build gives a likelihood ratio against "it
-was a flake": large if it failed so, and small if it ran on in silence. The logs add up, so one matrix
-product scores every change.
+A hypothesis says which builds have the defect: those that hold a change, those that hold it with a partner
+or without another, those on an untested main, or an unknown share of all builds. Its weight is its prior,
+times the chance that those builds have stayed silent where they did. The logarithms add up over builds, so
+one product weighs every change.
 """
 
 import math
-from collections.abc import Callable, Container
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections.abc import Container, Iterator, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from tollgate.policy.scouted.inference.evidence import (
-    NAMELESS,
-    SILENCE,
-    Failure,
-    Flags,
-    Floats,
-    Indexes,
-    Table,
-    is_test,
-)
-from tollgate.policy.scouted.inference.likelihood import Likelihood
-from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.inference.evidence import Failure
+from tollgate.policy.scouted.inference.likelihood import Likelihood, Pattern
+from tollgate.policy.scouted.inference.odds import Odds
+from tollgate.policy.scouted.inference.table import Flags, Floats, Indexes, Table, beyond
+from tollgate.policy.scouted.tuning import Tuning
 
-# That a change which fails breaks a given test, and that one which was failed broke it too.
-ONE_NAME, AGAIN = 0.01, 0.15
-# Beside a change that fails alone: one that fails only with a partner, and one that needs another.
-PAIR, NEED = 0.2, 0.08
-# That a test begins to fail now and then for everyone, and in how many builds it then does.
-ONSET, UNSTEADY_RATES = 3e-5, (0.08, 0.5)
-# Bounds on the work of one search.
-NEAR_ROWS, FAR_ROWS, FAR_SCOUTS, MOST_PAIRED, PAIRED_MANNERS = 150, 80, 700, 12, 3
-NEGLIGIBLE = 0.002
+# Rounding must not count as a gain.
+MARGIN = 1e-2
+# A logarithm that stays finite, so that differences of it do.
+IMPOSSIBLE = -1e9
 
 
-@dataclass(eq=False)
-class Cause:
-    name: str
-    # By change id: that it is the culprit, and that it is and so will fail where it stands.
-    culprits: dict[int, float] = field(default_factory=dict)
-    chances: dict[int, float] = field(default_factory=dict)
-    # The likeliest culprit, and its likeliest partner or need if it probably has one.
+class Kind(IntEnum):
+    ALONE = 0
+    # It fails with a change ahead, without one, or until one behind mends it.
+    PAIR = 1
+    NEED = 2
+    MENDED = 3
+    MAIN = 4
+    UNKNOWN = 5
+
+
+@dataclass(frozen=True)
+class Hypothesis:
+    kind: Kind
     culprit: int = 0
-    partner: int = 0
-    needed: int = 0
-    # By change id: that it is that culprit's partner.
-    partners: dict[int, float] = field(default_factory=dict)
-    # None if it may be in any.
-    shard: int | None = None
-    # It explains no failure before this, in seconds.
-    soonest: float = 0.0
-    # That it shows at any time, and in any shard.
-    shuffled: float = 0.0
-    moving: float = 0.0
-    # The failures that it was fitted to, and all that it explains.
-    failures: list[Failure] = field(default_factory=list)
-    covered: set[Failure] = field(default_factory=set)
-    weighed_at: float = 0.0
+    other: int = 0
+    # The commit of main, if that is the cause.
+    main: str = ""
 
-    @property
-    def real(self) -> float:
-        return sum(self.culprits.values())
-
-    def fits(self, failure: Failure) -> bool:
-        """Whether it could show so, in a build that has it."""
-        anywhere = self.shard is None or is_test(self.name)
-        return failure.seconds >= self.soonest and (anywhere or failure.shard == self.shard)
+    def rows(self, table: Table) -> Flags:
+        """The builds that have the defect."""
+        if not self.culprit:
+            return np.array(
+                [self.kind == Kind.UNKNOWN or each.build.base == self.main for each in table.observations]
+            )
+        held = table.holders(self.culprit)
+        return held & (table.holders(self.other) == (self.kind == Kind.PAIR)) if self.other else held
 
 
-class ChangeFlags(NamedTuple):
-    """What is known of the changes, by column."""
+class Options(NamedTuple):
+    """Hypotheses, with a line of each array for each."""
 
-    landed: Flags
-    # It has landed, or may.
-    expected: Flags
-    # It was failed for its tests.
-    guilty: Flags
-    # For a change's id, the columns of the changes to its projects.
-    related: Callable[[int], list[int]]
+    kinds: Indexes
+    # Columns, or -1. For main, `others` is the number of a failure on it.
+    culprits: Indexes
+    others: Indexes
+    # The line of `Case.gains` that says how well it explains each failure.
+    lines: Indexes
+    # By item of the case: its build has the defect.
+    fires: Floats
+    # The logarithms of its weight, and of the part of that which alibis account for.
+    weights: Floats
+    alibis: Floats
+    # If it is true: that the culprit fails where it stands, and that the other change is the right one.
+    failing: Floats
+    certainty: Floats
 
+    @classmethod
+    def of(
+        cls,
+        kind: Kind,
+        culprits: Indexes,
+        others: Indexes | int,
+        line: int,
+        fires: Floats,
+        *rest: Floats | float,
+    ) -> "Options":
+        values = (int(kind), culprits, others, line, *rest)
+        arrays: list[Any] = [np.broadcast_to(each, len(culprits)) for each in values]
+        arrays.insert(cls._fields.index("fires"), fires)
+        return cls._make(arrays)
 
-class _Scores(NamedTuple):
-    """Log weights: `alone` by manner and change, the others by `manners`, `paired` and other change."""
-
-    alone: Floats
-    pairs: Floats
-    needs: Floats
-    manners: Indexes
-    paired: Indexes
-
-
-def explain(
-    failures: list[Failure],
-    unexplained: Container[Failure],
-    seed: Failure,
-    flake_rate: float,
-    table: Table,
-    standing: ChangeFlags,
-    rates: Rates,
-) -> Cause | None:
-    """Searches at the time and shard of `seed`. None if flakes are by far the likeliest."""
-    manners = Likelihood(seed, rates, table.run)
-    # Short silences are left out, so failures as early must be too: else "at any time" would win unopposed.
-    timely = [each for each in failures if each in unexplained and each.seconds >= manners.earliest]
-    rows = _telling_rows(table, [table.rows[each.trial] for each in timely], seed, manners)
-    places = dict(zip(rows.tolist(), range(len(rows)), strict=True))
-    failures = [each for each in failures if table.rows[each.trial] in places]
-    failed = np.array([places[table.rows[each.trial]] for each in failures])
-    is_open = np.array([each in unexplained for each in failures])
-    ratios = manners.ratios(table.reach[rows], failures, failed, is_open, flake_rate)
-    failures, failed = [each for each in failures if each in unexplained], failed[is_open]
-
-    # What landed before all these builds, or came after all the failures, is no culprit and no partner.
-    settled = (table.held_by_all(rows) & standing.landed) | ~table.held_by_any(rows)
-    columns = slice(int(settled.argmin()) if len(settled) else 0, int(table.tips[rows[failed]].max()))
-    holds = table.holds(rows)[:, columns].astype(np.float32)
-    seed_row = places[table.rows[seed.trial]]
-    if not holds[seed_row].any():
-        return None
-    share = {NAMELESS: rates.nameless, SILENCE: 3 * ONE_NAME}.get(seed.name, ONE_NAME)
-    prior = rates.break_rate * share + standing.guilty[columns] * max(AGAIN, share / 2)
-    log_prior = np.where(holds[failed].any(axis=0), np.log(prior), -np.inf).astype(np.float32)
-    evidence = np.log(ratios).astype(np.float32)
-    # What has landed passed where it stood, so it can only have lacked a change that it needs.
-    unlanded = np.where(standing.landed[columns], -np.inf, 0).astype(np.float32)
-    priors = log_prior + manners.log_prior[:, None]
-
-    paired, tried = _shortlist(evidence, holds, seed_row, priors)
-    others = _prior_of_the_other(paired, table.ids[columns], columns.start, standing)
-    pairs, needs = _with_and_without(evidence[tried], holds, paired, failed)
-    base = priors[np.ix_(tried, paired)][:, :, None] + others
-    since = table.started[rows] >= table.started[rows[failed]].min()
-
-    def nobody(own: list[int]) -> float:
-        if is_test(seed.name):
-            return _nobody(ratios, since, manners.log_prior, flake_rate, ONSET + flake_rate**2)
-        # Many causes share this name. Flakes would beat each of them by explaining the others' failures too.
-        rivals = ratios.copy()
-        rivals[:, np.setdiff1d(failed, failed[own])] = 1
-        return _nobody(rivals, since, manners.log_prior, flake_rate, ONSET)
-
-    scores = _Scores(
-        evidence @ holds + priors + unlanded,
-        pairs + base + unlanded[paired, None] + math.log(PAIR),
-        needs + base + math.log(NEED),
-        tried,
-        paired,
-    )
-    return _cause(
-        scores,
-        nobody,
-        manners,
-        seed,
-        failures,
-        holds[failed] > 0,
-        table.ids[columns],
-        standing.expected[columns],
-    )
+    @classmethod
+    def join(cls, parts: Sequence["Options"]) -> "Options":
+        return cls(*map(np.concatenate, zip(*parts, strict=True)))
 
 
-def _telling_rows(table: Table, failed: list[int], seed: Failure, manners: Likelihood) -> Indexes:
-    """The builds that ran long enough to fail so: all that are near the failures, and some of the rest."""
-    reach = table.reach.max(axis=1) if manners.may_move else table.reach[:, seed.shard]
-    long = reach >= manners.earliest
-    long[failed] = True
-    chosen = [np.flatnonzero(long & table.is_probe), np.array([table.rows[seed.trial]])]
-    # Scouts that were sent together tell their members apart. So do neighbours in the chain.
-    # Nameless causes are many, and only scouts from all over the queue tell them apart.
-    far_scouts = FAR_ROWS * 2 if is_test(seed.name) else FAR_SCOUTS
-    kinds = (table.is_scout, table.started, far_scouts), (~table.is_scout, table.tips, FAR_ROWS)
-    for kind, place, most_far in kinds:
-        rows, own = np.flatnonzero(long & kind), np.sort(place[failed][kind[failed]])
-        centres = [place[table.rows[seed.trial]], *own[: len(own) // 8 + 1][-1:]]
-        distance = np.abs(place[rows, None] - centres).min(axis=1)
-        near, far = np.split(rows[np.argsort(distance, kind="stable")], [NEAR_ROWS])
-        chosen += [near, far[:: len(far) // most_far + 1]]
-    return np.unique(np.concatenate(chosen))
+class Case:
+    """Some failures, at most one of each build, and the patterns that their causes might have."""
 
+    def __init__(
+        self,
+        failures: Sequence[Failure],
+        patterns: Sequence[Pattern],
+        suspected: Flags,
+        priors: Floats,
+        share: float,
+        table: Table,
+        odds: Odds,
+        tuning: Tuning,
+    ) -> None:
+        """`suspected` are the rows that had a cause of these failures at the last weighing.
 
-def _shortlist(evidence: Floats, holds: Floats, seed: int, priors: Floats) -> tuple[Indexes, Indexes]:
-    """Pairs are too many to try, so these are the changes and manners to try them for.
+        `priors` are, by column, the defects that it is expected to have. `share` of defects fail like this.
+        """
+        self.failures, self.patterns = failures, patterns
+        self._table, self._tuning = table, tuning
+        failed = np.array([table.rows[each.build] for each in failures])
+        likelihoods = [Likelihood(pattern, table, odds, tuning) for pattern in patterns]
+        fits = np.array([each.fit(failures) for each in likelihoods])
+        self._silences = np.array([each.silence(failed) for each in likelihoods])
+        # A slow build is silent once, however many causes it has. So those that are `suspected` to have one
+        # are weighed with the failures, as items that count against a set of hypotheses.
+        silent = np.flatnonzero(suspected & (self._silences.min(axis=0) < 1))
+        self._rows = np.concatenate([failed, silent])
+        self.failed = np.arange(len(self._rows)) < len(failed)
+        self._holds = table.members(self._rows)
+        # How much likelier each failure is from each pattern than from a flake, and then from unknown causes.
+        # All patterns that could give a failure explain it alike, or one defect would be split by its times.
+        alike = np.array(
+            [each.could_give(failures, fit) for each, fit in zip(likelihoods, fits, strict=True)]
+        )
+        ratios = np.where(alike, np.maximum(fits.max(axis=0), 1), fits)
+        flake_rate = odds.flake_rate(signature := failures[0].signature)
+        is_unsteady = signature.test and flake_rate > tuning.unsteady_above
+        ratios = (np.minimum(ratios, 1) if is_unsteady else ratios) / flake_rate
+        ratios = np.hstack([1 + ratios / self._silences[:, failed], self._silences[:, silent]])
+        logs = np.log([1 + rate * (ratios - 1) for rate in (1, *tuning.unknown_rates)])
+        logs = logs.reshape(-1, len(self._rows)).astype(np.float32)
+        self.gains, self.losses = logs * self.failed, -logs * ~self.failed
+        # A new defect is as likely to have a pattern's time and shard as a flake is.
+        self._shares = np.log(share / np.clip(fits.max(axis=1), 1, 1 if is_unsteady else None))
+        self._priors = np.where(self._holds[self.failed].any(axis=0), np.log(priors), -np.inf)
+        self._logs = np.log(self._silences)
+        # An alibi is a build that has run well past the defect's moment.
+        self._alibi_logs = self._logs * (self._silences < tuning.alibi)
+        self._alibi_logs[:, failed] = 0
+        self._silent, self._alibis = np.split(table.totals(np.vstack([self._logs, self._alibi_logs])), 2)
 
-    A silent build counts against a change here only if no partner, or no need, could excuse it: if it lacks
-    nothing of the seed ahead of that change, or does not differ from it there at all.
-    """
-    members = np.flatnonzero(holds[seed])
-    support = (np.maximum(evidence, 0) @ holds + priors)[:, members]
-    changes, best = [], np.full(len(evidence), -np.inf)
-    for unlike in (holds < holds[seed], holds != holds[seed]):
-        first = np.where(unlike.any(axis=1), unlike.argmax(axis=1), holds.shape[1])
-        order = np.argsort(first)
-        against = np.cumsum(np.minimum(evidence, 0)[:, order[::-1]], axis=1)[:, ::-1]
-        scores = support + against[:, np.searchsorted(first[order], members, side="right")]
-        changes.append(members[np.argsort(scores.max(axis=0), kind="stable")[-MOST_PAIRED:]])
-        best = np.maximum(best, scores.max(axis=1))
-    return np.union1d(changes[0], changes[1]), np.argsort(best)[-PAIRED_MANNERS:]
+    def flags(self, failures: Container[Failure]) -> Flags:
+        """By item: it is one of these."""
+        flags = np.zeros(len(self._rows), bool)
+        flags[self.failed] = [each in failures for each in self.failures]
+        return flags
 
+    def hypothesis(self, options: Options, index: int) -> Hypothesis:
+        kind, ids = Kind(options.kinds[index]), self._table.ids
+        culprit, other = options.culprits[index], options.others[index]
+        if kind == Kind.MAIN:
+            return Hypothesis(kind, main=self._table.observations[self._rows[other]].build.base)
+        return Hypothesis(kind, ids[culprit] if culprit >= 0 else 0, ids[other] if other >= 0 else 0)
 
-def _prior_of_the_other(paired: Indexes, ids: list[int], start: int, standing: ChangeFlags) -> Floats:
-    """A partner or a need is ahead, and as likely to share a project with the culprit as not."""
-    prior = np.zeros((len(paired), len(ids)), np.float32)
-    for row, column in zip(prior, paired.tolist(), strict=True):
-        row[:column] = 0.5 / max(column, 1)
-        if near := [other - start for other in standing.related(ids[column]) if 0 <= other - start < column]:
-            row[near] += 0.5 / len(near)
-    with np.errstate(divide="ignore"):
-        return np.log(prior)
+    def simple(self) -> Iterator[Options]:
+        """The hypotheses with one change, or none."""
+        table, tuning, nobody = self._table, self._tuning, np.array([-1])
+        everywhere = np.ones((1, len(self._rows)), np.float32)
+        builds = (table.observations[row].build for row in self._rows.tolist())
+        untested = {build.base: number for number, build in enumerate(builds) if not build.base_depth}
+        mains = {number: Hypothesis(Kind.MAIN, main=base).rows(table) for base, number in untested.items()}
+        for line, (silence, alibis, share) in enumerate(
+            zip(self._silences, self._alibis, self._shares, strict=True)
+        ):
+            # What has landed passed where it stood.
+            weights = np.where(table.landed, -np.inf, self._priors + share + self._silent[line])
+            best = weights + (self.gains[line] + self.losses[line]) @ self._holds
+            columns = np.flatnonzero(
+                (alibis + self.losses[line] @ self._holds > -tuning.refuted) & (best > -tuning.refuted)
+            )
+            yield Options.of(
+                Kind.ALONE,
+                columns,
+                -1,
+                line,
+                self._holds.T[columns],
+                weights[columns],
+                alibis[columns],
+                1.0,
+                1.0,
+            )
+            for number, rows in mains.items():
+                alibi = float(np.log(silence) @ rows)
+                weight = math.log(tuning.broken_main) + share + alibi
+                yield Options.of(
+                    Kind.MAIN,
+                    nobody,
+                    number,
+                    line,
+                    everywhere * rows[self._rows],
+                    weight,
+                    float(self._alibi_logs[line] @ rows),
+                    0.0,
+                    1.0,
+                )
+            for step, rate in enumerate(tuning.unknown_rates, 1):
+                weight = math.log(tuning.unknown) + share + float(np.log1p(rate * (silence - 1)).sum())
+                yield Options.of(
+                    Kind.UNKNOWN,
+                    nobody,
+                    -1,
+                    line + step * len(self.patterns),
+                    everywhere,
+                    weight,
+                    0.0,
+                    0.0,
+                    1.0,
+                )
 
+    def shortlist(self, line: int, covered: Floats) -> Indexes:
+        """Pairs are too many to try, so these are the changes to try them for, given what is `covered`.
 
-def _with_and_without(
-    evidence: Floats, holds: Floats, paired: Indexes, failed: Indexes
-) -> tuple[Floats, Floats]:
-    """The evidence of the builds that hold each of `paired` with each other change, and without it."""
-    weighted = evidence[:, None, :] * holds[:, paired].T
-    together = (weighted.reshape(-1, len(holds)) @ holds).reshape(len(evidence), len(paired), -1)
-    without = weighted.sum(axis=2, keepdims=True) - together
-    # A hypothesis that is in no failed build explains nothing.
-    in_failures = holds[failed][:, paired].T
-    both = in_failures @ holds[failed]
-    return np.where(both > 0, together, -np.inf), np.where(
-        both < in_failures.sum(axis=1)[:, None], without, -np.inf
-    )
+        A silent build counts in full against a change only if it holds all that is expected ahead of it.
+        """
+        table, tuning = self._table, self._tuning
+        gains = np.maximum(self.gains[line] - covered, 0)
+        gains = gains * self._novelty(line, gains)
+        support = gains @ self._holds
+        # Any number of builds may pass a change that needs another, but its own scouts have failed.
+        scouted = gains @ (self._holds * (np.arange(table.width) >= table.prefixes[self._rows, None]))
+        rank_scouted = np.where(
+            scouted > 0, scouted + tuning.excusable * np.maximum(self._alibis[line], -tuning.refuted), -np.inf
+        )
+        in_place = (
+            beyond(np.bincount(table.prefixes, self._alibi_logs[line], table.width + 1) * 1.0)
+            * table.expected
+        )
+        rank = np.where(support > 0, support + self._priors + tuning.excusable * self._alibis[line], -np.inf)
+        pairs = np.argsort(np.where(table.landed, -np.inf, rank + in_place), kind="stable")[
+            -tuning.shortlist :
+        ]
+        listed = np.unique(
+            np.concatenate(
+                [
+                    pairs,
+                    *(
+                        np.argsort(each, kind="stable")[-tuning.shortlist // 4 :]
+                        for each in (rank, rank_scouted)
+                    ),
+                ]
+            )
+        )
+        best = support + self._priors + self._shares[line]
+        return np.asarray(listed[best[listed] > -tuning.refuted / 2])
 
+    def _novelty(self, line: int, gains: Floats) -> Floats:
+        """A failed build that holds all of other failed builds says little more about who the culprit is."""
+        table, failed = self._table, self._rows
+        ends = np.minimum(table.prefixes, table.tips)
+        cleared = ends[self._alibi_logs[line] < 0].max(initial=0)
+        tips = np.sort(table.tips[failed[gains > 1]])
+        within = np.searchsorted(tips[tips > cleared], np.minimum(ends + 1, table.tips)[failed])
+        return np.asarray((1 + within / 2) ** -2)
 
-def _nobody(ratios: Floats, since: Flags, log_prior: Floats, flake_rate: float, onset: float) -> float:
-    """The log weight of: these are flakes, or the test has begun to fail now and then for everyone."""
-    scores = [np.zeros(1), np.log1p(flake_rate * (ratios - 1)).sum(axis=1) + log_prior]
-    for rate in UNSTEADY_RATES:
-        scores.append(np.log1p(rate * (ratios[:, since] - 1)).sum(axis=1) + log_prior + math.log(onset))
-    return float(np.logaddexp.reduce(np.concatenate(scores)))
+    def conditional(self, line: int, listed: Indexes, covered: Floats) -> Iterator[Options]:
+        """For each of these columns and each kind, its likeliest other change, with the weight of them all.
 
+        `covered` has a line for each: how well other causes explain each failure.
+        """
+        table, tuning, each = self._table, self._tuning, np.arange(len(listed))
+        holds = self._holds.T[listed]
+        gains = np.maximum(self.gains[line] - covered, 0) * holds
+        holders = table.holding(listed)
+        alibis_with = table.totals(self._logs[line] * holders)
+        gains_with = gains @ self._holds
+        alibis_without = self._silent[line, listed, None] - alibis_with
+        gains_without = gains.sum(axis=1)[:, None] - gains_with
+        ahead, behind = self._nearness(listed)
+        # A change that has landed passed, so it can only have lacked another that has.
+        may_lack = ~table.landed[listed, None] | table.landed
+        for kind, prior, alibis, gained, failing in (
+            (
+                Kind.PAIR,
+                tuning.pair * ahead * ~table.landed[listed, None],
+                alibis_with,
+                gains_with,
+                table.expected,
+            ),
+            (Kind.NEED, tuning.need * ahead * may_lack, alibis_without, gains_without, ~table.expected),
+            (
+                Kind.MENDED,
+                tuning.mended * behind * may_lack,
+                alibis_without,
+                gains_without,
+                np.ones(table.width),
+            ),
+        ):
+            scores = np.where((gained > MARGIN) & (prior > 0), alibis + gained, IMPOSSIBLE)
+            shares = np.exp(scores - scores.max(axis=1)[:, None]) * prior + np.finfo(float).tiny
+            others, total = shares.argmax(axis=1), shares.sum(axis=1)
+            alibi, certainty = alibis[each, others], shares[each, others] / total
+            with np.errstate(divide="ignore"):
+                weights = (
+                    self._priors[listed]
+                    + self._shares[line]
+                    + np.log(prior[each, others] / certainty)
+                    + alibi
+                )
+            has_other = self._holds.T[others]
+            fires = holds * (has_other if kind == Kind.PAIR else 1 - has_other)
+            yield Options.of(
+                kind,
+                listed,
+                others,
+                line,
+                fires,
+                weights,
+                (holders * (table.holding(others) == (kind == Kind.PAIR))) @ self._alibi_logs[line],
+                shares @ failing / total,
+                certainty,
+            )
 
-def _cause(
-    scores: _Scores,
-    nobody: Callable[[list[int]], float],
-    manners: Likelihood,
-    seed: Failure,
-    failures: list[Failure],
-    in_failures: Flags,
-    ids: list[int],
-    expected: Flags,
-) -> Cause | None:
-    paired, top = scores.paired, np.float32(max(each.max() for each in scores[:3]))
-    if np.isinf(top):
-        return None
-    alone, pairs, needs = (np.exp(np.maximum(each - top, -60)) for each in scores[:3])
-    by_manner = alone.copy()
-    by_manner[np.ix_(scores.manners, paired)] += (pairs + needs).sum(axis=2)
-    alone, pairs, needs, weights = (each.sum(axis=0) for each in (alone, pairs, needs, by_manner))
-    best = int(weights.argmax())
-    cause = Cause(seed.name, culprit=ids[best])
-    cause.shuffled, cause.moving, cause.soonest = manners.summary(by_manner[:, best])
-    cause.shard = None if cause.moving > 0.5 else seed.shard
-    has_it = in_failures[:, best]
-    for with_it, without_it in zip(pairs[paired == best], needs[paired == best], strict=True):
-        shares = with_it / weights[best]
-        cause.partners = {ids[n]: float(shares[n]) for n in np.flatnonzero(shares >= NEGLIGIBLE / 10)}
-        if with_it.sum() > max(alone[best], without_it.sum()):
-            cause.partner, has_it = ids[with_it.argmax()], has_it & in_failures[:, with_it.argmax()]
-        elif without_it.sum() > alone[best]:
-            cause.needed, has_it = ids[without_it.argmax()], has_it & ~in_failures[:, without_it.argmax()]
-    own = [n for n, failure in enumerate(failures) if has_it[n] and cause.fits(failure)]
-    # The culprits of other failures are no rivals: each cause gets a search of its own.
-    weights *= in_failures[own].any(axis=0)
-    total = float(weights.sum()) + math.exp(min(nobody(own) - float(top), 60))
-    if not own or weights[best] < NEGLIGIBLE * total:
-        return None
-    alone[paired] += pairs @ expected + needs @ ~expected
-    for n in np.flatnonzero(weights >= NEGLIGIBLE / 4 * total):
-        cause.culprits[ids[n]], cause.chances[ids[n]] = float(weights[n]) / total, float(alone[n]) / total
-    cause.failures = [failures[n] for n in own]
-    return cause
+    def _nearness(self, listed: Indexes) -> tuple[Floats, Floats]:
+        """A partner or a need is a recent change ahead, most likely in the same project. A fix is behind."""
+        table, tuning = self._table, self._tuning
+        nearness = np.exp(
+            -np.abs(table.approved_at - table.approved_at[listed, None]) / tuning.partner_horizon
+        )
+        order = np.arange(table.width) - listed[:, None]
+        ahead, behind = (
+            part / (part.sum(axis=1)[:, None] + 1)
+            for part in (nearness * (order < 0), nearness * (order > 0))
+        )
+        ahead *= 1 - tuning.same_project
+        for line, column in enumerate(listed.tolist()):
+            near, shares = table.relatives(column)
+            ahead[line, near] += tuning.same_project * shares * nearness[line, near]
+        return ahead, behind

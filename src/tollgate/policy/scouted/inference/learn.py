@@ -1,142 +1,181 @@
-"""Feeds the rates from what the other stages find, and keeps the policy's sense of time."""
+"""Feeds the rates from what the builds and the verdicts show. Nothing else writes to them."""
 
 import math
 import statistics
+from collections import Counter
+from collections.abc import Mapping
+from typing import TypeVar
 
 import numpy as np
 
 from tollgate.core import records as r
 from tollgate.core.model import Build
 from tollgate.core.state_view import StateView
-from tollgate.policy.scouted.inference.blame import Blame
-from tollgate.policy.scouted.inference.evidence import NAMELESS, Evidence, Observation
-from tollgate.policy.scouted.inference.rates import STEPS, STEPS_PER_RUN, Rates
+from tollgate.policy.scouted.inference.blame import Beliefs
+from tollgate.policy.scouted.inference.coverage import stopped_share
+from tollgate.policy.scouted.inference.evidence import Failure, Observation, Signature
+from tollgate.policy.scouted.inference.findings import Finding
+from tollgate.policy.scouted.inference.likelihood import density
+from tollgate.policy.scouted.inference.rates import Defect, Rates
+from tollgate.policy.scouted.inference.table import Table
+from tollgate.policy.scouted.tuning import REMEMBERED, Tuning
 
-# A cause teaches once it is this sure, and teaches its manner once it has this many failures in scouts.
-TAUGHT_AT, FAILURES_FOR_MANNER = 0.9, 4
-# After a break of this share of a run between passes, results may still be on their way for as long again.
-BREAK = 0.08
-ACCUSED_AT = 0.85
-# Names are ignored if this share of builds fail several new ones, and each stops its shard.
-SCATTERED_AT, SEVERAL = 0.2, 3
-SHORTEST_RUN_SECONDS = 0.05
+T = TypeVar("T")
 
 
 class Learner:
-    def __init__(self, state: StateView, evidence: Evidence, rates: Rates) -> None:
-        self._state, self._evidence, self._rates = state, evidence, rates
-        # In seconds: the usual length of a pass, and the length past which a build is a straggler.
-        run, self.straggling = rates.run_lengths() or (0.0, math.inf)
-        self.run = max(run, SHORTEST_RUN_SECONDS)
-        # A shard that had failed by then would have been heard of.
-        self.heard_until = -math.inf
-        self._passed_at: float | None = None
-        self._deaf_until = -math.inf
+    def __init__(self, state: StateView, rates: Rates, tuning: Tuning) -> None:
+        self._state, self._rates, self._tuning = state, rates, tuning
+        # A new leader reads again what the last one has learnt from.
+        self._old_builds = {id for id, build in state.builds.items() if rates.passes and not build.live}
         self._landed_depth = state.root.depth if state.main else 0
         self._good_builds: list[Build] = []
-        self._dropouts: set[int] = set()
         self._acquitted: set[int] = set()
-        self._manners: set[tuple[int, str]] = set()
+        self._sightings = Counter[str]()
+        self._is_recalling = bool(rates.defects)
+        # For each known defect, the failures that it has taught from.
+        self._lessons: dict[tuple[int, Signature, int], list[Failure]] = {}
 
-    def is_deaf(self, now: float) -> bool:
-        """Results from during a failover or a freeze may still be on their way."""
-        return now < self._deaf_until <= now + BREAK * self.run
+    def note(self, record: r.Record, beliefs: Beliefs, run: float) -> None:
+        rates, state = self._rates, self._state
+        match record:
+            case r.Withdrawn() if change := state.changes.get(record.change):
+                rates.withdrawals.add(1)
+                _remember(rates.withdrawn_after, round(record.at - change.approved_at, 3))
+            case r.Rejected() if change := state.changes.get(record.change):
+                rates.breaks.add(change.reason in ("tests", "timeout"))
+                if change.reason == "tests":
+                    rates.mistakes.add(beliefs.chance(change.id) < 0.5)
+            case r.Landed():
+                for candidate in state.lineage(state.root, self._landed_depth):
+                    self._good_builds += state.chain_builds(candidate)
+                    rates.breaks.add(0)
+                    rates.mistakes.add(0, self._tuning.forgiven)
+                    rates.withdrawals.add(0)
+                self._landed_depth = state.root.depth
+            case r.ShardEnded() if build := state.builds.get(record.build):
+                delay = record.at - (build.started_at or record.at) - record.result.seconds
+                rates.delay.add(min(max(delay / run, 0), self._tuning.gap))
+            case r.BuildEnded(state="failed") if build := state.builds.get(record.build):
+                if (
+                    self._repeats(build)
+                    and build.change == (state.queue or [0])[0]
+                    and not beliefs.chance(build.change or 0)
+                    and state.root.depth
+                ):
+                    rates.mistakes.add(1)
+            case r.BuildEnded(state="passed") if build := state.builds.get(record.build):
+                id = build.change or 0
+                if (
+                    build.kind == "chain"
+                    and beliefs.chance(id) > self._tuning.accused_at
+                    and id not in self._acquitted
+                ):
+                    self._acquitted.add(id)
+                    rates.mistakes.add(1)
+                if not build.only and build.kind != "main":
+                    _remember(rates.passes, round(max(result.seconds for result in build.results), 3))
 
-    def observe(self, record: r.Record, blame: Blame) -> None:
-        if isinstance(record, r.Withdrawn):
-            self._dropped_out(record.change, record.at)
-        elif isinstance(record, r.Rejected) and blame.belief(record.change) >= ACCUSED_AT:
-            self._rates.mistakes.add(0)
-        elif isinstance(record, r.BuildEnded) and record.state == "passed":
-            build = self._state.builds.get(record.build)
-            id = build.change or 0 if build and build.kind == "chain" else 0
-            if blame.belief(id) >= ACCUSED_AT and id not in self._acquitted:
-                self._acquitted.add(id)
-                self._rates.mistakes.add(1)
-        elif isinstance(record, r.ShardEnded) and (build := self._state.builds.get(record.build)):
-            delay = record.at - (build.started_at or record.at) - record.result.seconds
-            self._rates.delay.add(min(max(delay / self.run, 0), BREAK))
+    def _repeats(self, build: Build) -> bool:
+        """Whether it failed a steady test that its tree had failed before."""
+        test = build.failure and build.failure.test
+        same = (
+            each for each in self._state.chain_builds(self._state.candidates[build.candidate]) if each.failure
+        )
+        count = sum(each.failure.test == test for each in same if each.failure)
+        return bool(test) and test not in self._rates.flaky_names and count > 1 and not build.excused
 
-    def landed(self) -> int:
-        """Returns how many changes have landed since the last call."""
-        state, before = self._state, self._landed_depth
-        for candidate in state.lineage(state.root, before):
-            self._good_builds += state.chain_builds(candidate)
-        self._landed_depth = state.root.depth
-        return state.root.depth - before
+    def build_read(self, before: Observation | None, now: Observation) -> None:
+        rates, tuning, build = self._rates, self._tuning, now.build
+        if build.id in self._old_builds or not now.failures:
+            return
+        if not (before and before.failures):
+            rates.named.add(bool(now.tests))
+            rates.going.add(bool(build.symptoms) and not any(e.outcome != "passed" for e in build.results))
+        self._sightings.update(now.tests - (before.tests if before else frozenset()))
+        several = tuning.several_if_jobs_go_on if rates.going.value > 0.5 else tuning.several_if_jobs_stop
+        rare = sum(
+            self._sightings[test] <= tuning.rare_until for test in now.tests - rates.flaky_names.keys()
+        )
+        if rare and not build.only and (rare >= several or not build.live):
+            self._old_builds.add(build.id)
+            rates.broad.add(rare >= several)
 
-    def trial_ended(self, trial: Observation | None) -> None:
-        # A new leader reads again what the last one has learnt from.
-        is_news = self._passed_at is not None or not self._rates.passes
-        if trial and is_news and trial.new_names and not trial.build.only:
-            self._rates.broad.add(trial.new_names >= SEVERAL)
-        if trial and is_news and trial.build.state == "passed" and not trial.build.only:
-            self._rates.passed(max(result.seconds for result in trial.build.results))
-
-    def begin_pass(self, now: float) -> float:
-        """Returns the time since the last pass, in runs."""
-        rates, evidence = self._rates, self._evidence
-        # Until a build has passed, the oldest running one is taken to be half done.
-        oldest = next((trial.started for trial in evidence.trials.values() if not trial.ended), now)
-        self.run, self.straggling = rates.run_lengths() or (2 * (now - oldest), math.inf)
-        self.run = max(self.run, SHORTEST_RUN_SECONDS)
-        last = now - 2 * BREAK * self.run if self._passed_at is None else self._passed_at
-        if rates.passes and now - last > BREAK * self.run:
-            self._deaf_until, self.heard_until = now + BREAK * self.run, last
-        if not self.is_deaf(now):
-            self.heard_until = now - 2 * rates.delay.value * self.run
-        self._passed_at, runs = now, min(max(now - last, 0) / self.run, 1)
-
-        self._learn_flakes()
-        evidence.names_repeat = rates.broad.value < SCATTERED_AT or rates.jobs_go_on
-        for failure in evidence.take_news():
-            rates.named.add(failure.test != NAMELESS)
-            rates.going.add(not failure.stops)
-        if rates.passes:
-            steps = evidence.ages(now) / self.run * STEPS_PER_RUN
-            counts = np.bincount(steps[(steps > 0) & (steps < STEPS)].astype(int), minlength=STEPS)
-            for share, count in zip(rates.dropouts, counts.tolist(), strict=True):
-                share.add(0, count * min(1, runs * STEPS_PER_RUN))
-        return runs
-
-    def _learn_flakes(self) -> None:
+    def flakes_proved(self, observations: Mapping[int, Observation], run: float, straggling: float) -> None:
         """The trees that landed were good, so whatever failed in them flaked. Blame has no say in this."""
         rates, builds, self._good_builds = self._rates, self._good_builds, []
-        for trial in filter(None, (self._evidence.trials.get(build.id) for build in builds)):
-            if not trial.ended:
-                continue
-            names, build = sorted({name for name, _ in trial.failures}), trial.build
-            ran = statistics.fmean(min(reach / self.run, 1) for reach in trial.reach)
-            rates.flakes.add(bool(names), 1.0 if names else ran)
-            for name in names:
-                rates.flaked(name)
-            late = build.state == "lost" or (build.ended_at or 0) - trial.started > self.straggling
+        for each in filter(
+            None, (observations.get(build.id) for build in builds if not (build.live or build.excused))
+        ):
+            build = each.build
+            rates.flakes.add(
+                bool(each.failures),
+                1 if each.failures else statistics.fmean(min(reach / run, 1) for reach in each.reach),
+            )
+            for test in sorted(each.tests):
+                _count_flake(rates.flaky_names, test)
+            late = build.state == "lost" or (build.ended_at or 0) - (build.started_at or 0) > straggling
             if late or build.state == "passed":
                 rates.stragglers.add(late)
 
-    def _dropped_out(self, id: int, now: float) -> None:
-        step = max(0.0, now - self._evidence.tested_at.get(id, now)) / self.run * STEPS_PER_RUN
-        if id not in self._dropouts and step < STEPS and self._rates.passes:
-            self._dropouts.add(id)
-            self._rates.dropouts[int(step)].add(1, 0)
+    def causes_weighed(self, beliefs: Beliefs, table: Table) -> None:
+        lessons, settled = {}, self._tuning.settled
+        for finding in beliefs.all_findings():
+            pattern = finding.pattern
+            key = finding.culprit, pattern.signature, 0 if pattern.signature.test else pattern.shard
+            if key in self._lessons:
+                lessons[key] = self._lessons[key]
+            elif finding.culprit and finding.blame > 0.5 and finding.real >= settled:
+                lessons[key] = [min(finding.failures)]
+                if not self._is_recalling:
+                    defect = Defect(round(pattern.seconds, 3), stopped_share(finding, table))
+                    _remember(self._rates.defects, defect)
+            is_fresh = finding.weighed_at == table.now and finding.blame >= settled
+            if key in lessons and is_fresh and not pattern.everywhere:
+                self._learn_manner(finding, lessons[key], table)
+        self._lessons, self._is_recalling = lessons, False
+        self._acquitted &= beliefs.against.keys()
+        self._old_builds &= table.rows.keys()
+        if len(self._sightings) > REMEMBERED**2:
+            self._sightings.clear()
 
-    def causes_weighed(self, blame: Blame, now: float) -> None:
-        rates, tested = self._rates, self._evidence.tested_at
-        for cause in blame.causes():
-            id = cause.culprit
-            if id not in tested or cause.chances[id] < TAUGHT_AT:
+    def _learn_manner(self, finding: Finding, taught: list[Failure], table: Table) -> None:
+        """Chain builds are cancelled at the first failures, so only scouts show the late ones."""
+        rates, tuning, first = self._rates, self._tuning, taught[0]
+        has_it = finding.likeliest.rows(table)
+        for failure in table.failures[first.signature]:
+            if len(taught) > tuning.lessons:
+                return
+            row = table.rows[failure.build]
+            each = table.observations[row]
+            if failure.build in {f.build for f in taught} or not has_it[row]:
                 continue
-            self._dropped_out(id, now)
-            builds = [failure.trial.build for failure in cause.failures]
-            # Without a name, two defects can pass for one that moves. So wait for the change's own build.
-            confirmed = cause.name or any(build.kind == "chain" and build.change == id for build in builds)
-            # The chain's builds are cancelled at the first failures, so only scouts show the late ones.
-            times = [math.log(each.seconds) for each in cause.failures if each.trial.build.kind == "scout"]
-            if confirmed and len(times) >= FAILURES_FOR_MANNER and (id, cause.name) not in self._manners:
-                self._manners.add((id, cause.name))
-                rates.shuffled.add(cause.shuffled)
-                rates.moving.add(cause.moving)
-                rates.blur.add(min(0.3, statistics.stdev(times)) * (1 - cause.shuffled), 1 - cause.shuffled)
-        self._dropouts &= tested.keys()
-        self._acquitted &= tested.keys()
-        self._manners = {each for each in self._manners if each[0] in tested}
+            # Without a name, two defects can pass for one that moves.
+            is_clear = failure.signature.test or (len(each.failures) == 1 and not each.build.live)
+            if not (table.is_scout[row] and is_clear and not each.build.only):
+                continue
+            taught.append(failure)
+            if each.build.shards > 1:
+                rates.moving.add(failure.shard != first.shard, 1 - 1 / each.build.shards)
+            shuffled, blur = (
+                rates.shuffled.within(tuning.manner_between),
+                rates.blur.within(tuning.blur_between),
+            )
+            times = np.array([failure.seconds]) / table.run
+            on_time = (1 - shuffled) * float(density(times, first.seconds / table.run, blur)[0])
+            rates.shuffled.add(anytime := shuffled / (shuffled + on_time))
+            apart = abs(math.log(failure.seconds / first.seconds))
+            rates.blur.add((1 - anytime) * apart * math.sqrt(math.pi / 2), 1 - anytime)
+
+
+def _remember(latest: list[T], value: T) -> None:
+    latest.append(value)
+    del latest[:-REMEMBERED]
+
+
+def _count_flake(names: dict[str, float], test: str) -> None:
+    names[test] = names.pop(test, 0.0) + 1
+    if len(names) > REMEMBERED:
+        del names[min(names, key=names.__getitem__)]
+    if sum(names.values()) > 2 * REMEMBERED:
+        names |= {each: round(count / 2, 3) for each, count in names.items()}

@@ -1,80 +1,84 @@
 """How a defect shows in a build that has it: near one moment or at any time, and in one shard or any.
 
-Nothing about a test runner is configured. Each cause is weighed in every manner, and the rates say how often
-each manner has been seen, so time and shard count only as far as they repeat.
+Nothing about a test runner is configured. Time and shard count only as far as they have been seen to repeat.
 """
 
-import math
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from tollgate.policy.scouted.inference.evidence import Failure, Flags, Floats, Indexes, is_test
-from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.inference.evidence import INSTANT, Failure, Signature
+from tollgate.policy.scouted.inference.odds import Odds
+from tollgate.policy.scouted.inference.table import Flags, Floats, Indexes, Table
+from tollgate.policy.scouted.tuning import Tuning
 
-# The moments tried, in steps of the blur from a typical failure. The first failures seen are the early ones.
-MOMENTS = np.array([-1.0, 0.0, 1.0, 2.0])
-LEAST_BLUR = 0.02
-# The first of many tests that one break fails keeps only loosely to a moment. At least so many are like that.
-LOOSE_BLUR, LOOSE_SHARE = 0.8, 0.05
-# That a slow machine puts a failure off, and that a whole shard misses a defect.
-LATE, MISS = 0.03, 0.002
-# A job that names no tests mostly fails in this last part of its run, whatever the cause.
-AT_THE_END = 0.2
+# A logistic curve with this scale has a standard deviation of 1.
+SCALE = 3**0.5 / np.pi
+
+
+class Pattern(NamedTuple):
+    """A defect's typical failure."""
+
+    signature: Signature
+    seconds: float
+    shard: int
+    # It stops every shard, as a compile error does.
+    everywhere: bool
+
+
+def later(times: Floats, moment: float, blur: float) -> Floats:
+    """The chance that a defect which keeps to its moment shows after these times."""
+    return np.asarray(0.5 - 0.5 * np.tanh(np.log(times / moment) / (2 * SCALE * blur)))
+
+
+def density(times: Floats, moment: float, blur: float) -> Floats:
+    after = later(times, moment, blur)
+    return np.asarray(after * (1 - after) / (SCALE * blur * times))
 
 
 class Likelihood:
-    """Each of the moments and then "any time", first in the seed's shard and then in any."""
+    def __init__(self, pattern: Pattern, table: Table, odds: Odds, tuning: Tuning) -> None:
+        self.pattern, self._table, self._odds, self._tuning = pattern, table, odds, tuning
+        self._moment, self._shards = pattern.seconds / table.run, table.reach.shape[1]
+        self._shuffled = tuning.manner_between[0] if pattern.everywhere else odds.shuffled
 
-    def __init__(self, seed: Failure, rates: Rates, run: float) -> None:
-        self._seed, self._run = seed, max(run, seed.seconds)
-        self._blur = max(rates.blur.value, LEAST_BLUR)
-        self._moments = seed.seconds * np.exp(self._blur * np.append(MOMENTS, 0))[:, None]
-        self._blurs = np.append(np.full(len(MOMENTS), self._blur), LOOSE_BLUR)[:, None]
-        self._crowding = 1 if seed.test or seed.seconds < (1 - AT_THE_END) * run else 1 / AT_THE_END
-        # No manner is ever ruled out: a compile error keeps its time under a shuffled runner, too.
-        shuffled, moving = (min(max(each.value, 0.02), 0.9) for each in (rates.shuffled, rates.moving))
-        self.may_move = moving > 0.05
-        # A build that has not run for this long says next to nothing.
-        pooled = seed.name != seed.test
-        self.earliest = seed.seconds * (0.2 if shuffled > 0.3 or pooled else math.exp(-2 * self._blur))
-        spans = (self._blurs * self._moments)[:, 0] / self._run * self._crowding
-        spans[-1] *= 2 * max(LOOSE_SHARE, rates.broad.value)
-        times = np.append(spans * np.append(np.full(len(MOMENTS), 1 - shuffled), 1), shuffled)
-        places = [times * (1 - moving) / len(seed.trial.reach), times * moving]
-        self.log_prior = np.log(np.concatenate(places)).astype(np.float32)
+    def fit(self, failures: Sequence[Failure]) -> Floats:
+        """How much likelier each one's time and shard are from this defect than from a flake."""
+        odds, late = self._odds, self._tuning.late
+        times = np.array([each.seconds for each in failures]) / self._table.run
+        anytime = self._shuffled + late * (times > self._moment)
+        when = (1 - self._shuffled) * density(times, self._moment, odds.blur) / odds.crowding(times) + anytime
+        if self.pattern.everywhere:
+            return np.asarray(when * self._shards)
+        in_place = np.array([each.shard == self.pattern.shard for each in failures])
+        return np.asarray(when * (odds.moving + (1 - odds.moving) * self._shards * in_place))
 
-    def _later(self, seconds: Floats) -> Floats:
-        """By moment: the chance that a machine of the usual speed shows it after so many seconds."""
-        return np.asarray(1 / (1 + np.clip(seconds / self._moments, 1e-3, 1e3) ** (2 / self._blurs)))
+    def could_give(self, failures: Sequence[Failure], fit: Floats) -> Flags:
+        """A slow machine may put a failure off, but nothing brings it forward."""
+        pattern = self.pattern
+        late = [each.seconds > pattern.seconds and each.shard == pattern.shard for each in failures]
+        return np.asarray((fit >= self._tuning.fits) | late)
 
-    def _unseen(self, seconds: Floats) -> Floats:
-        unseen = np.vstack([self._later(seconds), np.maximum(1 - seconds / self._run, 0)]) * (1 - LATE) + LATE
-        return np.where(np.isinf(seconds), MISS, unseen)
+    def _unseen(self, reach: Floats) -> Floats:
+        """By row: the chance that a build with the defect has not shown it."""
+        tuning, shuffled, moving = self._tuning, self._shuffled, self._odds.moving
+        anywhere = self.pattern.everywhere or moving > tuning.seldom_moving
+        reach = reach if anywhere else reach[:, self.pattern.shard, None]
+        unseen = (1 - shuffled) * later(
+            reach, self._moment * np.exp(tuning.shift * self._odds.blur), self._odds.blur
+        )
+        unseen += shuffled * np.maximum(1 - reach / max(self._moment, 1), 0)
+        unseen = np.where(np.isinf(reach), tuning.miss, tuning.late + (1 - tuning.late) * unseen)
+        if self.pattern.everywhere or not anywhere:
+            return np.asarray(unseen.min(axis=1))
+        return np.asarray((1 - moving) * unseen[:, self.pattern.shard] + moving * unseen.mean(axis=1))
 
-    def _density(self, seconds: Floats) -> Floats:
-        """Beside that of a flake, which may come at any time."""
-        later = self._later(seconds)
-        on_time = later * (1 - later) * 2 / (self._blurs * seconds)
-        put_off = (1 - later) * (seconds < 4 * self._moments) * LATE / (3 * self._moments)
-        return np.vstack([(on_time + put_off) * self._run + MISS, np.ones_like(seconds)]) / self._crowding
-
-    def ratios(
-        self, reach: Floats, failures: list[Failure], rows: Indexes, unexplained: Flags, flake_rate: float
-    ) -> Floats:
-        """By manner and row: how much likelier the build's outcome is if it has the defect."""
-        shards, seconds = np.array([f.shard for f in failures]), np.array([f.seconds for f in failures])
-        # A failure that another cause explains says nothing. A test fails once a build, in whichever shard.
-        if is_test(self._seed.name):
-            reach[rows] = (seconds * unexplained)[:, None]
-        else:
-            reach[rows, shards] = seconds * unexplained
-        with np.errstate(over="ignore"):
-            ratios = self._unseen(reach.ravel()).reshape(-1, *reach.shape)
-            ratios[:, rows, shards] += self._density(seconds) * unexplained * reach.shape[1] / flake_rate
-        return np.vstack([ratios[:, :, self._seed.shard], ratios.mean(axis=2)])
-
-    def summary(self, weights: Floats) -> tuple[float, float, float]:
-        """The chances that it shows at any time and in any shard, and the soonest that it can show."""
-        by_place = weights.reshape(2, -1) / weights.sum()
-        shuffled, moving = float(by_place[:, -2:].sum()), float(by_place[1].sum())
-        return shuffled, moving, 0.0 if shuffled > 0.5 else self._seed.seconds * math.exp(-4 * self._blur)
+    def silence(self, failed: Indexes) -> Floats:
+        """By row: the chance that a build with the defect would not have shown it. It is 1 for `failed`."""
+        reach = self._table.reach.copy()
+        # A test fails once in a build. Without names, the shards that passed still count against a defect.
+        is_once = self.pattern.signature.kind in ("test", "unbuildable")
+        reach[failed] = np.where(np.isinf(reach[failed]) & (not is_once), np.inf, INSTANT**3)
+        # Slight silences share the errors of the pattern, so hundreds of them must not add up to an alibi.
+        return np.asarray(np.minimum(self._unseen(reach) / self._tuning.slight, 1))

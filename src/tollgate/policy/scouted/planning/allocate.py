@@ -1,182 +1,181 @@
-"""Stage 4, allocate: gives workers to the links of the futures, the builds that landing needs first."""
+"""Gives workers to the chain: first the builds that landing can't do without, then one for each change."""
 
 import math
-from collections.abc import Callable
-from dataclasses import dataclass
-
-import numpy as np
 
 from tollgate.core.model import Build
-from tollgate.core.planner import Planner
-from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.planning import verdicts
 from tollgate.policy.scouted.planning.futures import PlannedChange
-from tollgate.policy.scouted.tuning import Tuning
-
-MOST_COPIES = 5
-# A change that has waited this many runs is built, however unlikely its prefix is thought to be.
-OUT_OF_PATIENCE = 1.3
-# A build that began this much of a run earlier will carry a change before its own could pass.
-HEAD_START = 0.12
+from tollgate.policy.scouted.planning.round import Round
 
 
-@dataclass
 class Allocator:
-    planner: Planner
-    tuning: Tuning
-    rates: Rates
-    run: float
-    straggling: float
-    window: int
-    # How many more failed builds a link needs before its change can be failed.
-    failures_wanted: Callable[[PlannedChange], int]
+    def __init__(self, round: Round) -> None:
+        self._round, self._planner, self._tuning = round, round.planner, round.tuning
+        self._state, self._run = round.planner.state, round.table.run
+        self._found: dict[PlannedChange, list[Build]] = {}
+        # No later pass can carry a change past a suspect, so each needs copies on both sides of it.
+        suspects = sum(link.out for link in round.chain if link.likely >= self._tuning.build_at)
+        affordable = (
+            self._tuning.copies_share * self._planner.capacity / (2 * suspects + self._tuning.most_copies)
+        )
+        self._most_copies = min(self._tuning.most_copies, max(1, math.ceil(affordable)))
+        self._least_room = 0.0
 
     def _waited(self, link: PlannedChange) -> float:
-        return (self.planner.now - link.change.approved_at) / self.run
+        return (self._planner.now - link.change.approved_at) / self._run
+
+    def _is_overdue(self, build: Build) -> bool:
+        return build.live and (build.started_at or math.inf) < self._planner.now - self._round.straggling
 
     def _promising(self, link: PlannedChange) -> list[Build]:
         """Its builds that have passed, or still may on time."""
         if not (link.candidate and link.candidate.builds):
             return []
-        builds = self.planner.state.chain_builds(link.candidate)
-        hopeful = [each for each in builds if each.state == "passed" or (each.live and not each.symptoms)]
-        hopeful = [each for each in hopeful if self.planner.state.can_land(each, link.candidate)]
-        overdue = self.planner.now - self.straggling
-        on_time = [each for each in hopeful if not (each.live and (each.started_at or math.inf) < overdue)]
-        # If a second one runs long too, then this tree just takes longer.
-        return on_time if len(hopeful) - len(on_time) == 1 else hopeful
+        if link not in self._found:
+            hopeful = [
+                each
+                for each in self._state.chain_builds(link.candidate)
+                if each.state == "passed" or (each.live and not each.symptoms)
+                if self._state.can_land(each, link.candidate)
+            ]
+            on_time = [each for each in hopeful if not self._is_overdue(each)]
+            # If a second one runs long too, then this tree just takes longer.
+            self._found[link] = on_time if len(hopeful) - len(on_time) == 1 else hopeful
+        return self._found[link]
 
-    def _start(self, link: PlannedChange, why: str) -> bool:
-        candidate = link.realize(self.planner)
-        if candidate is None or candidate.void or self.planner.spent:
-            return False
-        builds = self.planner.state.chain_builds(candidate)
-        if sum(build.live for build in builds) >= MOST_COPIES or (
-            candidate.broken and self.planner.failures(candidate)
-        ):
-            return False
-        self.planner.start(candidate, "chain", link.position, why)
-        return True
+    def _has_room(self, link: PlannedChange) -> bool:
+        return not self._planner.spent and (not link.position or self._planner.room > self._least_room)
 
-    def _keep(self, link: PlannedChange, copies: int, have: int, why: str) -> None:
-        for _ in range(have, copies):
-            # Scouts may overdraw the pool further, so that a backlog can't crowd them out.
-            overdraft = self.tuning.reserve * self.planner.capacity / 2 + 1
-            if (link.position and self.planner.room < -overdraft) or not self._start(link, why):
+    def _start(self, link: PlannedChange, count: int, why: str) -> None:
+        for _ in range(count):
+            candidate = link.realize(self._planner) if self._has_room(link) else None
+            if (
+                candidate is None
+                or candidate.void
+                or (candidate.broken and self._planner.failures(candidate))
+            ):
                 return
+            if sum(build.live for build in self._state.chain_builds(candidate)) >= self._tuning.most_copies:
+                return
+            self._planner.start(candidate, "chain", link.position, why)
+            self._found.pop(link, None)
 
-    def build_needed(self, links: list[PlannedChange], *, likeliest: bool) -> None:
-        """The builds that landing can't do without: a few that carry the rest, and the suspects' own."""
-        tuning, planner = self.tuning, self.planner
-        (early, late), stride = tuning.urgent_between, max(1, planner.max_carry // 2)
+    def _copies(self, link: PlannedChange) -> int:
+        """Enough that a flake or a straggler is unlikely to hold up those behind."""
+        behind = (len(self._state.queue) - link.position - 1) * link.likely
+        allowed = self._tuning.held_up
+        wanted = math.log(allowed / behind, self._round.odds.spoil_rate) if behind > allowed else 1
+        return min(math.ceil(wanted), self._most_copies)
+
+    def build_needed(
+        self, links: list[PlannedChange], likely: float, reserve: float, *, eager: bool = False
+    ) -> None:
+        """A few builds that carry the rest, and the suspects' own, where the prefix is this likely.
+
+        It leaves this share of the pool free. If it is `eager`, the bar falls for those who have waited long.
+        """
+        planner, tuning = self._planner, self._tuning
+        self._least_room = int(reserve * planner.capacity) - (reserve < 0)
+        early, late = tuning.urgent_between
         ready: list[PlannedChange] = []
         for link in links:
-            waited = self._waited(link)
-            urgency = min(1.0, max(0.0, (waited - early) / (late - early)))
-            bar = tuning.build_at + urgency * (tuning.urgent_at - tuning.build_at)
-            if link.position >= self.window or (
-                link.likely < bar and not (likeliest and waited > OUT_OF_PATIENCE)
+            urgency = min(max((self._waited(link) - early) / (late - early), 0), 1) if eager else 0
+            if link.position >= self._round.window or link.likely < likely + urgency * (
+                tuning.urgent_at - likely
             ):
                 break
             ready.append(link)
-        if ready and not ready[0].position:
-            self._end_long_waits(ready[0])
-        promising = [self._promising(link) for link in ready]
         uncovered: list[PlannedChange] = []
-        for n, (link, builds) in enumerate(zip(ready, promising, strict=True)):
-            behind = len(planner.state.queue) - link.position - 1
-            if link.out:
-                self._try_suspect(link, behind)
-                uncovered = []
-                continue
+        for n, link in enumerate(ready):
+            if not self._has_room(link):
+                break
+            builds = self._promising(link)
             uncovered.append(link)
-            if any(build.state == "passed" for build in builds):
+            if link.out:
+                self._try_suspect(link)
+            elif any(build.state == "passed" for build in builds):
                 pass
             elif planner.max_carry == 1 or (n + 1 < len(links) and links[n + 1].out):
-                why = (
-                    "A second run, in case the first one flakes"
-                    if builds
-                    else "It is next to a change that may fail"
-                )
-                self._keep(link, self._copies(behind * link.likely), len(builds), why)
+                why = "A second run, in case the first one flakes" if builds else "Nothing can carry it"
+                self._start(link, self._copies(link) - len(builds), why)
             elif link.position == 0 or link.chance > tuning.urgent_at:
-                self._keep(link, 1, len(builds), "Its turn has come")
-            elif not builds and self._needs_carrier(uncovered, ready, promising, n, stride):
-                self._keep(link, 1, 0, "Its pass will also carry the changes just ahead")
+                self._start(link, 1 - len(builds), "Its turn has come")
+            elif not builds and self._needs_carrier(uncovered, ready, n):
+                self._start(link, 1, "Its pass will also carry the changes just ahead")
             elif not builds:
                 continue
             uncovered = []
 
-    def _end_long_waits(self, head: PlannedChange) -> None:
-        """A build keeps the priority that it was planned with, so newer ones could pass it for ever."""
-        planner = self.planner
-        for build in planner.state.chain_builds(head.candidate) if head.candidate else ():
-            if build.state == "waiting" and build.priority > 0 and planner.now - build.planned_at > self.run:
-                planner.cancel(build, "it is planned again, at the front")
+    def make_way(self) -> None:
+        """The head's builds go first. If they still wait, the last of the others gives up its workers."""
+        planner, state, head = self._planner, self._state, self._round.chain[0]
+        own = [each for each in (state.chain_builds(head.candidate) if head.candidate else ()) if each.live]
+        for build in own:
+            planner.prioritize(build, min(build.priority, 0))
+        waits = [
+            planner.now - each.planned_at if each.state == "waiting" and each.attempt else 0 for each in own
+        ]
+        if planner.free_workers < 0 and min(waits, default=0) > self._tuning.make_way_after * self._run:
+            slow = (each for each in state.live() if each.change and self._is_overdue(each))
+            if last := max(slow, key=lambda each: each.change or 0, default=None):
+                planner.cancel(last, "the first change in the queue needs its workers")
 
-    def _needs_carrier(
-        self,
-        uncovered: list[PlannedChange],
-        ready: list[PlannedChange],
-        promising: list[list[Build]],
-        n: int,
-        stride: int,
-    ) -> bool:
-        last = ready[n]
+    def _needs_carrier(self, uncovered: list[PlannedChange], ready: list[PlannedChange], n: int) -> bool:
+        last, max_carry = ready[n], self._planner.max_carry
         if n + 1 == len(ready):
-            at_end = last.position + 1 == len(self.planner.state.queue)
-            return self._waited(uncovered[0]) - (0 if at_end else self._waited(last)) >= HEAD_START / 2
-        if len(uncovered) < stride:
+            at_end = last.position + 1 == len(self._state.queue)
+            gathered = self._waited(uncovered[0]) - (0 if at_end else self._waited(last))
+            return gathered >= self._tuning.head_start / 2 or len(uncovered) >= max_carry // 2
+        if len(uncovered) < max_carry // 2:
             return False
-        for behind in range(n + 1, min(len(ready), n + 1 + self.planner.max_carry - len(uncovered))):
-            if ready[behind].out:
+        for behind in ready[n + 1 : n + 1 + max_carry - len(uncovered)]:
+            if behind.out:
                 break
-            if promising[behind]:
+            if self._promising(behind):
                 return False
         return True
 
-    def _copies(self, behind: float) -> int:
-        """Enough that a flake or a straggler is unlikely to hold up those behind."""
-        wanted = math.log(self.tuning.held_up / max(behind, 1e-9)) / math.log(
-            max(self.rates.spoil_rate, 1e-9)
-        )
-        return int(np.clip(math.ceil(wanted), 1, max(1, min(MOST_COPIES, self.planner.capacity // 8))))
-
-    def _try_suspect(self, link: PlannedChange, behind: int) -> None:
-        if not link.unmergeable and (candidate := link.realize(self.planner)) and not candidate.void:
-            self.planner.suspect(candidate, link.position)
-        builds = self.planner.state.chain_builds(link.candidate) if link.candidate else []
-        if link.unmergeable:
-            self._keep(link, 1, sum(build.live for build in builds), "It is expected not to merge")
+    def _try_suspect(self, link: PlannedChange) -> None:
+        planner, tuning, round = self._planner, self._tuning, self._round
+        candidate = link.realize(planner)
+        if candidate is None or candidate.void:
             return
-        if wanted := self.failures_wanted(link):
-            live = [build for build in builds if build.live]
-            spare = behind * link.likely * self.rates.stragglers.value / 4 > self.tuning.held_up
-            self._keep(
-                link, max(wanted, 1 + spare), len(live), "It is expected to fail, and this build decides it"
+        if link.unmergeable:
+            wanted, why = 1, "It is expected not to merge"
+        else:
+            controls = (
+                each
+                for each in self._state.builds_of(self._state.candidates[candidate.parent or 0])
+                if each.subject == link.change.id
             )
+            late = min(sum(map(self._is_overdue, controls)), self._most_copies)
+            planner.suspect(candidate, link.position, self._copies(link) + late)
+            wanted = verdicts.failures_wanted(planner, round.beliefs, round.odds, tuning, link)
+            why = "It is expected to fail, and this build decides it"
+        self._start(link, wanted - sum(build.live for build in self._state.chain_builds(candidate)), why)
 
     def build_the_rest(self, links: list[PlannedChange], likely: float) -> None:
-        """A build of its own for each change whose prefix is likely enough, while there is room."""
-        planner, state = self.planner, self.planner.state
-        reserve = int(self.tuning.reserve * planner.capacity)
+        """A build of its own for each change whose prefix is this likely, unless the pool is short."""
+        planner, tuning = self._planner, self._tuning
+        self._least_room = int(tuning.reserve * planner.capacity)
+        is_backlog = (
+            len(self._state.queue) > tuning.own_builds_within * planner.capacity + tuning.spare_places
+        )
+        if is_backlog or not tuning.own_builds or planner.room <= self._least_room:
+            return
         wanting: list[PlannedChange] = []
         for link in links:
-            if link.position >= self.window or link.likely < likely or not self.tuning.own_builds:
+            if link.position >= self._round.window or link.likely < likely:
                 break
             if link.out:
                 continue
-            builds = self._promising(link)
-            if not builds:
+            if not (builds := self._promising(link)):
                 wanting.append(link)
             elif wanting:
                 started = min(build.started_at or planner.now for build in builds)
-                if planner.now - started > HEAD_START * self.run:
-                    carried = link.position - planner.max_carry
-                    wanting = [each for each in wanting if each.position <= carried]
+                if planner.now - started > tuning.head_start * self._run:
+                    wanting = [each for each in wanting if each.position <= link.position - planner.max_carry]
         for link in wanting:
-            if planner.room <= reserve or planner.spent:
-                break
-            again = link.candidate and any(
-                build.state != "cancelled" for build in state.builds_of(link.candidate)
-            )
-            self._start(link, "Another try" if again else "Its turn has come")
+            earlier = self._state.builds_of(link.candidate) if link.candidate else []
+            again = any(build.state != "cancelled" and build.kind == "chain" for build in earlier)
+            self._start(link, 1, "Another try" if again else "Its turn has come")

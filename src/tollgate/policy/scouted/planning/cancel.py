@@ -1,48 +1,49 @@
 """Cancels the chain builds that can hardly land any more.
 
-It goes by each change's own chance, and not by the futures that were laid out. Those differ from pass to pass
-while blame is in doubt, and a build that is cancelled by mistake costs a run.
+It goes by each change's own chance, and not by the futures that were laid out. Those differ from round to
+round while blame is in doubt, and a build that is cancelled by mistake costs a run.
 """
 
 from tollgate.core.model import Build
 from tollgate.core.planner import Planner
-from tollgate.policy.scouted.inference.blame import Blame
-from tollgate.policy.scouted.inference.evidence import Evidence
+from tollgate.policy.scouted.inference.blame import Beliefs
+from tollgate.policy.scouted.inference.columns import Columns
 from tollgate.policy.scouted.planning.futures import PlannedChange
 
 
 def cut(
-    planner: Planner, futures: list[list[PlannedChange]], evidence: Evidence, blame: Blame, below: float
+    planner: Planner, futures: list[list[PlannedChange]], columns: Columns, beliefs: Beliefs, below: float
 ) -> list[Build]:
     """Returns the builds that it cancelled."""
-    state, bit = planner.state, evidence.bit
+    state = planner.state
     # Each of these is a set of changes, of which one is all but sure to fail.
     failing, queued = [], set(state.queue)
-    for cause in blame.causes():
-        chances = {id: chance for id, chance in cause.chances.items() if id in queued}
+    for cause in beliefs.causes:
+        chances = {id: chance for id, chance in cause.lead.chances.items() if id in queued}
         if sum(chances.values()) > 1 - below:
-            failing.append(sum(bit(id) for id, chance in chances.items() if chance > below / 10))
-    landing, doubtful = 0, set[int]()
+            failing.append(columns.bits(id for id, chance in chances.items() if chance > below / 10))
+    landing, doubtful = [], set[int]()
     for link in futures[0]:
-        id, chance = link.change.id, link.chance if link.known else blame.chance(link.change.id)
+        id, chance = link.change.id, link.chance if link.known else beliefs.chance(link.change.id)
         if chance > 1 - below:
-            failing.append(bit(id))
+            failing.append(columns.bits([id]))
         if link.out or chance > below or not doubtful.isdisjoint(link.change.needs):
             doubtful.add(id)
         else:
-            landing |= bit(id)
+            landing.append(id)
+    lands = columns.bits(landing)
     wanted = {link.candidate.id for links in futures for link in links if link.candidate}
     cancelled = []
     for build in state.live():
         if build.kind != "chain" or build.candidate in wanted:
             continue
-        own = bit(build.change or 0)
-        ahead = evidence.holds(state.candidates[build.candidate]) ^ own
-        if lacking := landing & (own - 1) & ~ahead:
-            why = f"change {evidence.ids[lacking.bit_length() - 1]} is expected to land, and is not in it"
+        own = columns.bits([build.change or 0])
+        ahead = columns.holds(state.candidates[build.candidate]) ^ own
+        if lacking := lands & (own - 1) & ~ahead:
+            why = f"change {columns.ids[lacking.bit_length() - 1]} is expected to land, and is not in it"
         elif held := next((bits for bits in failing if ahead & bits == bits), 0):
             others = "" if held.bit_count() == 1 else ", or one just ahead of it,"
-            why = f"change {evidence.ids[held.bit_length() - 1]}{others} is expected to fail"
+            why = f"change {columns.ids[held.bit_length() - 1]}{others} is expected to fail"
         else:
             continue
         planner.cancel(build, why)

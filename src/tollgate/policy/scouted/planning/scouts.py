@@ -1,182 +1,227 @@
-"""Scouts: hints that test new changes before the chain is built on them.
+"""Scouts: hints that test changes before the chain is built on them.
 
-A batch is split into overlapping pools, so that each change is in a different two. A pool is built on the
-chain, as far as that is unlikely to hide a defect that would stop the shard first, and with the queued
-changes to its members' projects.
+A first look tests a change in a tree that is unlikely to hide another defect, which would stop the shard
+first. A second look tests it where it stands, once that is worth trying. A probe settles a doubt. None is
+tracked: whatever the builds so far and under way will leave untested is scouted, shard by shard.
 """
 
-import itertools
 import math
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
-from hashlib import blake2b
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 
 import numpy as np
 
 from tollgate.core.model import Build
-from tollgate.core.planner import Planner
-from tollgate.policy.scouted.inference.blame import Blame
-from tollgate.policy.scouted.inference.evidence import Evidence, Floats, is_test
-from tollgate.policy.scouted.inference.hypotheses import Cause
-from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted.inference.hypotheses import Kind
+from tollgate.policy.scouted.inference.table import Flags
 from tollgate.policy.scouted.planning.futures import PlannedChange, extend_with
-from tollgate.policy.scouted.tuning import BARE, Tuning
+from tollgate.policy.scouted.planning.pools import pools
+from tollgate.policy.scouted.planning.round import Round
 
-# Scouts never hold more of the pool than this.
-LARGEST_SHARE = 2 / 3
 # They are served before all but the very front of the queue.
 PRIORITY = 1
-MOST_TRIES = 8
+# Some of a build's shards. None stands for all.
+Shards = tuple[int, ...]
 
 
-@dataclass(eq=False)
-class Scout:
-    members: list[int]
-    # The whole batch. The others in it are left out, so that the pools can tell them apart.
-    batch: frozenset[int]
-    # It is built on the changes that have been under test for so many runs.
-    age: float
-    # The shards for which it has not been sent again.
-    shards: set[int]
-    # It is dropped if the pool is full.
-    is_extra: bool
-    tries: int = 1
-    build: Build | None = None
+@dataclass
+class Looks:
+    """What the scouts remember from round to round. Losing it costs a few builds."""
+
+    counts: Counter[int] = field(default_factory=Counter)
+    tested_alone: set[int] = field(default_factory=set)
+    gathered_at: float = -math.inf
 
 
-def pools(batch: list[int], layer: int) -> list[list[int]]:
-    """The fewest pools in which each change can have a pair of its own. Each layer deals them differently."""
-    count = next(n for n in itertools.count(2) if math.comb(n, 2) >= len(batch))
-    if count >= len(batch):
-        return [[id] for id in batch]
-    pairs = sorted(
-        itertools.combinations(range(count), 2), key=lambda pair: blake2b(bytes([layer, *pair])).digest()
-    )
-    dealt = [[id for id, pair in zip(batch, pairs, strict=False) if pool in pair] for pool in range(count)]
-    return [pool for pool in dealt if pool]
+def is_scout(build: Build) -> bool:
+    """Whether the policy started it as one."""
+    return build.kind == "scout" and build.purpose == "queue"
 
 
 class Scouts:
-    def __init__(self, tuning: Tuning, evidence: Evidence, rates: Rates) -> None:
-        self._tuning, self._evidence, self._rates = tuning, evidence, rates
-        self._sent: list[Scout] = []
-        self._unsent: list[Scout] = []
+    def __init__(self, round: Round, looks: Looks) -> None:
+        self._round, self._looks = round, looks
+        self._planner, self._tuning, self._chain = planner, tuning, chain = (
+            round.planner,
+            round.tuning,
+            round.chain,
+        )
+        self._links = {link.change.id: link for link in chain}
+        for id in (looks.counts.keys() | looks.tested_alone) - self._links.keys():
+            del looks.counts[id]
+            looks.tested_alone.discard(id)
+        self._accused = {each.culprit for each in round.beliefs.all_findings() if each.blame > 0.5}
+        # By position: the defects that the chain is expected to hide in one shard, up to there.
+        inside = np.array([not link.out for link in chain])
+        doubts = np.array([link.chance for link in chain])
+        self._masks = np.cumsum(inside * (round.coverage.masks + doubts * round.odds.unseen_masks[0]))
+        defects = np.cumsum(inside * (round.coverage.defects + doubts)) / planner.shards
+        # The depths up to which a base is unlikely to stop a shard, and to fail at all.
+        self._safe = int(np.searchsorted(self._masks, tuning.base_masks))
+        self._clean = min(self._safe, int(np.searchsorted(defects, tuning.base_masks)))
+        # With so little ahead, a change's own build is its scout.
+        self._wanted = inside & [
+            link.likely < tuning.unscouted_above and looks.counts[link.change.id] < tuning.most_looks
+            for link in chain
+        ]
+        self._is_gathered = not 0 <= planner.now - looks.gathered_at < tuning.gather * round.table.run
+        # It had to leave something unsent.
+        self.starved = False
 
-    def send(
-        self,
-        planner: Planner,
-        chain: list[PlannedChange],
-        hidden: Floats,
-        ages: Floats,
-        blame: Blame,
-        run: float,
-    ) -> None:
-        """By position: the dropouts likely `hidden` up to there, and the `ages` in runs under test."""
-        links = {link.change.id: link for link in chain if not link.out}
-        safe, deepest = np.searchsorted(hidden, self._tuning.hidden_between).tolist()
-        self._resend(planner, links, blame, run)
-        self._gather(planner, links, run, all_safe=safe >= len(chain))
-        reserve = self._tuning.reserve * planner.capacity
-        unsent, self._unsent = sorted(self._unsent, key=lambda scout: scout.is_extra), []
-        for scout in unsent:
-            scout.members = [id for id in scout.members if id in links]
-            if not scout.members or (scout.is_extra and planner.room < 0):
-                continue
-            aged = 1 + int(np.flatnonzero(ages >= scout.age).max(initial=-1))
-            depth = 0 if scout.age == BARE else min(max(safe, aged), deepest)
+    def recall(self) -> None:
+        """Cancels those that can tell nothing more."""
+        planner, table = self._planner, self._round.table
+        queued = table.columns.bits(self._links)
+        for build in filter(is_scout, planner.state.live()):
+            overdue = (
+                abs(planner.now - (build.started_at or planner.now)) > self._tuning.scout_life * table.run
+            )
+            is_settled = build.fail_fast and build.change not in self._round.beliefs.against
             if (
-                planner.room >= -reserve
-                and not planner.spent
-                and self._start(planner, scout, chain[:depth], links)
+                overdue
+                or is_settled
+                or not table.columns.holds(planner.state.candidates[build.candidate]) & queued
             ):
-                self._sent.append(scout)
-            else:
-                self._unsent.append(scout)
-
-    def _gather(
-        self, planner: Planner, links: Mapping[int, PlannedChange], run: float, *, all_safe: bool
-    ) -> None:
-        tuning, rates, tested_at, new = self._tuning, self._rates, self._evidence.tested_at, []
-        for id, link in links.items():
-            if id in tested_at:
-                continue
-            # With so little ahead, its own build is its scout.
-            if link.likely >= tuning.unscouted_above and link.candidate and link.candidate.builds:
-                tested_at[id] = planner.now
-            else:
-                new.append(id)
-        layers = tuning.layers_if_jobs_go_on if rates.jobs_go_on else tuning.layers_if_jobs_stop
-        layers = layers if rates.named.value > 0.3 else tuning.layers_without_names
-        layers = layers[-1:] if all_safe else layers
-        held = sum(scout.build.unfinished for scout in self._sent if scout.build and scout.build.live)
-        allowed = LARGEST_SHARE * planner.capacity - held / planner.shards
-        while new and len(self._unsent) < tuning.largest_batch:
-            waited = abs(planner.now - links[new[0]].change.approved_at)
-            if waited < tuning.gather * run and len(new) < tuning.largest_batch:
-                break
-            batch, new = new[: tuning.largest_batch], new[tuning.largest_batch :]
-            scouts = [
-                Scout(
-                    pool, frozenset(batch), age, set(range(planner.shards)), is_extra=age == 0 and layer > 0
-                )
-                for layer, age in enumerate(layers)
-                for pool in pools(batch, layer)
-            ]
-            if len(self._unsent) + sum(not scout.is_extra for scout in scouts) > allowed:
-                break
-            self._unsent += scouts
-            tested_at |= dict.fromkeys(batch, planner.now)
-
-    def _start(
-        self, planner: Planner, scout: Scout, prefix: list[PlannedChange], links: Mapping[int, PlannedChange]
-    ) -> bool:
-        first = min(links[id].position for id in scout.batch if id in links)
-        base = next((link for link in reversed(prefix[:first]) if not link.out), None)
-        wanted = set(scout.members)
-        for id in scout.members if scout.age != BARE else ():
-            for others in self._evidence.same_project(id):
-                ahead = [other for other in others if other in links and links[other].position < first]
-                wanted.update(ahead[max(0, len(ahead) - self._tuning.same_project) :])
-        if tip := extend_with(planner, base, wanted, links):
-            why = "It tests new changes early, and decides nothing"
-            scout.build = planner.start(tip, "scout", PRIORITY, why, fail_fast=False, only=scout.shards)
-        return bool(tip)
-
-    def _resend(self, planner: Planner, links: Mapping[int, PlannedChange], blame: Blame, run: float) -> None:
-        """A defect that stops a shard hides the rest of it. Once that is known, scout without it."""
-        masks, landed = [0] * planner.shards, self._evidence.holds(planner.state.root)
-        for cause in blame.causes() if self._tuning.resend else ():
-            if cause.culprit not in links and cause.culprits[cause.culprit] > 0.5 and not cause.needed:
-                for shard in _stopped_shards(cause):
-                    masks[shard] |= self._evidence.bit(cause.culprit) & ~landed
-        sent, self._sent = self._sent, []
-        for scout in sent:
-            assert scout.build
-            build, trial = scout.build, self._evidence.trials.get(scout.build.id)
-            if abs(planner.now - build.planned_at) > 1.25 * run or links.keys().isdisjoint(scout.members):
                 planner.cancel(build, "it can tell nothing more")
-                continue
-            if unused := build.state in ("lost", "cancelled") or build.reason in ("conflict", "parent"):
-                again = {
-                    shard for shard in scout.shards if all(each.shard != shard for each in build.results)
-                }
-            else:
-                again = {shard for shard in scout.shards if trial and trial.holds & masks[shard]}
-            scout.shards -= again
-            if again and scout.tries < MOST_TRIES:
-                is_extra = scout.is_extra or not (unused or len(again) == planner.shards)
-                self._unsent.append(
-                    Scout(scout.members, scout.batch, scout.age, again, is_extra, scout.tries + 1)
+
+    def look_first(self) -> None:
+        planner, tuning, round = self._planner, self._tuning, self._round
+        self._test_crowd_alone()
+        innocent = self._wanted & [link.change.id not in self._accused for link in self._chain]
+        # A pool's failure is worth little if it has no name, comes at the end, and hides all else.
+        is_blind = round.odds.blindness > tuning.blind_above or not round.odds.trusts_blame
+        for batch, shards in self._batches(round.coverage.untested & innocent[:, None], at_once=is_blind):
+            first = batch[0].position
+            alone = (is_blind or shards) and planner.room > tuning.reserve * planner.capacity
+            depth = min(first, self._clean if shards else self._safe)
+            if not self._send(batch, depth, shards, "It tests changes early", alone=bool(alone)):
+                return
+            # If that is deep enough, it is the second look too.
+            if round.coverage.is_in_place(depth, batch[-1].position, tuning):
+                self._wanted[[link.position for link in batch]] &= bool(shards)
+
+    def look_again(self) -> None:
+        tuning = self._tuning
+        self._probe()
+        if not self._is_gathered:
+            return
+        unplaced = self._round.coverage.unplaced & self._wanted[:, None]
+        # A shard that a hidden defect stopped is sent again only once that is less likely to recur.
+        limits = np.where(unplaced.all(axis=1), tuning.second_look_masks, tuning.resend_masks)
+        for batch, shards in self._batches(unplaced & (self._masks <= limits)[:, None]):
+            if not self._send(batch, batch[0].position, shards, "It tests changes where they stand"):
+                return
+
+    def _batches(
+        self, wanted: Flags, *, at_once: bool = False
+    ) -> Iterator[tuple[list[PlannedChange], Shards]]:
+        """Front first. Neighbours that need all shards go together, and the others shard by shard."""
+        tuning, batches = self._tuning, []
+        size = max(1, min(tuning.largest_batch, int(tuning.breaks_per_batch / self._round.coverage.breaks)))
+        whole = wanted.all(axis=1)
+        for flags, shards in (
+            (whole, ()),
+            *((each & ~whole, (shard,)) for shard, each in enumerate(wanted.T)),
+        ):
+            positions = np.flatnonzero(flags)
+            while len(positions):
+                count = min(size, int(np.searchsorted(positions, positions[0] + tuning.largest_batch)))
+                batch, positions = [self._chain[n] for n in positions[:count].tolist()], positions[count:]
+                is_growing = (
+                    count < size and not len(positions) and not self._looks.counts[batch[0].change.id]
                 )
-            if scout.shards:
-                self._sent.append(scout)
-            else:
-                planner.cancel(build, "it holds a change that fails, and is sent again without it")
+                if self._is_gathered:
+                    self._looks.gathered_at = self._planner.now
+                if at_once or self._is_gathered or not is_growing:
+                    batches.append((batch, shards))
+        yield from sorted(batches, key=lambda each: each[0][0].position)
 
+    def _has_room(self, builds: int, shards: Shards) -> bool:
+        planner = self._planner
+        spare = planner.free_workers - int(self._tuning.scouts_reserve * planner.capacity) * planner.shards
+        self.starved |= (is_short := planner.spent or spare < builds * (len(shards) or planner.shards))
+        return not is_short
 
-def _stopped_shards(cause: Cause) -> Iterable[int]:
-    failure = cause.failures[0]
-    everywhere = is_test(failure.test) and sum(test == failure.test for test, _ in failure.trial.failures) > 1
-    if failure.stops and everywhere:
-        return range(len(failure.trial.reach))
-    return (cause.shard,) if failure.stops and cause.shard is not None else ()
+    def _send(
+        self, batch: list[PlannedChange], depth: int, shards: Shards, why: str, *, alone: bool = False
+    ) -> bool:
+        """Builds the batch's pools on the chain up to `depth`. False: not now."""
+        first, base = batch[0], self._chain[depth].ahead
+        dealt = [[link] for link in batch] if alone else pools(batch, self._looks.counts[first.change.id])
+        if not self._has_room(len(dealt), shards) or (base and not base.realize(self._planner)):
+            return False
+        for pool in dealt:
+            ids = [link.change.id for link in pool]
+            ids += [] if shards else self._relatives(ids, range(depth, first.position))
+            if tip := extend_with(self._planner, base, ids, self._links):
+                self._planner.start(
+                    tip, "scout", PRIORITY, f"{why}, and decides nothing", fail_fast=False, only=shards
+                )
+        self._looks.counts.update(link.change.id for link in batch)
+        return True
+
+    def _relatives(self, members: Sequence[int], positions: range) -> list[int]:
+        """Changes in these positions to the members' projects. A partner is likeliest in a quiet project."""
+        tuning, links, coverage = self._tuning, self._links, self._round.coverage
+        projects = [
+            [links[id] for id in ids if id in links and links[id].position in positions]
+            for member in (members if positions else ())
+            for ids in self._round.table.columns.same_project(member)
+        ]
+        found: dict[int, float] = {}
+        for ahead in sorted(projects, key=len):
+            for link in reversed(ahead):
+                if not (link.out or link.change.id in self._accused or coverage.crowded[link.position]):
+                    found[link.change.id] = coverage.masks[link.position]
+                    if sum(found.values()) > tuning.relative_masks or len(found) > tuning.most_relatives:
+                        return list(found)[:-1]
+        return list(found)
+
+    def _test_crowd_alone(self) -> None:
+        """The plain plan, for where breaks are too dense for pools."""
+        crowd = [self._chain[n] for n in np.flatnonzero(self._round.coverage.crowded).tolist()]
+        for link in crowd:
+            if link.change.id in self._looks.tested_alone or link.unmergeable or link.known:
+                continue
+            base = self._chain[min(crowd[0].position, self._clean)].ahead
+            if self._has_room(1, ()) and (
+                tip := extend_with(self._planner, base, [link.change.id], self._links)
+            ):
+                why = "It tests this change alone, and decides nothing"
+                self._planner.start(tip, "scout", PRIORITY, why, fail_fast=False)
+                self._looks.tested_alone.add(link.change.id)
+                self._wanted[link.position] = False
+
+    def _probe(self) -> None:
+        """Tries each change that is in doubt where it stands, and alone if it may just be broken."""
+        planner, tuning, beliefs = self._planner, self._tuning, self._round.beliefs
+        low, high = tuning.probe_between
+        for link in (link for link in self._chain if link.change.id in beliefs.against):
+            id = link.change.id
+            if link.unmergeable or link.known or self._looks.counts[id] >= tuning.most_looks:
+                continue
+            finding = max((cause.lead for cause in beliefs.against[id]), key=lambda each: each.chances[id])
+            depths = [link.position] if self._masks[link.position] <= tuning.second_look_masks else []
+            if finding.culprits[id] < tuning.settled and finding.likeliest.kind != Kind.PAIR:
+                depths.append(min(link.position, self._clean))
+            probes = (
+                each for each in planner.state.builds_of(link.change) if is_scout(each) and each.fail_fast
+            )
+            if low < beliefs.chance(id) < high and sum(each.live for each in probes) < len(depths):
+                for depth in depths:
+                    self._send_probe(id, depth, () if self._round.odds.moves else (finding.pattern.shard,))
+
+    def _send_probe(self, id: int, depth: int, shards: Shards) -> None:
+        planner = self._planner
+        tip = (
+            extend_with(planner, self._chain[depth].ahead, [id], self._links)
+            if self._has_room(1, shards)
+            else None
+        )
+        if tip is None or tip.broken:
+            return
+        earlier = (each for each in planner.state.builds_of(tip) if each.state not in ("cancelled", "lost"))
+        if not any(each.only in ((), shards) for each in earlier):
+            planner.start(tip, "scout", PRIORITY, "It settles a doubt about this change", only=shards)
+            self._looks.counts[id] += 1

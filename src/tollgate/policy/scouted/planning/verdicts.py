@@ -4,78 +4,86 @@ import math
 
 from tollgate.base.wording import named_changes
 from tollgate.core.planner import Planner
-from tollgate.policy.scouted.inference.blame import Blame
-from tollgate.policy.scouted.inference.evidence import ABORTED, NAMELESS, SILENCE
-from tollgate.policy.scouted.inference.hypotheses import Cause
+from tollgate.policy.scouted.inference.blame import Beliefs
+from tollgate.policy.scouted.inference.evidence import HANG, UNNAMED, Signature
+from tollgate.policy.scouted.inference.findings import Finding
+from tollgate.policy.scouted.inference.hypotheses import Kind
+from tollgate.policy.scouted.inference.odds import Odds
 from tollgate.policy.scouted.planning.futures import PlannedChange
+from tollgate.policy.scouted.tuning import Tuning
 
-# Whatever blame believes, a change fails once flakes would fail it this rarely, within these bounds.
-WRONGLY_FAILED, FEWEST_FAILURES, MOST_FAILURES = 1e-5, 4, 12
-TRIES_AT_ONCE = 3
-# A partner is named once it is this likely.
-PARTNER_NAMED_AT = 0.7
+SHOWN = 3
 
 
-def failures_wanted(planner: Planner, blame: Blame, link: PlannedChange, sure: float) -> int:
+def _findings(beliefs: Beliefs, id: int) -> list[Finding]:
+    found = (each for cause in beliefs.against.get(id, ()) for each in cause.findings if id in each.chances)
+    return sorted(found, key=lambda each: -each.chances[id])
+
+
+def failures_wanted(
+    planner: Planner, beliefs: Beliefs, odds: Odds, tuning: Tuning, link: PlannedChange
+) -> int:
     """How many builds on exactly this prefix should be running. 0: those that have failed are enough."""
     failures = planner.failures(link.candidate) if link.candidate else []
     if any(build.reason != "tests" for build in failures):
         return 0
+    tests = [build.failure and build.failure.test for build in failures]
+    signatures = [Signature("test", test) if test else UNNAMED for test in tests]
+    signatures = signatures or [each.pattern.signature for each in _findings(beliefs, link.change.id)]
+    if HANG in signatures:
+        # A timeout must repeat on another machine.
+        return 2
+    # A test that has flaked may have begun to fail far more often than has been learnt yet.
+    is_flaky = bool(signatures) and all(map(odds.has_flaked, signatures))
+    fewest, most = tuning.failures_between
+    if link.chance >= tuning.sure and not link.known:
+        return max(0, (fewest if is_flaky else 1) - len(failures))
     if not failures:
-        if any(cause.name == SILENCE for cause in blame.against(link.change.id)):
-            # A timeout must repeat on another machine.
-            return 2
         # At the front of a long queue, a second round of builds would hold everyone up.
-        holds_up = link.position < planner.max_carry < len(planner.state.queue) // 4
-        return FEWEST_FAILURES if holds_up and (link.chance < sure or link.known) else 1
-    if link.chance >= sure and not link.known:
-        return 0
-    flake = max(
-        blame.proven_flake_rate((build.failure and build.failure.test) or NAMELESS) for build in failures
+        holds_up = link.position < planner.max_carry < len(planner.state.queue) // fewest
+        return fewest if holds_up or is_flaky else 1
+    flake = min(
+        max(*map(odds.proven_flake_rate, signatures), tuning.wrongly_failed), tuning.flake_rates_between[1]
     )
-    enough = math.ceil(math.log(WRONGLY_FAILED) / math.log(min(max(flake, WRONGLY_FAILED), 0.9)))
-    return max(0, min(max(FEWEST_FAILURES, min(enough, MOST_FAILURES)) - len(failures), TRIES_AT_ONCE))
+    enough = max(
+        math.ceil(math.log(tuning.wrongly_failed, flake)), tuning.flaky_failures if is_flaky else fewest
+    )
+    return max(0, min(min(enough, most) - len(failures), tuning.tries_at_once))
 
 
-def partners(causes: list[Cause], id: int) -> list[int]:
-    """The changes that it fails with. None if it has a defect of its own too."""
-    own = [cause for cause in causes if cause.culprit == id and cause.chances[id] > 0.5]
-    if not all(cause.partner for cause in own):
+def partners(beliefs: Beliefs, id: int, tuning: Tuning) -> list[int]:
+    """The changes that it surely fails with. None if it has a defect of its own too."""
+    own = [each for each in _findings(beliefs, id) if each.chances[id] > 0.5]
+    if not all(each.likeliest.kind == Kind.PAIR for each in own):
         return []
-    return sorted(
-        {cause.partner for cause in own if cause.partners.get(cause.partner, 0) >= PARTNER_NAMED_AT}
+    sure = (each for each in own if each.culprit == id and each.certainty >= tuning.partner_named_at)
+    return sorted({each.likeliest.other for each in sure})
+
+
+def _evidence(finding: Finding) -> str:
+    signature, builds = finding.pattern.signature, sorted(each.build for each in finding.failures)[:SHOWN]
+    what = {"unnamed": "failed", "hang": "went silent", "unbuildable": "could not be run"}
+    which = (
+        f"Build {builds[0]}"
+        if len(builds) == 1
+        else f"Builds {', '.join(map(str, builds[:-1]))} and {builds[-1]}"
     )
+    return f"{which} included it, and {what.get(signature.kind, f'failed {signature.test}')}."
 
 
-def sentences(causes: list[Cause], id: int) -> list[str]:
-    """The evidence against a change. It stays true after the verdict."""
-    lines = []
-    for cause in sorted(causes, key=lambda cause: -cause.chances[id])[:3]:
-        for failure in cause.failures[: 3 if cause.chances[id] > 0.2 else 0]:
-            what = {NAMELESS: "failed", SILENCE: "went silent"}.get(failure.test, f"failed {failure.test}")
-            where = f"in shard {failure.shard} after {failure.seconds:.0f} s"
-            how = "was aborted" if failure.test == ABORTED else f"{what} {where}"
-            lines.append(f"Build {failure.trial.build.id} holds it, and {how}.")
-        if cause.culprit == id and cause.partner:
-            likeliest = sorted(cause.partners, key=lambda other: -cause.partners[other])[:3]
-            if cause.partners.get(cause.partner, 0) >= PARTNER_NAMED_AT:
-                lines.append(
-                    f"It fails only together with change {cause.partner}: builds without that one do not."
-                )
-            else:
-                lines.append(
-                    f"It fails only together with another change, such as {named_changes(likeliest[:1])}."
-                )
-    return lines
-
-
-def suspicion(blame: Blame, link: PlannedChange) -> list[str]:
+def suspicion(beliefs: Beliefs, link: PlannedChange, tuning: Tuning) -> list[str]:
     change = link.change
     if not link.unmergeable:
-        chance = (
+        findings = _findings(beliefs, change.id)[:SHOWN]
+        lines = [
             f"It is {min(link.chance, 0.99):.0%} likely to fail on the changes that are expected to land."
-        )
-        return [chance, *sentences(blame.against(change.id), change.id)]
+        ]
+        lines += dict.fromkeys(map(_evidence, findings))
+        if others := partners(beliefs, change.id, tuning):
+            lines.append(f"It fails only together with {named_changes(others)}.")
+        elif findings and (best := findings[0].likeliest).kind == Kind.PAIR and best.culprit == change.id:
+            lines.append(f"It seems to fail only together with another change, such as change {best.other}.")
+        return lines
     ahead, ahead_link = set[int](), link.ahead
     while ahead_link and change.needs:
         ahead.add(ahead_link.change.id)

@@ -1,0 +1,88 @@
+"""`scouted` on what makes a day hard. Each test is of one way in which a deep queue can collapse."""
+
+import msgspec
+import pytest
+
+from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.base.config import Queue
+from tollgate.lab.sim import Delays
+from tollgate.lab.workloads.workload import Defect, OutsidePush
+
+BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 600, 23)}
+
+
+def longest_wait(play: Play) -> float:
+    """In runs."""
+    return play.to_the_end().wait_max * 60 / RUN
+
+
+def scouts(play: Play, why: str) -> list:
+    return [build for build in play.builds if build.kind == "scout" and why in build.why]
+
+
+def test_pairs_far_back_in_a_backlog_get_a_second_look_and_are_not_met_one_by_one():
+    pairs = {number: defect(0.3, number - 72, test=f"p{number}") for number in (205, 305, 405, 505)}
+    play = Play(changes(600, 6000, BROKEN | pairs), workers=2400)
+    assert longest_wait(play) < 3.2
+    assert play.failed == sorted(BROKEN | pairs)
+    assert scouts(play, "where they stand")
+
+
+def test_the_window_holds_in_a_backlog_while_the_rest_of_the_pool_scouts_ahead():
+    play = Play(changes(600, 6000, BROKEN), Queue(window_start=50, window_increase=0), workers=1600)
+    for runs in (0.5, 1.5, 2.5):
+        state = play.until(runs).state
+        places = {
+            kind: max(
+                state.position(state.changes[b.change]) for b in play.builds if b.live and b.kind == kind
+            )
+            for kind in ("chain", "scout")[: 1 + (runs < 1)]
+        }
+        assert places["chain"] < 50 < places.get("scout", 600) - 500
+
+
+def test_a_backlog_that_is_longer_than_the_pool_is_carried():
+    play = Play(changes(600, 6000, BROKEN), workers=1000)
+    assert longest_wait(play) < 3.5
+    assert play.to_the_end().runs_per_change < 1.3
+
+
+def test_scouts_that_wait_for_their_merges_are_not_sent_again():
+    play = Play(changes(300, 3000, BROKEN), delays=Delays(merge=RUN / 400))
+    play.until(1.5)
+    assert (
+        max(build.started_at - build.planned_at for build in scouts(play, "early") if build.started_at)
+        > RUN / 2
+    )
+    assert not [build for build in scouts(play, "early") if not build.live and build.started_at is None]
+    assert len(scouts(play, "early")) < 130
+
+
+def test_builds_on_a_red_main_test_nothing_that_they_did_not_reach():
+    bad = Defect(test="main", at=0.05, kind="build")
+    pushes = [
+        OutsidePush(at=1.2 * RUN, id="bad", edits=((999, 0, 0),), defects=(bad,)),
+        OutsidePush(at=2.2 * RUN, id="revert", edits=((999, 1, 0),), reverts="bad"),
+    ]
+    play = Play([*changes(450, 150, BROKEN), *pushes], workers=2400)
+    # The longest wait that it overtakes, its own length, and then a look and a build.
+    assert longest_wait(play) < 1.3 + 1 + 2
+    assert play.failed == [number for number in BROKEN if number <= 450]
+
+
+@pytest.mark.parametrize("keep_going", [True, False])
+def test_neighbours_that_break_the_same_tests_are_tested_alone(keep_going):
+    codemod = {
+        number: defect(0.15 + number % 8 / 10, test=f"codemod/{number % 8}") for number in range(200, 240, 2)
+    }
+    play = Play(changes(350, 150, codemod), workers=2400, keep_going=keep_going)
+    assert longest_wait(play) < 3
+    assert play.failed == list(codemod)
+    assert 40 <= len(scouts(play, "alone")) < 120
+
+
+def test_nameless_failures_that_move_are_tested_alone_and_the_queue_keeps_up():
+    late = {number: msgspec.structs.replace(each, at=1.0) for number, each in BROKEN.items() if number < 450}
+    play = Play(changes(450, 100, late), workers=2400, test_names=False, sharding="moving")
+    assert longest_wait(play) < 4
+    assert play.failed == list(late)
