@@ -66,9 +66,9 @@ def test_a_stall_shows_in_status_in_the_metrics_and_to_an_author_who_waits(gate,
     ) as waiting:
         try:
             assert "has gone silent" in until(lambda: api.status()["stalled"])
-            # ST assert "STALLED: change 2 has been first" in gate.cli("status").stdout
+            assert "STALLED: change 2 has been first" in gate.cli("status").stdout
             assert "tollgate_stalled 1" in api.get("/metrics")
-            # ST assert any("The queue is stalled" in line for line in waiting.stderr)
+            assert any("The queue is stalled" in line for line in waiting.stderr)
         finally:
             gate.release()
         waiting.communicate()
