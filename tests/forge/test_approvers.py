@@ -70,6 +70,20 @@ def test_only_an_admin_lands_what_no_pull_request_allows(team):
     assert "admin" in refusal("revert", ids[0], **as_approver(team))
 
 
+def test_a_tokens_retry_of_a_stack_queues_all_of_it(team):
+    bottom = team.open("stack-bottom")
+    pulls = [bottom, team.open("stack-top", on=bottom.commit)]
+    for pull in pulls:
+        pull.review()
+    ids = [approve(team, pull.commit, pull.branch)[1]["id"] for pull in pulls]
+    for id in reversed(ids):
+        team.gate.cli("withdraw", id)
+    tollgate("retry", *ids, **as_approver(team))
+    team.gate.release()
+    for pull in pulls:
+        until(lambda pull=pull: [each["state"] for each in pull.changes()] == ["withdrawn", "merged"])
+
+
 def test_a_token_is_nobody_on_a_list_of_those_who_may_merge(team):
     team.require(mergers=("rob",))
     pull = team.open("listed")

@@ -175,8 +175,9 @@ class Reconciler:
         return ""
 
     async def _is_queued(self, number: int, commit: str) -> bool:
-        changes = [await self._service.change(id) for id in self._watched_for(number)]
-        return any(change.state == "queued" and change.commit == commit for change in changes)
+        """It asks the queue, since what a token has just approved is not watched yet."""
+        change = await self._service.queued(commit)
+        return change is not None and self._terms.number_of(change) == number
 
     def _watched_for(self, number: int) -> list[int]:
         return [id for id, watcher in self.watched.items() if watcher == number]

@@ -46,12 +46,16 @@ class Retry:
         if not self._request.alone:
             await self._add_children()
 
-    async def approve(self, approve: Approve) -> Retried:
-        """They go side by side, except that one waits for the id of the change that it names as `after`."""
+    async def approve(self, approve: Approve, *, vetted: bool) -> Retried:
+        """They go side by side, except that one waits for the id of the change that it names as `after`.
+
+        If they are `vetted`, one also waits for those that it is built on, which must be queued by then.
+        """
         wave: dict[str, ApprovalRequest] = {}
         for change in await self._parents_first():
             parents = await self._after(change)
-            if any(parent.commit in wave for parent in parents):
+            awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
+            if not awaited.isdisjoint(wave):
                 await self._send(wave, approve)
             try:
                 wave[change.commit] = await self._approval(change, *parents)

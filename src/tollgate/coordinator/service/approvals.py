@@ -49,7 +49,8 @@ class Approvals:
         retry = self._make_retry(request)
         async with self._guard.confirmed():
             await retry.choose()
-            return await retry.approve(lambda approval, pull: self.approve(approval, by, pull))
+            vetted = bool(self._vet) and by.right != "admin"
+            return await retry.approve(lambda each, pull: self.approve(each, by, pull), vetted=vetted)
 
     async def revert(self, id: int, by: Caller) -> tuple[ChangeView, bool]:
         if self._vet and by.right != "admin":

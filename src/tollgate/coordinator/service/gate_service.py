@@ -19,4 +19,4 @@ class ServiceForForge:
         self.approve_pull_request = approvals.approve_pull_request
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
-        self.story, self.status = queries.story, queries.status
+        self.queued, self.story, self.status = queries.queued, queries.story, queries.status

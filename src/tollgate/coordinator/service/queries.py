@@ -61,6 +61,13 @@ class Queries:
             await self._guard.until_saved(*filter(None, [change]))
             return self._views.change(change) if change else None
 
+    async def queued(self, commit: str) -> ChangeView | None:
+        """The queued change that approves this very commit."""
+        async with self._guard.confirmed():
+            state = self._engine.state
+            holders = map(state.changes.__getitem__, state.holders.get(commit, ()))
+            return next((self._views.change(each) for each in holders if each.commit == commit), None)
+
     async def changes(
         self,
         author: str | None = None,
