@@ -32,6 +32,32 @@ def test_a_change_that_cannot_be_built_fails_and_those_behind_it_land(
     assert gate.world.state.builds[change.build].state == "failed"
 
 
+def test_controls_that_pass_while_a_tree_aborts_slowly_pile_up_no_builds(begin):
+    gate = begin("scouted", workers=3, machines=3, shards=1)
+    gate.approve("U", effect="aborts")
+    gate.approve("C")
+
+    def runs(*, of_u):
+        builds = gate.world.state.builds
+        own = [
+            run
+            for run in gate.workers.runs
+            if builds[run.build].kind != "main" and "U" in gate.name(run.build)
+        ]
+        return [run for run in gate.workers.runs if (run in own) == of_u]
+
+    for _ in range(20):
+        for _ in range(10):
+            for run in runs(of_u=False):
+                if run in gate.workers.runs:
+                    gate.passes(run)
+            assert sum(build.live and build.kind == "chain" for build in gate.builds("U")) <= 1
+        for run in runs(of_u=True)[-1:]:
+            gate.aborts(run)
+        gate.wait(30)
+    gate.expect(merged="C", failed="U")
+
+
 def test_machines_that_abort_every_tree_fail_no_change(begin, policy):
     gate = begin(policy, workers=12, machines=6)
     gate.approve("A")

@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import bases, controls, rules
+from tollgate.core import bases, controls, lost_builds, rules
 from tollgate.core import records as r
 from tollgate.core.control_planner import ControlPlanner
 from tollgate.core.effects import Assemble, Push, ReadMain
@@ -147,6 +147,9 @@ class Planner:
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
         own = [*failed, *(build for build in state.chain_builds(candidate) if build.live)]
+        # No control helps to judge a tree that has yet to run, and each would bring one more build.
+        if own and not failed and lost_builds.aborts(state, candidate, "chain"):
+            return None
         earlier = controls.of(state, candidate)
         has_trouble = any(build.failure or build.symptoms for build in state.chain_builds(candidate))
         if own and not (has_trouble or earlier) and self.capacity < SHORT_POOL:
