@@ -94,6 +94,20 @@ def test_a_fault_of_this_kind_on_every_target_breaks_no_promise(tmp_path, kind):
     assert sum(event["type"] == "elected" for event in events) > 1
 
 
+def test_a_search_for_a_partner_that_outlasts_the_queue_is_no_leak(tmp_path):
+    pair = (Defect(test="t", at=0.1, with_=("c0",)),)
+    workload = saved(tmp_path, approval(0, at=0), approval(1, at=9, defects=pair), run_minutes=8 / 60)
+    # A probe that passes takes 8 s, which is longer than a leaked worker is waited for.
+    script = "import runpy, tollgate.lab.bench.driver as it; it.RELEASE_SECONDS = 5; "
+    script += "runpy.run_module('tollgate', run_name='__main__')"
+    arguments = ["bench", workload, "--speed=1", "--json", "--out", tmp_path / "run"]
+    output = subprocess.run([sys.executable, "-c", script, *arguments], capture_output=True, text=True).stdout
+    report = json.loads(output.splitlines()[-1])
+    assert (report["failed"], report["workers_leaked"]) == (1, 0)
+    events = read_lines(tmp_path / "run" / "events.jsonl", Event)
+    assert any(event.get("purpose") == "partner" for event in events)
+
+
 def test_fake_jobs_keep_going_hang_and_suffer_on_a_sour_machine(tmp_path):
     two_tests = Defect(test="early", at=0.1), Defect(test="late", at=0.4)
     hang = (Defect(test="h", at=0.3, kind="hang"),)

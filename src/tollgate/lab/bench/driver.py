@@ -56,6 +56,8 @@ class Driver:
         self.led_at: list[tuple[float, int]] = []
         self.status: dict[str, Any] = {}
         self.policy = "unknown"
+        # The live builds that look for a failed change's partner. They may outlast the queue.
+        self._probes: set[int] = set()
 
     async def close(self) -> None:
         await self._client.close()
@@ -71,7 +73,7 @@ class Driver:
             await clock.until(max((event.at for event in self._workload.events), default=0))
             if not await self._drained(people, clock):
                 self._note(f"gave up with {self.status.get('queued')} queued: {self.status.get('paused')}")
-            await self._until(lambda: not self.busy_workers, RELEASE_SECONDS)
+            await self._released(clock)
             for task in (people, *tasks):
                 task.cancel()
         with contextlib.suppress(TimeoutError):
@@ -89,8 +91,11 @@ class Driver:
         known = {name: id.result() for name, id in self._ids.items() if id.done() and not id.cancelled()}
         return {name: id for name, id in known.items() if id is not None}
 
+    def _stall_seconds(self, clock: Clock) -> float:
+        return STALL_SECONDS + STALL_RUNS * self._workload.header.run_seconds / clock.speed
+
     async def _drained(self, people: asyncio.Task[None], clock: Clock) -> bool:
-        patience = STALL_SECONDS + STALL_RUNS * self._workload.header.run_seconds / clock.speed
+        patience = self._stall_seconds(clock)
         if not (await asyncio.wait([people], timeout=patience))[0]:
             return False
         # Only a status that was asked for after the last acknowledgement counts.
@@ -102,6 +107,13 @@ class Driver:
             if queued == 0:
                 queued = (await self._client.get("/v1/status"))["queued"]
         return True
+
+    async def _released(self, clock: Clock) -> None:
+        """A worker has leaked only if it is still busy some time after the last probe has ended."""
+        while await self._until(lambda: not self._probes, self._stall_seconds(clock)):
+            await self._until(lambda: bool(self._probes) or not self.busy_workers, RELEASE_SECONDS)
+            if not self._probes:
+                return
 
     async def _until(self, condition: Callable[..., bool], seconds: float) -> bool:
         deadline = time.monotonic() + seconds
@@ -213,6 +225,11 @@ class Driver:
         async for page in read_events(self._client, self.events[-1]["index"] if self.events else 0):
             self.events += page
             self.seen_at += [clock.now()] * len(page)
+            for event in page:
+                if event["type"] == "planned" and event.get("purpose") == "partner":
+                    self._probes.add(event["build"])
+                elif event["type"] == "build_ended":
+                    self._probes.discard(event["build"])
 
     async def _watch(self, url: str) -> None:
         async with self._connect([url], 0) as client:
