@@ -2,7 +2,7 @@
 
 python -m benchmarks.policies table                 # every target workload, seeds 101-110
 python -m benchmarks.policies table peak field --policy wide --policy classic --seeds 1-5
-python -m benchmarks.policies table real --set gather=0.1 --set "layers_if_jobs_stop=(BARE, 0.9)"
+python -m benchmarks.policies table real --set gather=0.1 --set "probe_between=(0.1, 0.99)"
 python -m benchmarks.policies plot wait-against-load.svg
 python -m benchmarks.policies window docs/images/window.svg
 python -m benchmarks.policies passes                # the longest step with 10,000 queued
@@ -48,7 +48,7 @@ from tollgate.policy.scouted.tuning import Tuning
 
 TARGETS = (
     *("real-going", "real", "real-shuffled", "field", "field-outage", "real-sick"),
-    *("field-thaw", "field-storm", "field-opaque", "mixed", "peak", "quiet"),
+    *("field-thaw", "field-storm", "field-opaque", "field-triple", "hard", "mixed", "peak", "quiet"),
 )
 TENFOLD = ("tenfold", "field-tenfold")
 LOADS = (10, 20, 50, 100, 200, 350, 550, 900)
@@ -61,8 +61,7 @@ def tunings(context: click.Context, parameter: click.Parameter, texts: tuple[str
         if name not in known:
             raise click.BadParameter(f"{name} is not one of: {', '.join(known)}")
         try:
-            # Python has no other literal for infinity.
-            settings.append((name, ast.literal_eval(value.replace("BARE", "1e999"))))
+            settings.append((name, ast.literal_eval(value)))
         except (ValueError, SyntaxError):
             raise click.BadParameter(f"{name} needs a value such as 0.5, False or (0.9, 0.0)") from None
     return tuple(settings)
@@ -163,7 +162,7 @@ def follow_window(job: tuple[Case, Queue]) -> tuple[Played, list[Moment]]:
 
 @main.command()
 @click.argument("file", type=click.Path(path_type=Path))
-@click.option("--workload", default="field-storm", type=click.Choice(list(RECIPES)))
+@click.option("--workload", default="hard", type=click.Choice(list(RECIPES)))
 @click.option("--seeds", default="101", callback=seed_range, help="The plot shows the first.")
 @click.option("--jobs", default=8)
 def window(file, workload, seeds, jobs) -> None:

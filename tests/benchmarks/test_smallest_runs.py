@@ -42,6 +42,10 @@ def test_every_benchmark_has_a_run():
     assert programs - {"policies"} == {name.removeprefix("test_") for name in globals()} & programs
 
 
+def test_backlog():
+    assert int(run("backlog", "20", "--seeds=1", "--jobs=1").split()[1]) > 0
+
+
 def test_forecast():
     assert "| smoke, mean |" in run("forecast", "smoke", "--seeds=1", "--processes=1")
 
