@@ -44,11 +44,11 @@ PERCENTILES = {"p50": 0.5, "p95": 0.95, "p99": 0.99, "max": 1}
 
 
 def job_settings(tollgate: str, python: Path, timeout: float) -> str:
-    """What an operator of that release would write. One with presets also learns when a job is hung."""
-    settings = f"[[jobs]]\ncommand = {json.dumps(f'{python} {PYTEST}')}\n"
+    """What an operator of that release would write. Without a timeout, the hang holds the queue an hour."""
+    settings = f"[[jobs]]\ncommand = {json.dumps(f'{python} {PYTEST}')}\ntimeout_seconds = {timeout}\n"
     if "--test-output" in subprocess.check_output([tollgate, "up", "--help"], text=True):
         return f'{settings}test_output = "pytest"\n'
-    return f"{settings}failure_pattern = '{FAILURE_PATTERN}'\ntimeout_seconds = {timeout}\n"
+    return f"{settings}failure_pattern = '{FAILURE_PATTERN}'\n"
 
 
 async def play(repository: Edited, gate: dict, most_seconds: float) -> Driver:
@@ -107,7 +107,7 @@ def figures(day: Day, driver: Driver) -> dict:
 @click.option("--rate", type=click.FloatRange(0.01), default=2.0, help="Approvals a second.")
 @click.option("--workers", type=click.IntRange(1), default=120)
 @click.option("--seed", default=1)
-@click.option("--timeout", default=75.0, help="The job's, in seconds, for a release that can't learn one.")
+@click.option("--timeout", default=75.0, help="The job's, in seconds.")
 @click.option("--give-up", default=1800.0, help="End the play after so many seconds.")
 @click.option("--cache", type=Path, default=HERE.parent / ".tools/real-suite", help="Keeps the downloads.")
 @click.option("--out", type=Path, help="Keep the gate, its logs and its record here.")
