@@ -72,7 +72,7 @@ class Lab:
 def test_the_change_common_to_the_failed_pools_is_blamed():
     lab = Lab()
     lab.fail((3, 4, 5), (5, 6, 7), (1, 5, 8))
-    assert lab.likely().keys() == {5}
+    assert lab.likely().keys() == {5} and lab.likely()[5] >= 0.99
     assert lab.beliefs.causes[0].lead.blame > 0.99
 
 
@@ -81,7 +81,7 @@ def test_a_dropped_change_deep_in_their_base_still_explains_the_scouts_that_fail
     lab.dropped = [1]
     lab.fail((1, 2, 3, 4, 5, 6), (1, 2, 3, 4, 5, 7), (1, 2, 3, 8, 9, 10), (1, 2, 3, 7, 9, 10))
     lab.start(2, 3)
-    assert lab.likely().keys() <= {1, 2} and lab.beliefs.chance(1) > 0.5 > lab.beliefs.chance(2)
+    assert lab.likely().keys() == {1} and lab.beliefs.chance(1) > 0.5
 
 
 def test_builds_that_run_on_past_a_failure_show_it_was_a_flake():
@@ -134,15 +134,16 @@ def test_a_result_that_was_only_late_clears_nobody():
     assert lab.likely(now=410)[3] > 0.9
 
 
-def test_only_a_pass_clears_a_culprit():
+@pytest.mark.parametrize(("members", "chance"), [((3,), 0.9), ((1, 2, 3), 0.5)])
+def test_only_a_pass_clears_a_culprit(members, chance):
     lab = Lab()
     lab.fail((3, 4), (3, 5), (3, 6))
-    assert lab.likely()[3] > 0.9
-    silent = lab.start(1, 2, 3)
-    lab.likely(now=900)
+    assert lab.likely().keys() == {3} and lab.beliefs.chance(3) > 0.9
+    silent = lab.start(*members)
+    assert lab.likely(now=900).keys() == {3} and lab.beliefs.chance(3) > chance
     assert lab.beliefs.causes[0].lead.culprit == 3
     lab.end(silent, "passed", RUN)
-    assert 3 not in lab.likely(now=RUN + 700)
+    assert 3 not in lab.likely(now=RUN + 100)
 
 
 def test_failures_with_nothing_in_common_are_put_down_to_main():

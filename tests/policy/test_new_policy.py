@@ -35,7 +35,9 @@ def test_a_new_leader_cancels_no_more_than_the_old_one_would_have():
     assert not cancelled_chain_builds(play, 2, "does not merge there")
     adopted = (build for build in play.chain_builds() if build.planned_at < 2 * RUN <= (build.ended_at or 0))
     assert not [build for build in adopted if "is expected to land" in build.note]
-    assert cancelled_chain_builds(play, 2) <= cancelled_chain_builds(calm, 2) + 20
+    assert cancelled_chain_builds(play, 2) == cancelled_chain_builds(play, 2.1)
+    for why in ("", "is expected to land"):
+        assert cancelled_chain_builds(play, 2, why) <= cancelled_chain_builds(calm, 2, why)
 
 
 def test_a_new_leader_that_finds_a_push_under_way_goes_on():
@@ -51,7 +53,7 @@ def test_a_promotion_loses_neither_suspects_nor_conflicts():
         play.sim.run(until=play.sim.now + RUN / 1000 + DELAYS.push)
     old = play.policy
     suspects = [id for id in play.state.queue if old.suspicion(play.state.changes[id])]
-    assert set(CONFLICTING[:5]) < set(suspects)
+    assert set(CONFLICTING) < set(suspects)
     play.sim.gate.requests.promote(play.sim.now, play.state.changes[590])
     play.until(2.2)
     assert play.policy is not old
@@ -65,8 +67,9 @@ def test_what_happens_during_the_recall_is_heard_once():
     play.sim.gate.step(play.sim.now)
     recorder = play.policy.recorder
     assert [id for id in recorder.columns.ids if id in play.state.queue] == play.state.queue
-    live = {build.id for build in play.state.live() if build.purpose != "partner"} - recorder.unread.keys()
+    list(recorder.read(bool, RUN))
+    live = {build.id for build in play.state.live() if build.purpose != "partner"}
     open_shards = {id for id, each in recorder.observations.items() if any(map(math.isnan, each.reach))}
-    assert open_shards - recorder.unread.keys() == live
+    assert open_shards == live
     failures = [(f.build, f.signature) for each in recorder.observations.values() for f in each.failures]
     assert len(failures) == len(set(failures)) > 20

@@ -37,6 +37,13 @@ def test_a_failure_that_forces_a_rebuild_shrinks_the_window(floor, after):
     assert play.policy.window == after
 
 
+def test_a_failure_that_scouts_foresaw_costs_no_rebuild():
+    play = Play(changes(400, 150, {300: defect(0.1)}), Queue(window_start=300))
+    play.to_the_end()
+    assert play.failed == [300]
+    assert not [build for build in play.chain_builds() if build.state == "cancelled" and "300" in build.note]
+
+
 def test_failures_that_scouts_foresee_leave_the_window_alone():
     broken = {number: defect(0.1, test=f"t{number}") for number in range(20, 400, 30)}
     play = Play(changes(400, 150, broken), Queue(window_start=300))
@@ -117,8 +124,7 @@ def test_learnt_rates_and_evidence_survive_a_failover():
     kill = Fault(at=2.6 * RUN, kind="kill", target="leader")
     traffic = changes(450, 150, {330: defect(0.1), 200: defect(0.3, test="u")})
     play = Play([*traffic, kill], flake_rate=0.1).until(2.599)
-    old, likeliest = play.policy, {link.candidate.id for link in play.policy.futures[0] if link.candidate}
-    running = [build for build in play.chain_builds(live=True) if build.candidate in likeliest]
+    old, running = play.policy, play.chain_builds(live=True)
     play.until(2.62)
     assert play.policy is not old
     assert statistics.median(play.policy.rates.passes) == pytest.approx(RUN)
@@ -221,10 +227,7 @@ def test_archiving_leaves_no_candidate_behind():
             for build in play.state.builds.values()
             if build.change
         )
-    assert {build.candidate for build in play.state.builds.values()} <= {play.state.root_id}
-    assert len(play.state.candidates) < 20
-    gate.archived(r.Archived(play.sim.now, (), tuple(play.state.builds)))
-    gate.step(play.sim.now)
+    assert not play.state.builds
     assert list(play.state.candidates) == [play.state.root_id]
     assert play.state.attempts.keys() <= {play.state.root.tree}
 

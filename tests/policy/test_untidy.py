@@ -79,6 +79,16 @@ def test_a_hang_costs_those_behind_it_less_than_the_hour_that_one_of_its_builds_
     assert play.failed == sorted([*BROKEN, 300])
 
 
+def test_a_hang_costs_those_behind_it_less_than_one_more_run_if_the_hour_is_scaled_to_the_run():
+    """The default of an hour is meant for runs of 35 minutes."""
+    hang, job = Defect(test="stuck", at=0.5, kind="hang"), {"hang_after_seconds": RUN * 60 / 35}
+    calm, play = (
+        Play(changes(450, 150, BROKEN | extra), job=job, workers=2400) for extra in ({}, {300: hang})
+    )
+    assert runs(play.to_the_end().wait_max - calm.to_the_end().wait_max) < 1
+    assert play.failed == sorted([*BROKEN, 300])
+
+
 @pytest.mark.parametrize("per_run", [3, 30, 150])
 def test_a_landed_test_that_fails_half_the_time_hardly_fails_anyone_else(per_run):
     unsteady = Defect(test="unsteady", at=0.5, chance=0.5)

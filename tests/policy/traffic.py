@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from tollgate.base.config import Queue
 from tollgate.core.model import Build
 from tollgate.core.records import Planned, Record
@@ -39,16 +41,21 @@ class Play:
     """A simulation that keeps every record and build."""
 
     def __init__(
-        self, events, queue=None, *, squash=False, delays: Delays | None = None, tuning=None, **header
+        self,
+        events,
+        queue=None,
+        *,
+        squash=False,
+        delays: Delays | None = None,
+        tuning=None,
+        job=None,
+        **header,
     ) -> None:
         settings = {"workers": 1200, "run_minutes": RUN / 60, "flake_rate": 0.0} | header
         workload = Workload(Header(workload="test", **settings), tuple(sorted(events, key=lambda e: e.at)))
-        self.sim = Simulation(
-            workload,
-            sim_config(workload, queue or Queue(), squash=squash),
-            tuning and partial(Scouted, tuning=tuning),
-            delays,
-        )
+        config = sim_config(workload, queue or Queue(), squash=squash)
+        config = replace(config, jobs=(replace(config.jobs[0], **job or {}),))
+        self.sim = Simulation(workload, config, tuning and partial(Scouted, tuning=tuning), delays)
         self.records: list[Record] = []
         self.builds: list[Build] = []
         self.sim.on_record = self._note
