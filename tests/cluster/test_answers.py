@@ -90,31 +90,31 @@ def test_search_finds_a_title_an_author_a_commit_and_an_id_in_pages(gate):
 
 
 def test_flakes_lists_the_flaky_test_and_not_the_broken_one_and_the_report_adds_up(gate, tmp_path):
-    project, once = gate.project, shlex.quote(str(tmp_path / "flaked"))
-    gate.job = (
-        f"sleep 0.3; test -e shop/cart && mkdir {once} 2>&- && echo FAILED test_clock && exit 1; {gate.job}"
-    )
+    project, flaked = gate.project, shlex.quote(str(tmp_path / "flaked"))
+    twice = f"(mkdir {flaked}-1 || mkdir {flaked}-2) 2>&-"
+    gate.job = f"sleep 0.3; test -e shop/cart && {twice} && echo FAILED test_clock && exit 1; {gate.job}"
     api = gate.up("--workers", 4, "--policy", "classic", settings=NAMES_TESTS)
     assert gate.json("flakes") == [] and "Nothing has ended" in gate.cli("report").stdout
     bad = api.approve(project.branch("bad", {"broken": "FAILED test_real\n"}))
     assert api.endings(bad) == ["failed"]
     unlucky = api.approve(project.branch("cart", {"shop/cart": "1\n"}))
-    assert api.endings(unlucky) == ["merged"]
+    assert api.endings(unlucky) == ["failed"] and gate.json("flakes") == []
+    gate.cli("retry", unlucky, "--wait")
 
     (flake,) = gate.json("flakes")
-    assert (flake["test"], flake["failures"], flake["since_change"]) == ("test_clock", 1, unlucky)
-    assert flake["proven"] and flake["wasted_runs"] == 1
-    assert flake["worker_seconds"] >= 0.3 and flake["wait_seconds"] >= 0.3
+    assert (flake["test"], flake["failures"], flake["since_change"]) == ("test_clock", 2, unlucky)
+    assert flake["proven"] and flake["wasted_runs"] == 2
+    assert flake["worker_seconds"] >= 0.6 and flake["wait_seconds"] >= 0.3
     assert f"change {unlucky}" in gate.cli("flakes").stdout
 
     report = gate.json("report")
     projects = {each["name"]: each for each in report["projects"]}
     assert [(projects[name]["merged"], projects[name]["failed"]) for name in ("shop", "(top level)")] == [
-        (1, 0),
+        (1, 1),
         (0, 1),
     ]
-    assert projects["shop"]["worker_seconds"]["useful"] >= 0.3 and projects["shop"]["wait_p50_seconds"] >= 0.3
-    assert sum(day["merged"] + day["failed"] for day in report["days"]) == 2 and report["slow_now"] == []
+    assert projects["shop"]["worker_seconds"]["useful"] >= 0.6 and projects["shop"]["wait_p50_seconds"] >= 0.3
+    assert sum(day["merged"] + day["failed"] for day in report["days"]) == 3 and report["slow_now"] == []
 
     gate.hold()
     for name in "abcdefgh":

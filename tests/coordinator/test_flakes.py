@@ -23,7 +23,7 @@ def history(tmp_path):
         indexer.catalog.close()
 
 
-async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_retry(history):
+async def test_a_flake_costs_the_builds_on_top_and_the_second_try(history):
     gate = Story("classic")
     gate.approve(*"ABC")
     gate.wait(100)
@@ -34,6 +34,44 @@ async def test_a_flake_that_fails_a_good_change_costs_the_builds_on_top_and_the_
     assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 1, gate.ids["A"])
     assert (flake.proven, flake.same_tree_passed) == (True, 1)
     assert (flake.wasted_runs, flake.worker_seconds, flake.wait_seconds) == (3, 3 * 2 * 100, 3 * 100)
+
+
+def fail_by_two_flakes() -> Story:
+    """A's builds fail after 100 and 300 seconds, and its verdict comes after 600. B and C stay queued."""
+    gate = Story("classic")
+    gate.approve(*"ABC")
+    for seconds in (100, 200):
+        gate.wait(seconds)
+        gate.fails("A", test="test_clock")
+    gate.wait(300)
+    gate.passes("-A")
+    gate.expect(failed="A", queued="BC")
+    return gate
+
+
+async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(history):
+    gate = fail_by_two_flakes()
+    unlucky = gate.ids["A"]
+    gate.withdraw("B")
+    gate.withdraw("C")
+    assert (await history(gate).flakes(10)).flakes == []
+    gate.approve("A")
+    gate.play()
+    assert gate.change("A").state == "merged"
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 2, unlucky)
+    assert (flake.proven, flake.same_tree_passed) == (True, 2)
+    assert (flake.wasted_runs, flake.worker_seconds) == (4, 2 * (3 * 100 + 200))
+    assert flake.wait_seconds >= 3 * 100
+
+
+async def test_a_retry_that_merges_on_a_newer_main_shows_no_flake(history):
+    gate = fail_by_two_flakes()
+    gate.play()
+    gate.approve("A")
+    gate.play()
+    assert gate.commits == ["B", "C", "A"]
+    assert (await history(gate).flakes(10)).flakes == []
 
 
 async def test_a_failure_that_a_later_pass_carried_is_only_a_guess(history):
