@@ -128,6 +128,7 @@ LISTED = {
         ("an ending voids what stood on it", 'if ending != "merged":', "if False:"),
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
+        ("a pass of some shards clears nothing", "if not build.only:", "if True:"),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
     "core/lost_builds.py": [

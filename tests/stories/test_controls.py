@@ -211,6 +211,20 @@ def test_failures_in_a_row_are_excused_once_one_of_those_trees_passes(begin, nam
     withdraw_the_rest(gate)
 
 
+@pytest.mark.parametrize("only", [(), (1,)])
+def test_a_pass_of_some_shards_excuses_no_failure(begin, only):
+    gate, names = begin(Idle), "ABCDEFGH"
+    gate.approve(*names)
+    chain = [names[:count] for count in range(1, len(names) + 1)]
+    builds = [start(gate, each, "scout") for each in chain]
+    gate.fails(*chain, test="service")
+    again = start(gate, "A", "scout", only=only)
+    gate.passes(gate.workers.history[again.id][0])
+    assert again.state == "passed"
+    assert [build.excused for build in builds] == [not only] * len(names)
+    withdraw_the_rest(gate)
+
+
 def test_after_an_outage_on_a_red_main_only_the_real_fix_is_shown_and_a_promoted_one_lands(begin, policy):
     gate = begin(policy, selective=True)
     gate.pushes_to_main("X", effect="breaks")

@@ -30,6 +30,33 @@ def test_a_red_main_blames_nobody_and_shows_the_likely_fix(begin, policy):
     assert (gate.commits[:2], gate.paused) == (["X", "F"], None)
 
 
+def test_a_promoted_fix_for_main_is_not_named_as_a_partner(begin, policy):
+    gate = begin(policy)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("A", effect="breaks")
+    gate.approve("B")
+    gate.approve("F", repairs="X")
+    gate.play(rounds=5)
+    gate.promote("F")
+    gate.play()
+    gate.expect(merged="BF", failed="A")
+    assert not [each for each in gate.records(r.Explained) if each.because_of]
+    assert not any("together" in line for line in gate.change("A").evidence)
+
+
+def test_archiving_keeps_the_builds_that_show_main_to_be_red(gate):
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("A")
+    gate.play(rounds=10)
+    gate.withdraw("A")
+    gate.world.archive_ended(10)
+    gate.settle()
+    state = gate.world.state
+    assert not state.changes and any(build.state == "failed" for build in state.builds_of(state.root))
+    gate.pushes_to_main("Y", repairs="X")
+    gate.play()
+
+
 def test_a_fix_pushed_from_outside_ends_the_pause(begin, policy):
     gate = begin(policy)
     gate.pushes_to_main("X", effect="breaks")
