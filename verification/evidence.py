@@ -8,7 +8,7 @@ import gzip
 import json
 import re
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from math import inf
 from pathlib import Path
 
@@ -138,10 +138,10 @@ class Run:
     def results(self, build: int, *outcomes: str) -> list[Entry]:
         return [report for report in self.reports[build] if report["outcome"] in outcomes]
 
-    def passed_at(self, build: int, tree: str) -> float:
+    def passed_at(self, build: int, tree: str, only: Sequence[int] = ()) -> float:
         """When the last shard first said that it had passed on this tree."""
         passes = grouped(self.results(build, "pass"), lambda report: (report["shard"], report["tree"]))
-        shards = range(self.start["shards"])
+        shards = only or range(self.start["shards"])
         return max(min((report["at"] for report in passes[shard, tree]), default=inf) for shard in shards)
 
     def acknowledged_at(self, change: int) -> float:

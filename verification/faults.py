@@ -4,6 +4,7 @@ import contextlib
 import random
 import shutil
 import signal
+import subprocess
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -52,6 +53,18 @@ class Scene:
         time.sleep(self.random.uniform(1, 4))
         for folder in wipe:
             shutil.rmtree(folder, ignore_errors=True)
+        self.gate.up()
+
+    def roll_back(self, nodes: list[dict], folder: Path) -> None:
+        """They restart on a snapshot of their disk that is three runs old."""
+        snapshot = self.gate.folder.with_name(f"snapshot-{now()}")
+        self.gate.signal(nodes, signal.SIGSTOP)
+        subprocess.run(["cp", "--archive", folder, snapshot], check=True)
+        self.gate.signal(nodes, signal.SIGCONT)
+        time.sleep(3 * self.options.job_seconds)
+        self.gate.kill(nodes)
+        shutil.rmtree(folder)
+        snapshot.rename(folder)
         self.gate.up()
 
     def flip_bits(self, files) -> int:
@@ -128,6 +141,11 @@ def wiped_leader(scene: Scene):
     scene.crash(leader, [leader[0]["dir"]])
 
 
+def old_leader(scene: Scene):
+    leader = scene.leader()
+    scene.roll_back(leader, Path(leader[0]["dir"]))
+
+
 def lost_replies(scene: Scene):
     """A leader dies without the reply to a push. Its successor loses the replies to its first two."""
     leader, origin = scene.leader(), scene.recorder.origin
@@ -145,6 +163,11 @@ def quorum(scene: Scene):
 def wiped_member(scene: Scene):
     member = scene.random.choice(scene.gate.nodes("store"))
     scene.crash([member], [member["dir"]])
+
+
+def old_member(scene: Scene):
+    member = scene.random.choice(scene.gate.nodes("store"))
+    scene.roll_back([member], Path(member["dir"]))
 
 
 def everything(scene: Scene):
@@ -344,6 +367,7 @@ FAULTS = {
     for fault in (
         *(service_blinks, service_flaps, service_down, service_hangs),
         *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
+        *(old_leader, old_member),
         *(killed_cell, killed_machine, frozen_machine, wiped_machine, workers),
         *(damaged_caches, damaged_checkouts, damaged_mirror, damaged_at_rest, killed_git),
         *(restore, restore_after_outage, take_over, rival, dry_run),

@@ -33,6 +33,7 @@ class Sample:
         self.builds, self.verdicts = {}, {}
         self.land(10, 1)
         self.fail(20, 2, "tests")
+        self.control(of=1)
         self.fail(24, 3, "conflict", 1)
         self.withdrawal = self.call(26, "DELETE", "/v1/changes/4", {})
         self.verdict(27, 4, state="withdrawn")
@@ -77,6 +78,13 @@ class Sample:
                 return Merge("", conflicts)
             tree |= files
         return Merge(tree_id(tree), None)
+
+    def control(self, of: int) -> None:
+        """Build 50 passes the tree of that build again, once it is main."""
+        for job in self.find("job", build=of, outcome="pass"):
+            again = {"build": 50, "build_kind": "main", "run": f"50/{job['shard']}", "at": 19, "uptime": 19}
+            again |= {"place": f"control-{job['shard']}"} | dict.fromkeys(("base", "fork"), f"main-{of}")
+            self.record.append(job | again)
 
     def time_out(self, second_machine: int = 1, at: float = 16) -> None:
         """Change 2 hangs twice, in place of its failure."""

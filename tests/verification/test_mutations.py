@@ -54,6 +54,20 @@ def outage(s: Sample, good: bool, outcome: str = "outage") -> None:
         s.find("commit", commit="work-2")[0].update(files={"p/2": "good"})
 
 
+def crawl_behind(s: Sample, path: str) -> None:
+    s.note("commit", 96, commit="work-9", parent="root", author="ann", files={path: "x"}, links=[])
+    first = {"id": 9, "seq": 0, "commit": "work-9"}
+    s.read(99, 8, **first)
+    s.read(150, 8, **first, state="withdrawn")
+    s.back_up(20, seconds_each=10)
+
+
+def one_shard(s: Sample, kind: str, listed: int) -> None:
+    """Build 60 ran only shard 0."""
+    control(s, kind)
+    s.call(51, "GET", "/v1/builds/60", s.builds[6] | {"kind": kind, "shards": [{"shard": listed}]})
+
+
 def control(s: Sample, kind: str, beside: int = 6) -> None:
     job = s.find("job", build=beside, outcome="pass")[0]
     made = {"build": 60, "run": "60/0", "place": "other", "base": "made", "fork": "made", "build_kind": kind}
@@ -181,6 +195,16 @@ LIES = {
     "outages_blame_nobody: a service hung": lambda s: outage(s, good=True, outcome="stuck"),
     "own_fault: after two runs": lambda s: s.blame_main(2, "its tests fail without it too"),
     "own_fault: the verdict does not say so": lambda s: s.blame_main(3, "its tests failed"),
+    "true_passes: a chain build of one shard": lambda s: one_shard(s, "chain", listed=0),
+    "true_passes: a control of one shard": lambda s: one_shard(s, "main", listed=0),
+    "true_passes: a scout of another shard": lambda s: one_shard(s, "scout", listed=1),
+    "controls: it failed": lambda s: s.edit("job", {"build": 50, "shard": 1}, outcome="outage"),
+    "controls: too late": lambda s: s.edit("job", {"build": 50}, at=22),
+    "controls: on another tree": lambda s: s.edit("job", {"build": 50}, tree="other"),
+    "job_base: a control with no real date": lambda s: (
+        control(s, "main"),
+        s.edit("job", {"build": 60}, date=-(10**9)),
+    ),
     "job_base: a chain build on a base that the gate made": lambda s: control(s, "chain"),
     "job_base: a made base before anything has failed": lambda s: control(s, "scout", beside=1),
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
@@ -192,6 +216,7 @@ LIES = {
         s.stand_still(150, paused="an admin"),
     ),
     "no_crawl: one change in 10 s": lambda s: s.back_up(20, seconds_each=10),
+    "no_crawl: behind a missing submodule": lambda s: crawl_behind(s, "vendor/missing"),
     "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }
 
@@ -212,6 +237,7 @@ TRUTHS = {
         s.edit("job", {"build": 60}, base="root", fork="root"),
         s.call(50, "GET", "/v1/builds/60", s.builds[6] | {"kind": "main", "state": "running"}),
     ),
+    "a scout of one shard": lambda s: one_shard(s, "scout", listed=0),
     "a control": lambda s: control(s, "main"),
 }
 # These leave the sample untrue in other ways, so each is held against one check.
@@ -222,6 +248,7 @@ NEAR_MISSES = {
     ),
     "own_fault: three runs, and it says so": lambda s: s.blame_main(3, "its tests fail without it too"),
     "pauses_end: nobody promotes the fix": lambda s: red_main(s, fix=None),
+    "no_crawl: behind missing LFS content": lambda s: crawl_behind(s, "p/missing-x.lfs"),
     "no_crawl: one change in 2 s": lambda s: s.back_up(20, seconds_each=2),
 }
 

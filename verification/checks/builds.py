@@ -34,10 +34,13 @@ def outside_push_voids(run: Run):
 
 
 def true_passes(run: Run):
+    """A scout may run only the shards that it lists. Any other build needs them all."""
     for build, calls in run.build_views.items():
         for call in calls:
             if call["reply"]["state"] == "passed":
-                if run.passed_at(build, call["reply"]["tree"]) > call["at"]:
+                is_scout = call["reply"]["kind"] == "scout"
+                shards = [each["shard"] for each in call["reply"].get("shards", ()) if is_scout]
+                if run.passed_at(build, call["reply"]["tree"], shards) > call["at"]:
                     yield f"build {build} was shown as passed before all its jobs had passed"
                 if run.results(build, *FAILURES):
                     yield f"build {build} was shown as passed, and one of its jobs failed"
@@ -100,6 +103,8 @@ def job_base(run: Run):
             kind = report["build_kind"] or (build or {"kind": "main"})["kind"]
             if (build and kind != build["kind"]) or (not report["build_kind"] and began > run.upgraded_at):
                 yield f"build {number} was told that its kind is `{report['build_kind']}`"
+            elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
+                yield f"the HEAD of build {number} is dated {report['date']}"
             elif (kind == "main" or (kind == "scout" and began > first_failure)) and _is_made(report, index):
                 continue
             elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
@@ -108,8 +113,6 @@ def job_base(run: Run):
                 continue
             elif build and index not in (run.reached(build, build["ahead"][:n]) for n in _counts(build)):
                 yield f"build {number} got the base {base}, which is not on the way from {build['base']}"
-            elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
-                yield f"the HEAD of build {number} is dated {report['date']}"
 
 
 def _is_made(report: dict, index: int | None) -> bool:

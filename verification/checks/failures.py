@@ -92,6 +92,17 @@ def own_fault(run: Run):
                 yield f"the good change {change['id']} failed after {len(runs)} runs: {change['verdict']}"
 
 
+def controls(run: Run):
+    """Tests fail a change only once a build of main alone has passed, unless the verdict says otherwise."""
+    mains = {report["build"] for report in run.jobs if report["build_kind"] == "main"}
+    for change in run.ended("failed", "tests", "timeout"):
+        index, (not_before, ended_by) = run.prefix(change), run.ending(change["id"])
+        if index is None or "fail without it" in change["verdict"] or not_before < run.upgraded_at:
+            continue
+        if not any(run.passed_at(build, run.line[index].tree) < ended_by for build in mains):
+            yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
+
+
 def one_flake(run: Run):
     """The default policy tries again before it fails a change."""
     for change in run.ended("failed", "tests"):
@@ -155,4 +166,4 @@ def because_of(run: Run):
             yield f"change {change['id']} no longer says whom its failure is due to"
 
 
-CHECKS = [exact_prefix, justified, outages_blame_nobody, own_fault, one_flake, timeouts, because_of]
+CHECKS = [exact_prefix, justified, outages_blame_nobody, own_fault, controls, one_flake, timeouts, because_of]

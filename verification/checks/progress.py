@@ -8,7 +8,7 @@ from statistics import median
 
 from verification.checks.failures import SHORTEST_HANG_SECONDS
 from verification.evidence import Run, grouped, target
-from verification.history import is_broken, is_unbuildable
+from verification.history import is_broken
 from verification.wire import UNSETTLED
 
 # Without an answer to `status` for this long, a pause may have gone unseen.
@@ -22,7 +22,7 @@ PACE_RUNS = 6
 CRAWL_BUILDS_PER_CHANGE = 8
 # After a fault or a push, every build may have to run again, and the first few a second time.
 RECOVERY_RUNS = 2
-# A server has to refuse a change's content for this long before the change is blamed.
+# A server has to lack a change's LFS content for this long. A missing submodule commit is blamed at once.
 REFUSAL_SECONDS = 60
 
 
@@ -126,7 +126,7 @@ def _held_up(run: Run) -> list[tuple[float, float]]:
         files, since = run.files(change["commit"]), max(first_at, run.acknowledged_at(change["id"]))
         if any("/hang-" in path or "/slow-" in path for path in files):
             spans.append((since, ended_by))
-        elif is_unbuildable(files):
+        elif any("/missing-" in path and path.endswith(".lfs") for path in files):
             spans.append((since, min(ended_by, since + REFUSAL_SECONDS)))
         first_at = max(first_at, not_before)
     return spans
