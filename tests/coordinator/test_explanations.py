@@ -24,3 +24,14 @@ async def test_one_query_explains_a_waiting_a_failed_and_a_merged_change(site):
     assert (failure.id, failure.ahead, failure.reason) == (failed.change.build, [first.id], "tests")
     assert (abandoned.ahead, deciding.why) == ([first.id, bad.id], f"replaces build {abandoned.id}")
     assert (deciding.id, deciding.base, deciding.ahead) == (merged.change.build, site.host.first, [first.id])
+
+
+async def test_a_policy_that_cannot_explain_a_change_costs_only_its_evidence(site, monkeypatch):
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    await until(lambda: site.farm.running)
+    monkeypatch.setattr(type(site.current.leader.engine.view.policy), "suspicion", lambda *_: [][-1])
+
+    view = await site.ask(lambda service: service.change(change.id))
+    assert (view.state, view.position, view.suspect, view.evidence) == ("queued", 1, False, ())

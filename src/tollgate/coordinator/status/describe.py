@@ -1,5 +1,7 @@
 """Puts the state into the API's words: where a change stands, and what it waits for."""
 
+import structlog
+
 from tollgate.api.schemas import BuildView, ChangeView, MainFailure, ShardView
 from tollgate.base.config import Config
 from tollgate.base.wording import failure_cause
@@ -9,6 +11,8 @@ from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
+
+log = structlog.get_logger()
 
 
 def describe_change(
@@ -45,8 +49,7 @@ def describe_change(
     ahead = gate.state.position(change)
     build = current_build(gate, change, ahead)
     view.position, view.current_build = ahead + 1, build.id if build else None
-    # While main is red, a failure says nothing about a change.
-    view.evidence = tuple(gate.policy.suspicion(change)) if gate.state.health != "red" else ()
+    view.evidence = _suspicion(gate, change)
     view.suspect = bool(view.evidence)
     if not (change.urgent and gate.pauses.may_decide(urgent=True)):
         view.paused = pause_reason(config, gate)
@@ -57,6 +60,18 @@ def describe_change(
     if expected := forecast.expect(ahead, build, now):
         view.expected_from, view.expected_at, view.expected_by = expected
     return view
+
+
+def _suspicion(gate: GateView, change: Change) -> tuple[str, ...]:
+    # While main is red, a failure says nothing about a change.
+    if gate.state.health == "red":
+        return ()
+    try:
+        return tuple(gate.policy.suspicion(change))
+    except Exception:
+        # A policy may raise. That must not cost the caller the facts, or the rest of a page of changes.
+        log.exception("the policy raised while it explained a change", change=change.id)
+        return ()
 
 
 def because_of(change: Change) -> tuple[int, ...]:
