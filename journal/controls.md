@@ -81,3 +81,13 @@ All but the first came from trials of `verification/` with a selective job, and 
 
 Two outages that strike the first failure and the deciding build, and spare the control, can fail a good change. So can a long outage of a service that only one queued change needs:
 its verdict then says that its tests fail without it too. Several changes that lack something which the job demands look like a red main, until a change that has it has landed.
+
+## A broken stand-in kept the head first without end
+
+A selective trial on a loaded machine ended almost no change for about 175 s. A trial that first pushed a broken package, `left-s0`, showed the same. Every new
+folder got that package as its stand-in, so main turned red. A retest with the next stand-in passed and cleared the doubt, but the next round tested the other
+changes with the first stand-in again, and main turned red again every 11 s. Controls now start from the highest stand-in that has passed on today's main.
+
+Of three such trials before the change, one was still in that loop when its time ran out. Of three after it, two drained, in 78 and 88 s, and none looped. The
+third ended with its last change paused: a lone change has no other whose pass would let its stand-in vary. All of them still broke `no_crawl`, since each new
+main finds the broken stand-in anew, which took 8 to 16 s with jobs of 0.5 s.

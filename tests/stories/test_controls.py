@@ -244,3 +244,22 @@ def test_after_an_outage_on_a_red_main_only_the_real_fix_is_shown_and_a_promoted
     gate.play(rounds=3)
     assert gate.change("G").state == "merged"
     gate.play()
+
+
+def test_a_broken_stand_in_is_found_once_for_all_changes_that_share_it(begin):
+    gate = begin(selective=True)
+    gate.approve(*"ABC", effect="breaks")
+    gate.approve("D")
+    state, ids = gate.world.state, gate.ids
+    for _ in range(100):
+        gate.wait(60)
+        for run in list(gate.workers.runs):
+            if run in gate.workers.runs:
+                build = state.builds[run.build]
+                is_guess = build.subject in (ids["A"], ids["B"], ids["C"]) and not build.stand_in
+                if is_guess or gate.world.culprit(run):
+                    gate.shard_ends(run, run.unfinished[0], "failed")
+                else:
+                    gate.passes(run)
+    gate.expect(merged="D", failed="ABC")
+    assert [pause.kind for pause in gate.records(r.PauseChanged)].count("red_main") == 1

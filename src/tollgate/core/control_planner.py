@@ -56,7 +56,9 @@ class ControlPlanner:
         passed = [
             each for each in state.builds_of(ahead) if each.subject == change.id and each.state == "passed"
         ]
-        selection = _Selection(passed[-1].with_landed, passed[-1].stand_in) if passed else _Selection()
+        selection = _Selection(stand_in=self._sound_stand_in)
+        if passed:
+            selection = _Selection(passed[-1].with_landed, passed[-1].stand_in)
         why = f"runs the tests of change {change.id} without it"
         for _ in range(1 if is_in_doubt else copies or 1 + bisect_left(COPY_AT, holds_up)):
             self._start(ahead, change, priority, why, base, selection)
@@ -76,8 +78,14 @@ class ControlPlanner:
         if change is None:
             selection = _Selection(with_landed=state.root.depth > 0)
         else:
-            selection = _varied(state.doubt, state.doubt.failing.get(change.id, 0))
+            selection = _varied(state.doubt, state.doubt.failing.get(change.id, 0), self._sound_stand_in)
         self._start(state.root, change, FIRST, why, bases.of_main(state), selection)
+
+    @property
+    def _sound_stand_in(self) -> int:
+        """New packages share their stand-ins. Going back to a broken one would make main look red again."""
+        passed = (each for each in controls.of_main(self._state) if each.state == "passed")
+        return max((each.stand_in for each in passed), default=0)
 
     def _start(
         self,
@@ -93,13 +101,14 @@ class ControlPlanner:
         self._ledger.begin(replace(planned, purpose="control", subject=subject, **selection._asdict()))
 
 
-def _varied(doubt: Doubt, failures: int) -> _Selection:
+def _varied(doubt: Doubt, failures: int, first_stand_in: int) -> _Selection:
     """Controls may fail for several changes only because of their diffs. So retests try other diffs.
 
     A job may demand something of a diff, such as a news file, which the landed changes had. And a package
     that stands in for a new one may be broken itself.
     """
-    return _Selection(with_landed=failures % 2 == 1, stand_in=failures // 2 if doubt.others_pass else 0)
+    stand_in = first_stand_in + (failures // 2 if doubt.others_pass else 0)
+    return _Selection(with_landed=failures % 2 == 1, stand_in=stand_in)
 
 
 def _failed_last(builds: Sequence[Build]) -> bool:
