@@ -104,10 +104,11 @@ class Learner:
     def flakes_proved(self, observations: Mapping[int, Observation], run: float, straggling: float) -> None:
         """The trees that landed were good, so whatever failed in them flaked. Blame has no say in this."""
         rates, builds, self._good_builds = self._rates, self._good_builds, []
-        for each in filter(
-            None, (observations.get(build.id) for build in builds if not (build.live or build.excused))
-        ):
-            build = each.build
+        for build in builds:
+            each = observations.get(build.id)
+            # A build may have ended since it was last read.
+            if each is None or build.live or build.excused or any(map(math.isnan, each.reach)):
+                continue
             rates.flakes.add(
                 bool(each.failures),
                 1 if each.failures else statistics.fmean(min(reach / run, 1) for reach in each.reach),
