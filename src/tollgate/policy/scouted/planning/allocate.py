@@ -2,7 +2,7 @@
 
 import math
 
-from tollgate.core.model import Build
+from tollgate.core.model import FIRST, Build
 from tollgate.policy.scouted.planning import verdicts
 from tollgate.policy.scouted.planning.futures import PlannedChange
 from tollgate.policy.scouted.planning.round import Round
@@ -112,13 +112,17 @@ class Allocator:
         own = [each for each in (state.chain_builds(head.candidate) if head.candidate else ()) if each.live]
         for build in own:
             planner.prioritize(build, min(build.priority, 0))
-        waits = [
-            planner.now - each.planned_at if each.state == "waiting" and each.attempt else 0 for each in own
-        ]
-        if planner.free_workers < 0 and min(waits, default=0) > self._tuning.make_way_after * self._run:
+        # One of its own builds is enough, but its verdict may need each of the builds of main that go first.
+        of_main = (each for each in state.builds_of(state.root) if each.priority == FIRST)
+        is_starved = (own and all(map(self._is_starved, own))) or any(map(self._is_starved, of_main))
+        if planner.free_workers < 0 and is_starved:
             slow = (each for each in state.live() if each.change and self._is_overdue(each))
             if last := max(slow, key=lambda each: each.change or 0, default=None):
                 planner.cancel(last, "the first change in the queue needs its workers")
+
+    def _is_starved(self, build: Build) -> bool:
+        waited = self._planner.now - build.planned_at if build.state == "waiting" and build.attempt else 0
+        return waited > self._tuning.make_way_after * self._run
 
     def _needs_carrier(self, uncovered: list[PlannedChange], ready: list[PlannedChange], n: int) -> bool:
         last, max_carry = ready[n], self._planner.max_carry
