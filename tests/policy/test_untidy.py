@@ -6,7 +6,8 @@ import pytest
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
-from tollgate.lab.sim import Delays
+from tollgate.lab.sim import Delays, Simulation, sim_config
+from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
 from tollgate.policy.scouted.inference.findings import Finding, Solver
 from tollgate.policy.scouted.inference.hypotheses import Hypothesis, Kind
@@ -129,11 +130,13 @@ def test_a_thin_chain_costs_less_than_a_run_for_each_change():
 
 
 def blind(*arguments):
+    yield 0
     return []
 
 
 def paranoid(solver, *others):
     """Blames a build's last change for any failure in it."""
+    yield 0
     table, found = solver.table, []
     for failure in solver.case.failures:
         if id := table.observations[table.rows[failure.build]].build.change:
@@ -213,3 +216,10 @@ def test_a_promoted_change_is_named_as_a_partner_if_it_is_one():
     play.sim.gate.requests.promote(play.sim.now, play.state.changes[3])
     play.to_the_end()
     assert (change.state, change.because_of) == ("failed", (3,))
+
+
+def test_a_build_that_ends_as_its_tree_lands_does_not_spoil_the_flake_rate():
+    workload = load_workload("real-going", 41)
+    simulation = Simulation(workload, sim_config(workload))
+    simulation.run(until=2.5 * workload.header.run_seconds)
+    assert 0 < simulation.gate.policy.rates.flakes.value < 0.05

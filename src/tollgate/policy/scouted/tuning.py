@@ -40,6 +40,8 @@ class Tuning:
     least_pause_seconds: float = 0.05
     # A round goes on in the gate's next step once it has looked at about so many changes or builds.
     work_per_step: int = 8000
+    # A case of blame with this many pairs of a build and a change is spread over several steps.
+    large_case: int = 2_000_000
     # After a gap this long between rounds, results may be on their way for as long again.
     gap: float = 0.08
     # Given so many passes, a build straggles past their length, this margin and so many median deviations.

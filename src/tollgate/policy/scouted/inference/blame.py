@@ -94,7 +94,7 @@ class Inference:
                 known = [self._extended(each, news) for each in known]
                 news = news.difference(*(each.failures for each in known))
             if news or any(self._is_due(each, failures) for each in known):
-                known = self._solve(group, failures, known)
+                known = yield from self._solve(group, failures, known)
                 yield self.table.width * (1 + len(known))
             findings[group] = known
             flakes |= failures.difference(*(each.failures for each in known if each.real > 0.5))
@@ -159,7 +159,9 @@ class Inference:
         count = sum(int(np.count_nonzero(rows & past)).bit_length() for rows in suspects)
         return other is not None and not table.expected[other], count
 
-    def _solve(self, group: Group, present: set[Failure], known: Sequence[Finding]) -> list[Finding]:
+    def _solve(
+        self, group: Group, present: set[Failure], known: Sequence[Finding]
+    ) -> Generator[int, None, list[Finding]]:
         table, tuning, failures = self.table, self.tuning, sorted(present)
         dismissed = self.before.flakes.difference(*(each.failures for each in known))
         undecided = np.array([each not in dismissed for each in failures])
@@ -182,7 +184,8 @@ class Inference:
         for finding in known:
             suspected |= finding.likeliest.rows(table) & (finding.real > 0.5)
         case = Case(failures, patterns, suspected, priors, share, table, self.odds, tuning)
-        found = Solver(case, table, tuning).solve(before, present - dismissed)
+        yield case.work
+        found = yield from Solver(case, table, tuning).solve(before, present - dismissed)
         return [replace(each, alibis=self._alibis(each, present)) for each in found]
 
     @cached_property

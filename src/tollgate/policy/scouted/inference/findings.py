@@ -1,7 +1,7 @@
 """Solves one case: finds its likeliest causes, and how sure each culprit is."""
 
 import math
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Container, Generator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from itertools import compress
@@ -66,11 +66,17 @@ class Solver:
     table: Table
     tuning: Tuning
 
-    def solve(self, before: Sequence[tuple[int, Finding]], undecided: Container[Failure]) -> list[Finding]:
-        """`before` are the last findings, with their lines. Only `undecided` failures get weak findings."""
-        selection, chosen, rivals = self._select(before)
+    def solve(
+        self, before: Sequence[tuple[int, Finding]], undecided: Container[Failure]
+    ) -> Generator[int, None, list[Finding]]:
+        """`before` are the last findings, with their lines. Only `undecided` failures get weak findings.
+
+        It yields the work done so far, since one case in a long queue is too much for one step.
+        """
+        selection, chosen, rivals = yield from self._select(before)
         findings = []
         for option in chosen:
+            yield selection.work
             rest = [each for each in chosen if each != option]
             findings.append(
                 self._finding(selection, selection.covered(rest), option, chosen, rivals.get(option))
@@ -79,6 +85,7 @@ class Solver:
         covered, options = selection.covered(chosen), selection.options
         left = self.case.flags(undecided) & (covered < 1)
         while left.any():
+            yield selection.work
             scores = np.where(options.fires @ left > 0, selection.scores(covered), -np.inf)
             if np.exp(np.minimum(scores, 0)).sum() < self.tuning.negligible:
                 break
@@ -92,10 +99,13 @@ class Solver:
         return [
             each
             for each in findings
-            if each and each.real >= self.tuning.negligible and each.likeliest.kind != Kind.UNKNOWN
+            if each
+            and each.failures
+            and each.real >= self.tuning.negligible
+            and each.likeliest.kind != Kind.UNKNOWN
         ]
 
-    def _select(self, before: Sequence[tuple[int, Finding]]) -> Choice:
+    def _select(self, before: Sequence[tuple[int, Finding]]) -> Generator[int, None, Choice]:
         """Tries partners for the changes that the last choice leaves in question, and chooses again."""
         case, table, tuning = self.case, self.table, self.tuning
         picks = [
@@ -109,8 +119,12 @@ class Solver:
             if (column := table.columns.of(each.culprit)) is not None and each.real > 0.5
         ]
         tried: set[tuple[int, int]] = set()
-        parts = [*case.simple(), *self._conditional(picks, [], tried)]
-        selection, chosen, _ = choice = self._choose(Options.join(parts), picks)
+        parts = []
+        for part in case.simple():
+            parts.append(part)
+            yield case.work * (Kind.ALONE in part.kinds)
+        parts += yield from self._conditional(picks, [], tried)
+        selection, chosen, _ = choice = yield from self._choose(Options.join(parts), picks)
         options = selection.options
         picks = [
             Pick(
@@ -124,10 +138,10 @@ class Solver:
         ]
         # A supposed partner may be the culprit, with a partner of its own.
         partners = [int(options.others[n]) for n in chosen if options.kinds[n] == Kind.PAIR]
-        more = list(self._conditional(picks, partners, tried))
-        return self._choose(Options.join([options, *more]), picks) if more else choice
+        more = yield from self._conditional(picks, partners, tried)
+        return (yield from self._choose(Options.join([options, *more]), picks)) if more else choice
 
-    def _choose(self, options: Options, picks: list[Pick]) -> Choice:
+    def _choose(self, options: Options, picks: list[Pick]) -> Generator[int, None, Choice]:
         selection, start = Selection(self.case, options, self.tuning), []
         for pick in picks:
             same = (
@@ -139,25 +153,26 @@ class Solver:
         # A change that has been failed, and has no alibi, needs no rival.
         proven = (options.culprits >= 0) & (options.alibis == 0)
         proven[proven] = self.table.guilty[options.culprits[proven]]
-        return Choice(selection, *selection.best(sorted(set(start)), proven))
+        return Choice(selection, *(yield from selection.best(sorted(set(start)), proven)))
 
     def _conditional(
         self, picks: list[Pick], partners: list[int], tried: set[tuple[int, int]]
-    ) -> Iterator[Options]:
+    ) -> Generator[int, None, list[Options]]:
         case, nothing = self.case, np.zeros(len(self.case.failed), np.float32)
+        parts: list[Options] = []
 
         def covered(but_for: int) -> Floats:
             others = (pick.explains for pick in picks if pick.column != but_for and but_for not in partners)
             return reduce(np.maximum, others, nothing)
 
         for line in range(len(case.patterns)):
+            yield case.work
             listed = {*partners, *(pick.column for pick in picks if pick.line == line)}
             listed.update(case.shortlist(line, covered(-1)).tolist())
             if new := sorted(column for column in listed if (line, column) not in tried):
                 tried.update((line, column) for column in new)
-                yield from case.conditional(
-                    line, np.array(new), np.array([covered(column) for column in new])
-                )
+                parts += case.conditional(line, np.array(new), np.array([covered(column) for column in new]))
+        return parts
 
     def _finding(
         self,

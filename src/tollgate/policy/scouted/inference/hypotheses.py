@@ -10,6 +10,7 @@ import math
 from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -122,6 +123,8 @@ class Case:
         self._rows = np.concatenate([failed, silent])
         self.failed = np.arange(len(self._rows)) < len(failed)
         self._holds = table.members(self._rows)
+        # Of one pass over them, in the units of `work_per_step`.
+        self.work = self._holds.size // tuning.large_case * tuning.work_per_step
         # How much likelier each failure is from each pattern than from a flake, and then from unknown causes.
         # All patterns that could give a failure explain it alike, or one defect would be split by its times.
         alike = np.array(
@@ -219,10 +222,11 @@ class Case:
         """
         table, tuning = self._table, self._tuning
         gains = np.maximum(self.gains[line] - covered, 0)
-        gains = gains * self._novelty(line, gains)
+        # A wider type would have the products copy their matrices.
+        gains = (gains * self._novelty(line, gains)).astype(np.float32)
         support = gains @ self._holds
         # Any number of builds may pass a change that needs another, but its own scouts have failed.
-        scouted = gains @ (self._holds * (np.arange(table.width) >= table.prefixes[self._rows, None]))
+        scouted = gains @ self._scouted
         rank_scouted = np.where(
             scouted > 0, scouted + tuning.excusable * np.maximum(self._alibis[line], -tuning.refuted), -np.inf
         )
@@ -247,6 +251,12 @@ class Case:
         )
         best = support + self._priors + self._shares[line]
         return np.asarray(listed[best[listed] > -tuning.refuted / 2])
+
+    @cached_property
+    def _scouted(self) -> Floats:
+        """By item and column: its build holds that change beyond its prefix."""
+        table = self._table
+        return np.asarray(self._holds * (np.arange(table.width) >= table.prefixes[self._rows, None]))
 
     def _novelty(self, line: int, gains: Floats) -> Floats:
         """A failed build that holds all of other failed builds says little more about who the culprit is."""

@@ -4,7 +4,7 @@ Each hypothesis costs its weight, and each failure gains from the best hypothesi
 time would favour a bystander that is in every failed build over two culprits, so whole sets are compared.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 
 import numpy as np
 
@@ -18,6 +18,7 @@ class Selection:
         self.options, self._tuning = options, tuning
         self._sizes, self._signs = case.gains + case.losses, np.where(case.failed, 1, -1).astype(np.float32)
         self._failed = case.failed
+        self.work = options.fires.size // tuning.large_case * tuning.work_per_step
         self._each = np.arange(len(options.lines))
         # Without the case's silent builds, which count once for a whole set.
         self._weights = options.weights + (options.fires @ case.losses.T)[self._each, options.lines]
@@ -68,7 +69,9 @@ class Selection:
         same = options.culprits == options.culprits[option]
         yield self._filled(list(rest), same, self._tuning.most_gain)
 
-    def best(self, start: list[int], fixed: Flags) -> tuple[list[int], dict[int, list[int]]]:
+    def best(
+        self, start: list[int], fixed: Flags
+    ) -> Generator[int, None, tuple[list[int], dict[int, list[int]]]]:
         """Improves on `start`. Also gives the best set without each chosen culprit that is not `fixed`."""
         chosen = self._filled(self._pruned(start), False, self._tuning.most_gain)
         rivals: dict[int, list[int]] = {}
@@ -76,6 +79,7 @@ class Selection:
             option = next((each for each in chosen if each not in rivals and not fixed[each]), None)
             if option is None:
                 break
+            yield self.work
             swapped, rivals[option] = self.alternatives(chosen, option)
             better = max(swapped, rivals[option], key=self.value)
             if self.value(better) > self.value(chosen) + MARGIN:
