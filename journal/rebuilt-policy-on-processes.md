@@ -53,3 +53,22 @@ Waits were 71 s at p50 and 386 s at p99.
 `benchmarks/real_suite.py --changes 320 --rate 1.1 --workers 64` stalled, and was given up after 600 s with 237 changes queued. I first suspected the policy.
 But the front change's five builds had all gone silent, as the planted hang does, and a silent shard is now [stopped only after an hour](hangs.md) by default.
 That is about 130 runs of this suite, so an operator of a short suite has to set a limit. The benchmark now gives every release `timeout_seconds`.
+
+With a timeout of 75 s, at 199e47d, `--changes 300 --rate 0.55 --workers 32` ended all 300 changes with no wrong verdict and no leaked worker, at 1.64 runs per change.
+Waits were 1.02 run times at p50 and 3.72 at p99. The median queue was only 14, since the shared machine had no room for the full rate.
+
+## A step of 16 s
+
+`python -m benchmarks.policies passes` queues 10,000 changes. At 96b5cef its steps took 601 ms at p99 and **15.8 s** at most, and 506 took over 100 ms, on the busy machine.
+The longest was 53 ms in 0.2.0. A 6 s profile near the end had 94% of its samples in `Case.shortlist`. Commit bf22ed6 spreads that work over steps, and is not measured here.
+
+## A storm and a large approval
+
+One run each at bf22ed6, side by side on tmpfs, at a load that rose from 12 to 49. An alternating comparison with 332c2bb gave no figures, since I allowed the two 125 s together, which was too little.
+
+| command | result |
+| --- | --- |
+| `benchmarks/storm.py storm --run-seconds 16 --workers 1300`, which uses `classic` | 297 builds, a tenth of them stacked, ran again after **1.30 s**, where the aim is 1. Their workers were free in 0.19 s. |
+| `benchmarks/large_approval.py` | The 500 MB approval took 95 s. Others were acknowledged in 1.5 s at p50, both before and during it, but in **4.4 s** at p99 against 2.5 s. Those queued behind it got their verdicts in 6.8 s at p50, against 2.6 s. |
+
+Both miss their aims in these runs. Earlier storms on a quiet machine took 0.49 to 0.64 s, and one busy run can't tell the load from a regression.
