@@ -310,3 +310,50 @@ No run on the new code gave a wrong verdict or lost an approval. Every breach th
 - The first `no_crawl` cut calm time into fixed stretches, so one that began with a short queue hid the crawl after it. They now overlap.
 - `job_base` refused a made base for the scout that looks for a partner, and an older one for a control. The interface allows both. A chain build still gets neither, unless its own `base` says so.
 - Most small runs have no six calm runs with a backlog, so `no_crawl` saw nothing in R2, T, V1 and V2.
+
+## The fourth round
+
+The scouted policy was rebuilt after the third round, so a model that wrote none of the gate or the checks ran them again. Each trial had 12 to 32 workers, 2 shards
+of 3 s, every story, and a drain of 240 s. Q3 had no change that hangs, so seed 2001 is harder here than there. Other work kept the machine's load at up to 140
+on 32 cores, and in some trials the median job started 6 s late.
+
+| commit | seed | job and method | faults | changes | breaches |
+| --- | --- | --- | --- | --- | --- |
+| `fc609e0` | 2001 | selective, merge | As Q | 121 | `no_crawl`. 11 stayed queued. |
+| `fc609e0` | 2009 | selective, squash | As X | 114 | `no_crawl` |
+| `fc609e0` | 2010 | plain, merge | As Y | 93 | 0 |
+| `fc609e0` | 2002 | plain, squash | As R, with the upgrade from 0.2.0 | 65 | 0 |
+| `fc609e0` | 3001 | plain, merge | A wiped leader and machine, no quorum, lost replies, a restore, a frozen and a killed machine | 114 | `no_crawl` |
+| `fc609e0` | 3002 | selective, merge | A killed machine, a frozen leader, damaged caches, a takeover, a wiped member, outages, all nodes killed | 145 | `no_crawl`. 32 stayed queued. |
+| `fc609e0` | 3003 | plain, merge | Five cuts, and old disks under a member and the leader | 102 | `no_crawl`, `too_few_workers` |
+| `199e47d` | 3004 | plain, merge | On SQLite: a killed leader and cell, a frozen machine, a damaged mirror, a restore | 84 | `no_crawl` |
+| `bf22ed6` | 2001 | selective, merge | As Q | 121 | `no_crawl`. 25 stayed queued. |
+| `bf22ed6` | 2009 | selective, squash | As X | 114 | `no_crawl` |
+| `bf22ed6` | 3005 | plain, merge | Two cuts, an old member, a frozen and a killed leader, a wiped machine | 56 | `no_crawl`, `refused_push` |
+
+A cut dropped all traffic to a node's port, with `ip rule` in a private network, and is not one of `trial`'s faults. The node could still dial out.
+`tollgate bench light-faults --seed 7`, which unplugs a machine, passed its audit. The simulation passed 300 new seeds from 710000 on `fc609e0`, and 150 from 720000 on `bf22ed6`,
+each with four policies.
+
+No run gave a wrong verdict or lost an approval. A change that stayed queued fails `never_lost` and `pins`, as in earlier rounds.
+
+- **A build of main starved** (2009). `make_way` freed workers only for the head's chain builds. The head needed a build of main to show that it was
+  unbuildable, and that waited ten runs behind builds with a slow change in them. After `66f0123` that head ended in 8 s, and not 49, though timing differs from run to run.
+- **Freed workers went back to the builds that had been cancelled** (2001), so six changes landed one a run. This is open.
+- **A slow change costs its time again after it has landed** (2001, 2009, 3001, 3004, 3005). A retry keeps the base of the build that failed, and so do the builds just ahead of it.
+  Their diff still holds the slow change, so the head waits another 40 s, or 13 runs. That is the price of `same_tests`. `no_crawl` does not excuse it.
+  In 2001 on `bf22ed6`, the old base lasted for three rounds of builds, and was still in use 95 s after the slow change had landed. This is open.
+- **With every cell cut off, the pause showed after 14 s** (3003), and `too_few_workers` allows 12. The leader takes about 4 s to miss a cell, and only then starts
+  its workers' lease of 10 s. Nothing was decided meanwhile.
+- **A host's refusal never showed** (3005). Its 5 s fell wholly within a cut of the store, and `refused_push` does not allow for that. The check is unchanged.
+
+The crawls in 3002 and 3003 were not traced build by build. Late starts of jobs explain part of them.
+
+### Were the checks strict enough?
+
+| check | finding | now |
+| --- | --- | --- |
+| `job_base` | Its allowances for controls and scouts match the interface, and a chain build gets none. But they also skipped the date of `HEAD`. | Every job's date is checked. Nothing checks that a made base selects the same tests. |
+| `no_crawl` | Too loose. It excused a minute for any change that can't be built, and the manual gives that only to LFS content. That hid the starved build in 2009. | A missing submodule commit gets no excuse. |
+| `controls` | The manual promises a passing control before a failure, and no check looked for one. | Added. It does not check when the control started. |
+| `true_passes` | It failed on scouts that run one shard, which the design allows. | A scout needs the shards that it lists, and any other build needs all. |
