@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from tollgate.base.config import Queue
@@ -9,9 +10,10 @@ from tollgate.core.model import Build, Change, ShardResult
 from tollgate.policy.scouted.inference.blame import Beliefs, Inference
 from tollgate.policy.scouted.inference.columns import Columns
 from tollgate.policy.scouted.inference.evidence import observe
-from tollgate.policy.scouted.inference.hypotheses import Kind
+from tollgate.policy.scouted.inference.hypotheses import Kind, Options
 from tollgate.policy.scouted.inference.odds import Odds
 from tollgate.policy.scouted.inference.rates import Rates, Share
+from tollgate.policy.scouted.inference.selection import Selection
 from tollgate.policy.scouted.inference.table import Moment, Standing, Table
 from tollgate.policy.scouted.planning.pools import pools
 from tollgate.policy.scouted.tuning import Tuning
@@ -191,3 +193,13 @@ def test_each_change_has_its_own_pair_of_pools(size):
     patterns = {frozenset(n for n, pool in enumerate(dealt) if change in pool) for change in range(size)}
     assert len(patterns) == size
     assert {len(pattern) for pattern in patterns} == {2}
+
+
+@pytest.mark.timeout(20)
+def test_a_hypothesis_that_pays_for_itself_is_chosen_once():
+    gains, fires = np.ones((1, 1), np.float32), np.ones((1, 1), np.float32)
+    case = SimpleNamespace(gains=gains, losses=0 * gains, failed=np.array([True]))
+    options = Options.of(Kind.ALONE, np.array([0]), -1, 0, fires, 0.5, 0.0, 1.0, 1.0)
+    with pytest.raises(StopIteration) as end:
+        next(Selection(case, options, TUNING).best([], np.array([True])))
+    assert end.value.value == ([0], {})

@@ -57,6 +57,8 @@ class Selection:
         while True:
             scores, alibis = self.scores(self.covered(chosen)), self.options.alibis
             pays = (scores > MARGIN) & np.logical_not(banned)
+            # One whose own weight is positive would pay again, for ever.
+            pays[chosen] = False
             if not pays.any():
                 return self._pruned(chosen)
             ranks = np.minimum(scores - alibis, most_gain) + alibis + MARGIN * scores
