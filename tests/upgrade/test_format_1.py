@@ -46,7 +46,13 @@ def test_a_backup_of_format_1_catches_up_and_lands_nothing_that_had_ended(old, o
             state = "merged" if change["key"] == "in-doubt" else change["state"]
             assert api.change(change["id"])["state"] == state
     status, reply = api.ask("GET", f"/v1/changes/{ids['broken-later']}")
-    assert status == 410 and "lost in a restore" in reply["error"]
+    # The upgraded gate may have ended its search for that change's partner, and so written its ending.
+    if origin == "upgraded since" and status == 200:
+        (told,) = (change for change in old.answers["changes"] if change["key"] == "broken-later")
+        fields = ("state", "commit", "key", "reason", "build")
+        assert [reply[field] for field in fields] == [told[field] for field in fields]
+    else:
+        assert status == 410 and "lost in a restore" in reply["error"]
 
 
 def test_a_new_gate_leaves_the_old_refs_to_the_gate_of_the_default_branch(old):
