@@ -20,6 +20,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 
 - [coverage](coverage.md): Scouting by what builds really reached
 - [joint-causes](joint-causes.md): Choosing causes as a set
+- [hard-days](hard-days.md): That policy on fresh seeds, and where it misses
 - [scouts-in-context](scouts-in-context.md): Why the policy of 0.1.0 was replaced, and by what
 - [weighing-failures](weighing-failures.md): Telling a break from a flake
 - [no-cliffs](no-cliffs.md): Bounding the harm of a wrong belief

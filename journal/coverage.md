@@ -7,6 +7,7 @@ The old policy sent each change in two scouts, and then counted it as tested. Wh
 was still counted as tested, so the chain found its defect a run later, and everything behind it was built again. Layers, resends and a limit on waiting each patched a part of that.
 
 All figures here are simulated, on seeds that I tuned on, and come from the code of that moment. Most rest on 2 to 14 seeds, so small steps are noise.
+[hard-days](hard-days.md) has the figures on fresh seeds.
 
 ## The design
 
