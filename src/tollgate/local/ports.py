@@ -10,7 +10,8 @@ from pathlib import Path
 
 from tollgate.base.errors import TollgateError
 
-FIRST, LAST = 10_000, 32_000
+# Browsers refuse port 10080, and many below it.
+FIRST, LAST = 10_081, 32_000
 # The kernel picks from this range for outgoing connections. It usually lies above `LAST`.
 EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
