@@ -15,10 +15,11 @@ Those of 0.2.0 are from [its own measurements](measurements-0.2.0.md) on the sam
 | `real-going` | 1.05 (1.09) | 1.17 (1.54) | 1.08 (1.35) |
 | `real-shuffled` | 1.02 (1.04) | 1.03 (1.40) | 1.08 (1.35) |
 | `peak` | | 1.12 (1.75) | 1.08 (1.35) |
+| `mixed`, 100 days | 1.05\*, and some unfinished | 1.12 (6.45), all finished | 1.08 (3.0) |
 | `field-thaw` | 1.27 (1.80) | 1.35 (1.86) | 1.15 (1.5) |
 | `field-opaque` | 1.68 (2.16) | 1.97 (2.37) | 1.4 (2.2) |
 
-All rows but the last ran at bf22ed6, from which 889f0f7 differs only on days that hung. A hard day took a median of 45 s to simulate, and 16 of 40 took over 60 s, on a busy machine.
+All rows but `mixed` and `field-opaque` ran at bf22ed6, from which 889f0f7 differs only on days that hung. A hard day took a median of 45 s to simulate, and 16 of 40 took over 60 s, on a busy machine.
 A backlog of 4,000 had not been worked off after 13 minutes of simulating.
 
 So every hard day now finishes, and an ordinary day's slowest 1% wait 5 to 8 minutes longer. I kept the new policy, since 0.2.0 could fall behind for the rest of a hard day.

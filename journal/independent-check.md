@@ -357,3 +357,10 @@ The crawls in 3002 and 3003 were not traced build by build. Late starts of jobs 
 | `no_crawl` | Too loose. It excused a minute for any change that can't be built, and the manual gives that only to LFS content. That hid the starved build in 2009. | A missing submodule commit gets no excuse. |
 | `controls` | The manual promises a passing control before a failure, and no check looked for one. | Added. It does not check when the control started. |
 | `true_passes` | It failed on scouts that run one shard, which the design allows. | A scout needs the shards that it lists, and any other build needs all. |
+
+## After the last fix to the policy
+
+Two more trials ran on one machine at 889f0f7. Seed 4001 (merges, with a killed leader, no quorum, lost replies and a restore) failed no check. Seed 4002 (squashes and a selective job)
+failed only `no_crawl`: after a slow change had landed, builds on an older base still ran its tests. 800 seeded simulations passed.
+
+`merged_once` has a false alarm. On a badly overloaded machine, the trial's own outside merge came over 30 s after the gate had landed that commit, in six runs. The check takes that for a second arrival.
