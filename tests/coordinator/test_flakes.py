@@ -62,7 +62,7 @@ async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(h
     assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 2, unlucky)
     assert (flake.proven, flake.same_tree_passed) == (True, 2)
     assert (flake.wasted_runs, flake.worker_seconds) == (4, 2 * (3 * 100 + 200))
-    assert flake.wait_seconds >= 3 * 100
+    assert flake.wait_seconds == 600 + 2 * 100
 
 
 async def test_a_retry_that_merges_on_a_newer_main_shows_no_flake(history):

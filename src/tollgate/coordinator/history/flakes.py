@@ -48,7 +48,9 @@ WITH red AS (
         f.wasted * f.worker_seconds + coalesce(o.work, 0) AS work,
         coalesce(o.wait, 0) + f.in_chain * max(0, coalesce(
             (SELECT min(started_at) FROM builds WHERE change = f.change AND kind = 'chain' AND id > f.id),
-            (SELECT started_at FROM builds WHERE id = f.decider),
+            (SELECT started_at FROM builds WHERE id = f.decider AND f.merged),
+            -- The flake failed the change, which then waited for its retry.
+            (SELECT min(started_at) FROM builds WHERE state = 'passed' AND tree = f.tree AND base = f.base),
             f.started_at
         ) - f.started_at) AS wait,
         first_value(f.change) OVER (PARTITION BY f.test ORDER BY f.change IS NULL, f.id) AS since_change
