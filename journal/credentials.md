@@ -24,6 +24,19 @@ The first wording of the new message gave `https://USER:PASSWORD@HOST` as the ri
 On a running gate with that line, `check` failed and named it, the change waited 90 s with the line named in `status`, and it merged once the line was mended.
 No file of the gate but `git-credentials`, and no object on the origin, held the password.
 
+## A job's output
+
+At first only the stored end of a failed job's output was redacted. The whole log stayed on its cell as written, and a test's name, which may quote a URL as its
+parameter, went into the record. The worker now masks both before they leave it (`worker/masking.py`).
+
+- **Known secrets are masked here**, unlike in git's output, since the gate parses the job's output before it is masked. They are the worker's token files, `git-credentials` if it has that file, the origin's
+  password, and the tokens and logins in its environment. The files are read for each shard, so a rotated token counts. A password under six characters is masked only in a URL.
+- **The pattern for URLs is narrower than `redact`.** That one takes a password to end at the last `@`. In a line of JSON it removed everything from a port to an e-mail address.
+- **Only what may begin a credential is held back.** Holding each unfinished line is simpler, but pytest's dots would not show until a file had ended.
+- My first version masked a URL and then held it back. That lost the colon, so the rest of a password with an `@` in it showed when it came in the next chunk. The test now splits each case at every byte.
+
+With eight tokens, masking ran at about 120 MB/s on one core.
+
 ## Left open
 
-A job's whole log is kept as the job wrote it. A secret of the job's own that is not in a URL stays in the stored end of its output too.
+A secret of the job's own that is not in a URL stays in its log. So does a known one that the job prints in another encoding.

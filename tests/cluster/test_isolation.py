@@ -86,3 +86,15 @@ def test_a_machine_that_cannot_isolate_jobs_refuses_to_start(gate, project, tmp_
     gate.cli("approve", project.branch("first"), "--timeout", 60)
     where = ("--cell", gate.cluster.nodes("cell")[0].url, "--tokens-dir", gate.folder / "tokens")
     assert "--no-isolation" in refusal("worker", *where, "--dir", tmp_path / "w", "--name", "w", PATH=path)
+
+
+def test_no_credential_that_a_job_prints_is_kept(gate, project):
+    tokens = gate.folder / "tokens"
+    gate.job = f"[ -e a ] || exit 0; cat {tokens}/admin; echo FAILED $(cat {tokens}/git-credentials); exit 1"
+    settings = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.*)'\n"
+    api = gate.up("--workers", 2, "--no-isolation", settings=settings)
+    (tokens / "git-credentials").write_text("http://ci:made-up@127.0.0.1:1\n")
+    change = api.verdict(api.approve(project.branch("a")))
+    assert "***\nFAILED http://***@127.0.0.1:1" in gate.cli("logs", change["id"]).stdout
+    told = str([api.get("/v1/events"), change]) + project.origin_git("log", "--all", "--patch")
+    assert "made-up" not in told and api.token not in told

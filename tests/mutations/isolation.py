@@ -4,10 +4,22 @@ from tests.mutations.mutation import Mutation
 
 SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
 LIKE_A_SHELL, CREDENTIALS = "tests/worker/test_like_a_shell.py", "tests/worker/test_credentials.py"
-CLUSTER = "tests/cluster/test_isolation.py"
+CLUSTER, MASKING = "tests/cluster/test_isolation.py", "tests/worker/test_masking.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
+    "worker/masking.py": (
+        (MASKING,),
+        ("a known secret is masked", "data.replace(secret, MASK)", "data"),
+        ("a login is masked", "_without_logins(data[:cut])", "data[:cut]"),
+        ("the start of a credential is held back", "self._held = data[cut:]", "cut = len(data)"),
+    ),
+    "worker/shard.py": (
+        (CLUSTER,),
+        ("a log is masked", "JobLog(order.log_bytes, self._mask)", "JobLog(order.log_bytes)"),
+        ("a test's name is masked", "short_name(self._mask.name(test))", "short_name(test)"),
+        ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),
+    ),
     "worker/sandbox/sandbox.py": (
         (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),

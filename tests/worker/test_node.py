@@ -12,6 +12,7 @@ from tollgate.protocol.messages import Held, Limit, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.node import Node
 from tollgate.worker.runner import Runner, Verdict
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 
 @pytest.fixture
@@ -32,7 +33,8 @@ async def node(tmp_path, monkeypatch):
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Waiting)
     monkeypatch.setattr(shard.Workspace, "fetch", lambda *_: asyncio.sleep(0))
-    node = Node("w", shard.Host("m", tmp_path, None, None, None, None), ["no cell"])
+    sandbox = Sandbox(Isolation(enabled=False), tmp_path, tmp_path / "tokens")
+    node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), ["no cell"])
     node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
     return node
 

@@ -6,11 +6,11 @@ import re
 _LOGIN = re.compile(r"(?<=://)(?:[^\s/:]*:\S*(?<!/)|[^\s/]*)@")
 # As curl quotes a proxy that has no scheme.
 _QUOTED_LOGIN = re.compile(r"(?<=')[^\s'/:@]+:[^\s'/]+@")
-_SIGNED_LINK = re.compile(
+SIGNED_LINK = re.compile(
     r"(?i)([?&][\w.-]*(?:token|sig|signature|key|password|secret|credential)=)[^\s&'\"]+"
 )
 
 
 def redact(text: str) -> str:
     """Drops the login from each URL in `text`, and masks the secrets in its query."""
-    return _SIGNED_LINK.sub(r"\1***", _QUOTED_LOGIN.sub("", _LOGIN.sub("", text)))
+    return SIGNED_LINK.sub(r"\1***", _QUOTED_LOGIN.sub("", _LOGIN.sub("", text)))

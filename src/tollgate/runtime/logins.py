@@ -1,7 +1,11 @@
 """Reads the operator's `git-credentials`: one URL a line, which may hold a login."""
 
+import base64
+import os
 import re
+from collections.abc import Iterator
 from typing import NamedTuple
+from urllib.parse import unquote
 
 from yarl import URL
 
@@ -10,6 +14,9 @@ from tollgate.runtime.tokens import Tokens
 CREDENTIALS_FILE = "git-credentials"
 SCHEMES = ("https", "http", "ssh", "git")
 HOST = re.compile(r"[\w:][\w.:-]*", re.ASCII)
+# In a URL, a name this long with no password is a token.
+SHORTEST_TOKEN = 16
+_WRITTEN_LOGIN = re.compile(r"://([^:/]*)(?::(?!\d*/)(.*))?@")
 _SCP_LIKE = re.compile(r"(?P<host>(?:[^/:@]+@)?(?:\[[^/]+\]|[^/:]+)):(?!//)(?P<path>.*)")
 # A # with an @ in the same word may be part of a password, so it begins no comment.
 _COMMENT = re.compile(r"(^|\s)#.*|#[^@]*$")
@@ -34,6 +41,16 @@ def read_logins(tokens: Tokens) -> Logins:
         " # / ? or space in its user and password written as %23 %2F %3F or %20"
     )
     return Logins(urls, problem if malformed else None)
+
+
+def login_secrets(url: str) -> Iterator[str]:
+    """The password or token in a URL, even a malformed one: as written, decoded, and as HTTP sends it."""
+    if login := _WRITTEN_LOGIN.search(url):
+        user, password = login[1], login[2] or ""
+        secrets = [password, user if len(user) >= SHORTEST_TOKEN and "@" not in unquote(user) else ""]
+        yield from (*secrets, *map(unquote, secrets))
+        if any(secrets):
+            yield base64.b64encode(os.fsencode(f"{unquote(user)}:{unquote(password)}")).decode()
 
 
 def parse_url(text: str) -> URL | None:

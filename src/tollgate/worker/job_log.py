@@ -1,4 +1,4 @@
-"""A shard's log: bounded, and sent to the worker's cell as it grows."""
+"""A shard's log: masked, bounded, and sent to the worker's cell as it grows."""
 
 import asyncio
 import contextlib
@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from tollgate.protocol.connection import LINK_ERRORS, jittered
 from tollgate.protocol.messages import LOG_CHUNK_BYTES
+from tollgate.worker.masking import Mask
 
 EXCERPT_BYTES = 2000
 GAP_NOTE = "\n[tollgate: {} bytes left out here, to stay within retention.log_bytes_per_shard]\n"
@@ -20,7 +21,8 @@ Upload = Callable[[int, bytes], Awaitable[int]]
 class JobLog:
     """A log that is too long keeps its start and its end. The end is held back until the job is over."""
 
-    def __init__(self, limit: int) -> None:
+    def __init__(self, limit: int, mask: Mask | None = None) -> None:
+        self._mask = mask or Mask()
         self._kept = bytearray()
         self._tail = bytearray()
         self._overflow = 0
@@ -31,6 +33,9 @@ class JobLog:
         self._closed = asyncio.Event()
 
     def write(self, data: bytes) -> None:
+        self._keep(self._mask.feed(data))
+
+    def _keep(self, data: bytes) -> None:
         room = max(self._head_limit - len(self._kept), 0)
         self._kept += data[:room]
         self._tail += data[room:]
@@ -41,6 +46,7 @@ class JobLog:
     def close(self) -> None:
         if self._closed.is_set():
             return
+        self._keep(self._mask.end())
         if left_out := self._overflow - len(self._tail):
             self._kept += GAP_NOTE.format(left_out).encode()
         self._kept += self._tail

@@ -20,6 +20,7 @@ from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.job_log import JobLog
+from tollgate.worker.masking import Mask
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.runner import Assignment, Disturbed, Runner, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
@@ -58,7 +59,8 @@ class Shard:
         uplink: Uplink,
         report: Callable[[tuple[Symptom, ...]], None],
     ) -> None:
-        self.log = JobLog(order.log_bytes)
+        self._mask = Mask(host.sandbox.secrets())
+        self.log = JobLog(order.log_bytes, self._mask)
         self.watchdog = Watchdog(order)
         self._order = order
         self._host = host
@@ -97,13 +99,13 @@ class Shard:
             tree=held.tree,
             outcome=outcome,
             seconds=seconds,
-            test=short_name(test),
+            test=short_name(self._mask.name(test)),
             excerpt="" if outcome == "passed" else redact(self.log.excerpt()),
             silence=silence,
         )
 
     def _note_symptom(self, test: str | None) -> None:
-        if not self._ended and self._symptoms.add(self.watchdog.seconds, test):
+        if not self._ended and self._symptoms.add(self.watchdog.seconds, self._mask.name(test)):
             self._report(self._symptoms.seen)
 
     async def ship_log(self) -> None:

@@ -23,6 +23,7 @@ from msgspec import Struct
 import tollgate
 from tollgate.base.config import CONFIG_FILE, Config, load_config
 from tollgate.base.errors import TollgateError
+from tollgate.runtime.logins import CREDENTIALS_FILE, SHORTEST_TOKEN, login_secrets
 from tollgate.runtime.private_paths import declare_private, gate_paths, private_folder, private_paths
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.checkout.threads import to_the_end
@@ -40,8 +41,6 @@ WITHOUT_ISOLATION = (
     "To run jobs without isolation, where they can read the gate's tokens, pass --no-isolation to"
     " `tollgate up` or `tollgate worker` (for `up`, that sets security.isolate_jobs = false)"
 )
-# In a URL, a name this long with no password is a token.
-SHORTEST_TOKEN = 16
 OWN_FOLDER = re.compile(r"XDG_(\w+_HOME|RUNTIME_DIR)")
 
 
@@ -83,6 +82,7 @@ class Sandbox:
             nodes = config.cluster.coordinators | config.cluster.cells | config.cluster.stores
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
             self._secrets.update(filter(None, [origin_secret(config)]))
+        self._tokens_dir, self._origin = tokens_dir, origin
         if not isolation.enabled:
             return
         self._bwrap = _find_bubblewrap()
@@ -115,6 +115,19 @@ class Sandbox:
             f"can't isolate jobs on this machine ({why}). Allow user"
             f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
         )
+
+    def secrets(self) -> set[str]:
+        """Every credential that this worker knows of now, for masking in a job's output."""
+        tokens = Tokens(self._tokens_dir)
+        urls = [self._origin or "", *os.environ.values()]
+        with contextlib.suppress(OSError):
+            urls += tokens.text(CREDENTIALS_FILE).split()
+        variables = (name for name in os.environ if name.startswith(WITHHELD_VARIABLES))
+        return {
+            *(secret for url in urls for secret in login_secrets(url)),
+            *(os.environ[name] for name in variables if name.endswith("_TOKEN")),
+            *(token for token in (*self._secrets, *_tokens_in(self._tokens_dir)) if "://" not in token),
+        }
 
     def environment(self) -> dict[str, str]:
         """The worker's own, without what holds or leads to a secret."""

@@ -1,0 +1,77 @@
+"""No credential is in a job's log, however its output is split."""
+
+import base64
+import time
+
+import pytest
+
+from tollgate.worker.job_log import JobLog
+from tollgate.worker.masking import Mask
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+
+SECRETS = ["made-up-token", "two words"]
+
+
+def masked(chunks, secrets=SECRETS):
+    mask = Mask(secrets)
+    return b"".join([*map(mask.feed, chunks), mask.end()])
+
+
+@pytest.mark.parametrize(
+    ("printed", "shown"),
+    [
+        (b"Bearer made-up-token\n", b"Bearer ***\n"),
+        (b"mmade-made-up-token, two words", b"mmade-***, ***"),
+        (b"get https://ci:SECRET@host/x failed", b"get https://***@host/x failed"),
+        (b"https://ann@corp:SE/C#R@T@host", b"https://***@host"),
+        (b"https://ci:123456@host/@scope", b"https://***@host/@scope"),
+        (b"'redis://:SECRET@host'", b"'redis://***@host'"),
+        (b"https://0123456789abcdef@host", b"https://***@host"),
+        (b"https://s3/x?n=1&X-Amz-Signature=SECRET&m=2", b"https://s3/x?n=1&X-Amz-Signature=***&m=2"),
+        (b'{"url":"http://host:80","by":"ann@corp"} ssh://git@host https://npm:4873/@scope \xff made-', None),
+    ],
+)
+def test_a_credential_is_masked_wherever_the_chunks_end(printed, shown):
+    splits = [[printed[:cut], printed[cut:]] for cut in range(len(printed))]
+    for chunks in (*splits, [bytes([byte]) for byte in printed]):
+        assert masked(chunks) == (shown or printed), chunks
+
+
+def test_an_unfinished_line_shows_at_once():
+    assert Mask(SECRETS).feed(b"tests/test_a.py: ....") == b"tests/test_a.py: ...."
+
+
+@pytest.mark.parametrize("word", [b"://a:", b"://", b"?a", b"m", b"@", b"a:"])
+def test_an_endless_word_is_neither_held_back_nor_slow(word):
+    mask, began = Mask(SECRETS), time.thread_time()
+    assert len(mask.feed(word * 2**18)) > len(word) * 2**17
+    assert time.thread_time() - began < 2
+
+
+def test_a_login_is_masked_in_a_very_long_word():
+    printed = b"https://ci:SECRET@host," * 2000
+    for size in range(9000, 9023):
+        chunks = (printed[start : start + size] for start in range(0, len(printed), size))
+        assert b"SECRET" not in masked(chunks)
+
+
+def test_the_limit_cuts_no_credential_in_half():
+    log = JobLog(400, Mask(SECRETS))
+    for _ in range(100):
+        log.write(b"made-up-token")
+    log.close()
+    assert "*" in log.excerpt() and not {"made", "token"} & {*log.excerpt().replace("-", " ").split()}
+
+
+def test_a_worker_knows_new_tokens_and_each_form_of_a_login(tmp_path, monkeypatch):
+    monkeypatch.setenv("GITEA_TOKEN", "of-the-forge")
+    monkeypatch.setenv("MIRROR", "http://ann:of-a-mirror@127.0.0.1")
+    sandbox = Sandbox(Isolation(enabled=False), tmp_path, tmp_path)
+    (tmp_path / "admin").write_text("old-token\nnew-token # name: ann\n")
+    (tmp_path / "git-credentials").write_text(
+        "https://ci:pass%23word@a\nhttp://ci:mal#formed@b\nssh://git@c\n"
+    )
+    header = base64.b64encode(b"ci:pass#word")
+    printed = b"of-the-forge of-a-mirror new-token pass%23word pass#word mal#formed " + header
+    assert set(masked([printed], sandbox.secrets()).split()) == {b"***"}
+    assert masked([b"ssh://git@c"], sandbox.secrets()) == b"ssh://git@c"
