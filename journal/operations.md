@@ -35,6 +35,11 @@ Three launchers would mean that the tests start something other than what users 
   at a time. Starting only the dead ones was simpler, but would leave coordinators on different job definitions.
 - **Ports.** Asking the kernel for a free port gives one from the range of outgoing connections, which may be taken
   while a killed node is down. Ports come from a cursor below that range, shared by all of a user's clusters.
+  That was not enough: once, in a full run of the tests, a new gate's cell found its port taken. The likely taker was
+  another test's job, which tries port after port upwards from a reserved one, and so took the cursor's next ports.
+  A lock for each port would bind only our own programs. A bound socket that lets the node listen lets any server with
+  `SO_REUSEADDR` listen too, and `SO_REUSEPORT` would let two nodes share a port. So `up` now moves a new node whose
+  port was taken. A node that has served keeps its address, which users and forges know, and `up` names the clash.
 
 ## What following the guide found
 

@@ -78,8 +78,11 @@ def run(options) -> None:
     if not options.origin:
         origin.create(folder / "origin.git")
     options.origin = (options.origin or folder / "origin.git").resolve()
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        options.listen = f"127.0.0.1:{free.getsockname()[1]}"
+    # The kernel gives a bound socket's port to nobody else, and the recorder can still listen there.
+    reservation = socket.socket()
+    reservation.bind(("127.0.0.1", 0))
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    options.listen = f"127.0.0.1:{reservation.getsockname()[1]}"
     gate = LocalGate(folder / "gate", options.upgrade_from or options.tollgate)
     options.recorder, options.out, options.ca = f"http://{options.listen}", folder, None
     options.tokens_dir = gate.folder / "tokens"
@@ -98,4 +101,5 @@ def run(options) -> None:
             plan.insert(0, faults.upgrade)
         recorder.run(lambda: _strike(faults.Scene(gate, recorder), plan))
     finally:
+        reservation.close()
         gate.down()

@@ -23,14 +23,18 @@ for _ in range(200):
         time.sleep(0.05)
 os._exit(1)'
 """
+# All of them are reserved: the ports after a reserved one are those that other tests get next.
+NEXT_PORTS = 20
 TRIES_THE_NEXT_PORT = f"""
 {PYTHON} -c '
-import contextlib, itertools, socket, time
+import contextlib, socket, time
 socket.create_connection(("127.0.0.1", SERVICE))
-for port in itertools.count(PORT):
+for port in range(PORT, PORT + {NEXT_PORTS}):
     with contextlib.suppress(OSError):
         server = socket.create_server(("127.0.0.1", port))
         break
+else:
+    raise SystemExit("no port")
 time.sleep(1.5)'
 """
 BINDS_UDP = f"""
@@ -44,7 +48,7 @@ time.sleep(1)'
 
 @pytest.fixture
 def port():
-    return str(reserve_ports())
+    return str(reserve_ports(NEXT_PORTS))
 
 
 def test_jobs_take_turns_at_a_fixed_port_and_each_tests_its_own_server(gate, project, port):

@@ -13,6 +13,7 @@ from typing import Self
 import msgspec
 import psutil
 from msgspec.structs import replace
+from yarl import URL
 
 from tollgate.api.client import Client, NoAnswer
 from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
@@ -21,11 +22,14 @@ from tollgate.local import layout, processes
 from tollgate.local.config_file import save_config
 from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Manifest, Node, Role, Shape
+from tollgate.local.ports import reserve_ports
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.tokens import Right, Tokens, create_tokens
 
 # `up` gives up after this long without any sign of progress.
 STALL_SECONDS = 120.0
+# How many taken ports one `up` replaces.
+MOST_MOVES = 10
 LOOPBACK = Wiring()
 VERSION = version("tollgate")
 
@@ -34,6 +38,12 @@ Report = Callable[[str], None]
 
 class BranchTaken(TollgateError):
     """Another gate holds the branch."""
+
+
+class NodeStopped(TollgateError):
+    def __init__(self, node: Node) -> None:
+        super().__init__(f"{node.name} stopped: {processes.last_words(node)} (see {node.log})")
+        self.node = node
 
 
 class LocalCluster:
@@ -136,7 +146,24 @@ class LocalCluster:
         self._write_config(config)
 
     async def up(self, report: Report = lambda text: None) -> None:
-        """Starts what is not running, and restarts, one coordinator at a time, what runs on old settings."""
+        """Starts what is not running, and restarts, one coordinator at a time, what runs on old settings.
+
+        Any program may take a port before the node that it was chosen for listens. Nobody knows the address
+        of a new node yet, so that node moves.
+        """
+        new = [node for node in self.manifest.nodes if node.pid is None or not self.manifest.formed]
+        for moves_left in reversed(range(MOST_MOVES + 1)):
+            try:
+                await self._start_and_refresh(report)
+                return
+            except NodeStopped as error:
+                if not (moves_left and error.node in new and processes.found_its_port_taken(error.node)):
+                    raise
+                report(f"another program took the port of {error.node.name}")
+                await self._stop_in_order(new)
+                self._move(error.node)
+
+    async def _start_and_refresh(self, report: Report) -> None:
         config = self.config
         self._write_manifest(config)
         await self.start(self.manifest.nodes)
@@ -150,13 +177,23 @@ class LocalCluster:
             await self.start(batch)
         await self.wait_ready(report)
 
+    def _move(self, node: Node) -> None:
+        config, port = self.config, reserve_ports()
+        node.url = str(URL(str(node.url)).with_port(port))
+        if node.role == "git":
+            config = replace(config, repo=replace(config.repo, url=str(URL(config.repo.url).with_port(port))))
+        self._write_config(config)
+
     async def down(self) -> None:
+        await self._stop_in_order(self.manifest.nodes)
+        self.manifest.stopped = True
+        self.manifest.write(self.folder)
+
+    async def _stop_in_order(self, nodes: list[Node]) -> None:
         # In this order, the leader can resign, and does not take the workers' going for a fault.
         order: tuple[Role, ...] = ("coordinator", "worker", "cell", "store", "git")
         for role in order:
-            await self.stop(self.nodes(role))
-        self.manifest.stopped = True
-        self.manifest.write(self.folder)
+            await self.stop(node for node in nodes if node.role == role)
 
     async def start(self, nodes: Iterable[Node]) -> None:
         """Starts the processes of those that have none, and does not wait for them to serve."""
@@ -201,15 +238,20 @@ class LocalCluster:
             if missing not in seen:
                 seen.add(missing)
                 deadline = time.monotonic() + STALL_SECONDS
-            for node, *_ in self._hosts(self.manifest.nodes).values():
-                if not self.process(node):
-                    raise TollgateError(f"{node.name} stopped: {processes.last_words(node)} (see {node.log})")
+            self._require_running()
             if time.monotonic() > deadline:
                 raise TollgateError(f"gave up waiting for {missing} (see {self.folder / 'logs'})")
             await asyncio.sleep(0.1)
         if not self.manifest.formed:
+            # Another program may have answered at a node's address.
+            self._require_running()
             self.manifest.formed = True
             self.manifest.write(self.folder)
+
+    def _require_running(self) -> None:
+        for node, *_ in self._hosts(self.manifest.nodes).values():
+            if not self.process(node):
+                raise NodeStopped(node)
 
     async def _missing(self, workers: int) -> str | None:
         joined = 0
@@ -229,7 +271,10 @@ class LocalCluster:
                         # Unlike the status, this counts the workers of drained machines.
                         machines = (await client.get("/v1/machines"))["machines"]
                         joined = sum(machine["workers"] for machine in machines if machine["cell"])
-                except Unavailable as error:
+                except BranchTaken:
+                    raise
+                except TollgateError as error:
+                    # An odd answer may come from a program that has the node's port. The node then stops.
                     return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
         return f"workers: {joined} of {workers} have joined" if joined < workers else None
 

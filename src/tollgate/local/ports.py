@@ -20,6 +20,7 @@ def reserve_ports(count: int = 1) -> int:
     """The first of `count` consecutive free ports.
 
     All of a user's clusters share one cursor, so no port is handed out twice before the range wraps.
+    Other programs know nothing of it: `LocalCluster.up` recovers from that.
     """
     path = Path(tempfile.gettempdir()) / f"tollgate-ports-{os.getuid()}"
     with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import signal
 import subprocess
@@ -45,6 +46,10 @@ def last_words(node: Node) -> str:
     with Path(node.log).open("rb") as log:
         log.seek(max(0, log.seek(0, os.SEEK_END) - 1000))
         return log.read().decode(errors="replace").strip().rpartition("\n")[2].removeprefix("Error: ")
+
+
+def found_its_port_taken(node: Node) -> bool:
+    return f"[Errno {errno.EADDRINUSE}]" in last_words(node)
 
 
 def birth(pid: int) -> str:

@@ -1,0 +1,75 @@
+"""Another program takes a port between its choice and the start of its node."""
+
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import web
+
+from tests.cluster.harness import Project
+from tollgate.base.config import Config, Job, Repo, Security
+from tollgate.base.errors import TollgateError
+from tollgate.local.cluster import LocalCluster
+from tollgate.local.manifest import Shape
+from tollgate.runtime.net import serve
+
+
+@pytest.fixture
+def project(tmp_path):
+    return Project(tmp_path)
+
+
+@pytest.fixture
+async def create(tmp_path, project):
+    async with contextlib.AsyncExitStack() as stack:
+
+        def create(**shape) -> LocalCluster:
+            origin = project.origin
+            config = Config(repo=Repo(url=str(origin)), jobs=(Job(command="true"),))
+            cluster = LocalCluster.create(tmp_path / "gate", config, Shape(workers=1, **shape), origin)
+            stack.push_async_callback(cluster.down)
+            return cluster
+
+        yield create
+
+
+@contextlib.asynccontextmanager
+async def strangers(cluster: LocalCluster, *names: str):
+    """Web servers at the addresses of those nodes. They answer 404."""
+    async with contextlib.AsyncExitStack() as stack:
+        for name in names:
+            await stack.enter_async_context(serve(web.Application(), cluster.node(name).url, Security()))
+        yield
+
+
+@pytest.mark.parametrize(
+    ("store", "names"), [("sqlite", ["git", "cell-1", "coordinator-1"]), ("etcd", ["store-2"])]
+)
+async def test_a_new_gate_moves_to_other_ports_and_merges(create, project, store, names):
+    cluster = create(store=store)
+    async with strangers(cluster, *names):
+        await cluster.up()
+        commit = await asyncio.to_thread(project.branch, "a")
+        async with LocalCluster.open(cluster.folder).client() as client:
+            change = await client.call("POST", "/v1/changes", {"commit": commit, "key": "a"})
+            while change["state"] == "queued":
+                await asyncio.sleep(0.05)
+                change = await client.get(f"/v1/changes/{change['id']}")
+    assert change["state"] == "merged"
+
+
+async def test_added_nodes_move_but_an_address_that_users_know_does_not(create):
+    cluster = create()
+    await cluster.up()
+    [known] = cluster.manifest.api
+
+    await cluster.configure(cluster.config, Shape(workers=1, coordinators=2))
+    async with strangers(cluster, "coordinator-2", "cell-2"):
+        await cluster.up()
+    assert cluster.manifest.api[0] == known
+
+    await cluster.stop([cluster.node("coordinator-1")])
+    async with strangers(cluster, "coordinator-1"):
+        with pytest.raises(TollgateError, match=r"coordinator-1 stopped: can't listen .* already in use"):
+            await cluster.up()
+    assert cluster.manifest.api[0] == known
