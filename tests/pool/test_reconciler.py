@@ -8,6 +8,7 @@ from tollgate.base.config import Job
 from tollgate.core.effects import Dispatch
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Symptom
+from tollgate.protocol.connection import silence_seconds
 from tollgate.protocol.messages import Ending
 
 
@@ -162,6 +163,15 @@ def test_a_leader_that_hears_no_cell_loses_no_build_until_it_does():
     assert not world.heard.lost
     world.wait(LEASE)
     assert list(world.heard.lost) == [1]
+
+
+def test_the_workers_of_a_cell_that_fell_silent_are_missed_one_lease_after_its_last_word():
+    world = World()
+    world.reconciler.cut("c1", silent=True)
+    world.reconciler.tick(LEASE - silence_seconds(LEASE) - 0.1, blind=True)
+    assert world.reconciler.roster.live
+    world.reconciler.tick(0.2, blind=True)
+    assert not world.reconciler.roster.live
 
 
 def test_symptoms_are_passed_on_once_though_reports_are_lost_and_again_to_a_new_leader():

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -24,8 +25,13 @@ from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, Forward, Gone, Ord
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
-# None: the link to the cell has ended.
-News = Report | Gone | Synced | None
+
+
+class LinkEnded(NamedTuple):
+    silent: bool
+
+
+News = Report | Gone | Synced | LinkEnded
 _decoder = msgspec.msgpack.Decoder(list[Report | Gone | Synced])
 
 REDIAL_SECONDS = 0.25
@@ -82,7 +88,7 @@ class Cells:
             log.warning("lost a cell", cell=cell, silent=link.silent)
         finally:
             del self._links[cell]
-            heard(cell, None)
+            heard(cell, LinkEnded(link.silent))
             await hang_up(socket)
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int, likely: str | None) -> bytes:

@@ -134,7 +134,7 @@ class Pool:
         elif isinstance(news, Synced):
             self._unheard_cells.discard(cell)
         else:
-            self._reconciler.cut(cell)
+            self._reconciler.cut(cell, silent=news.silent)
 
     async def _keep_time(self) -> None:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""

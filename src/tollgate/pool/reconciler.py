@@ -129,9 +129,11 @@ class WorkerReconciler:
             grace = self._lease - silence_seconds(self._lease) if silent else self._lease * RETURN_SHARE
             self._detach(worker, cell, grace, blame=True)
 
-    def cut(self, cell: str) -> None:
+    def cut(self, cell: str, *, silent: bool = False) -> None:
+        """A lease runs from a worker's last word, so the cell's silence counts against it."""
+        grace = self._lease - silence_seconds(self._lease) * silent
         for worker in [each for each in self.roster.workers.values() if each.cell == cell or each.hearsay]:
-            self._detach(worker, cell, self._lease, blame=False)
+            self._detach(worker, cell, grace, blame=False)
 
     def tick(self, seconds: float, *, blind: bool = False) -> None:
         """`blind`: no cell answers. The jobs may well be running, and could not be run elsewhere."""
