@@ -5,6 +5,7 @@ import json
 import queue
 import random
 import ssl
+import sys
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -71,6 +72,11 @@ class JobReports(ThreadingHTTPServer):
         # "up", "down" or "hung".
         self.service = "up"
         self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
+
+    def handle_error(self, *request: object) -> None:
+        """A job that is cancelled hangs up in mid-request."""
+        if not isinstance(sys.exception(), ConnectionError):
+            super().handle_error(*request)
 
 
 class _Report(BaseHTTPRequestHandler):

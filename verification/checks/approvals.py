@@ -37,7 +37,7 @@ def merged_once(run: Run):
             yield f"change {change} is on main as {[each.id for _, each in found]}, but the gate says {told}"
         elif (change, final["commit"], final["key"]) not in commit.changes:
             yield f"{commit.id} names another commit or key for change {change}"
-    arrived = {commit for push in run.outside.values() for commit in push["merging"]}
+    arrived = _arrivals(run)
     for change in run.ended("merged"):
         if (change["id"] in run.landed) == (change["commit"] in arrived):
             yield f"change {change['id']} is merged, but did not reach main exactly once"
@@ -49,6 +49,17 @@ def merged_once(run: Run):
     for change in run.ended("failed"):
         if change["commit"] in arrived:
             yield f"change {change['id']} arrived from outside, and was failed"
+
+
+def _arrivals(run: Run) -> set[str]:
+    """The commits that outside merges brought in. One that the gate had landed before does not arrive."""
+    landed_at = {approved: index for index, commit in run.landings for _, approved, _ in commit.changes}
+    return {
+        commit
+        for merge, push in run.outside.items()
+        for commit in push["merging"]
+        if landed_at.get(commit, inf) > run.index.get(merge, -1)
+    }
 
 
 def asked_for(run: Run):
