@@ -41,5 +41,5 @@ class Origin(origin.Origin[Patch]):
                 return patch
         return None
 
-    def is_red(self, content: origin.Content) -> bool:
-        return self.culprit(content) is not None
+    def is_red(self, content: origin.Content, diff: origin.Content) -> bool:
+        return self.culprit(content, diff) is not None

@@ -440,7 +440,7 @@ class Simulation:
         """Does only what the gate's pauses ask for."""
         world, state = self.world, self.world.state
         deadly = pause.change if (pause := state.pauses.get("deadly_builds")) else None
-        if deadly == MAIN and not self._origin.is_red(self._origin.content()):
+        if deadly == MAIN and not self._origin.culprit(self._origin.content()):
             world.gate.requests.resume(world.now)
         elif deadly and not state.landing:
             world.withdraw(deadly)

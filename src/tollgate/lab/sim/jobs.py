@@ -30,6 +30,9 @@ class Suite(NamedTuple):
     outages: tuple[tuple[float, float], ...] = ()
     # The share of a run after which each shard needs that service.
     service_at: float = 0.3
+    # While one of these changes is in its diff, a job first spends `slow_seconds` on other work.
+    slow: frozenset[str] = frozenset()
+    slow_seconds: float = 0.0
 
 
 class _Course(NamedTuple):
@@ -69,8 +72,12 @@ class WorkloadJobs:
         fate, began = self._fates(job.run)[job.shard], self._world.time
         if self._checkout_seconds:
             began += self._chance.expovariate(1 / self._checkout_seconds)
-        if self._meets_outage(job, began, fate):
+        delay = self._delay(job.run)
+        if self._meets_outage(job, began + delay, fate):
             fate = Fate(False, self._truth.header.run_seconds * self._suite.service_at, self._service_test)
+        if delay:
+            named = tuple((delay + seconds, test) for seconds, test in fate.named)
+            fate = Fate(fate.passed, delay + fate.seconds, fate.test, named, delay + fate.silent_from)
         if not fate.passed:
             course = _Course(job, fate, began, Symptoms(job.shard))
             for seconds, test in fate.named:
@@ -86,6 +93,10 @@ class WorkloadJobs:
         else:
             ending = partial(self._end, job, "failed", fate.seconds, fate.test)
         self._at(began + min(fate.seconds, limit), ending)
+
+    def _delay(self, run: Run) -> float:
+        is_slow = any(name in self._world.referee.diff(run.build, run.tree) for name in self._suite.slow)
+        return self._suite.slow_seconds if is_slow else 0.0
 
     def _meets_outage(self, job: Job, began: float, fate: Fate) -> bool:
         seconds = self._truth.header.run_seconds * self._suite.service_at

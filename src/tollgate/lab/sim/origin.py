@@ -115,8 +115,8 @@ class Origin(ABC, Generic[AnyPatch]):
         self.commit(self.tree(()))
 
     @abstractmethod
-    def is_red(self, content: Content) -> bool:
-        """Whether no build of this tree can pass."""
+    def is_red(self, content: Content, diff: Content) -> bool:
+        """Whether no build of this tree can pass, if its job is shown this diff."""
 
     def add(self, patch: AnyPatch) -> None:
         self.patches[patch.name] = patch

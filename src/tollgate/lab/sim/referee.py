@@ -425,7 +425,7 @@ class Referee:
         promise(3, build.path is self._landed.plus([id]), f"build {build.id} has another prefix")
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
-        self._check_reason(id, build)
+        self._check_reason(id, build, record["note"])
         if build.reason in ("tests", "timeout"):
             self._check_control(id, build, record)
         self._check_not_paused([id])
@@ -453,7 +453,7 @@ class Referee:
         promise(3, says_so and len(runs) > 2 and others_pass, f"the tests of {change} fail without it too")
         self.seen["rejected, though its control failed"] += 1
 
-    def _check_reason(self, change: int, build: Attempt) -> None:
+    def _check_reason(self, change: int, build: Attempt, note: str) -> None:
         origin = self._origin
         if build.reason == "parent":
             promise(3, self._missing_parents(change), f"the parents of {change} have all landed")
@@ -464,9 +464,9 @@ class Referee:
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")
         else:
             promise(3, any(outcome != "passed" for _, outcome in self._outcomes(build)), "no shard failed")
-            # A selective job lets breaks land, and a change can be broken besides.
-            is_red = not origin.selective and origin.is_red(origin.content())
-            promise(3, not is_red, f"change {change} is blamed for a red main")
+            is_red = origin.is_red(origin.content(), self.diff(build.id, self._runs(build)[0].tree))
+            # A selective job lets breaks land. One may fail a change that selects it, if the verdict says so.
+            promise(3, not is_red or (origin.selective and note), f"change {change} is blamed for a red main")
         if build.reason == "timeout":
             hangs = [
                 run.seat(shard).machine

@@ -50,5 +50,6 @@ class WorkloadOrigin(Origin[Patch]):
             or any(name in diff for name in self._editors[owned.defect.test.split("/")[0]])
         ]
 
-    def is_red(self, content: Content) -> bool:
-        return any(owned.defect.chance == 1 for owned in self.firing(content))
+    def is_red(self, content: Content, diff: Content) -> bool:
+        firing = self.selected(self.firing(content), diff) if self.selective else self.firing(content)
+        return any(owned.defect.chance == 1 for owned in firing)
