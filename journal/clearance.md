@@ -14,8 +14,8 @@ conversation. The stand-in had hidden all nine, because it was written from the 
 | Ask between the stored intent and the push | Chosen. It is the last step that can still be undone, and every landing passes it, so a failover needs no code of its own. |
 
 Only the last was built. The answer is not stored. It sets two pauses that last for the term: `forge`, and `pull_request` for the changes
-that are held. The planner proposes the landing again without those, so the changes ahead of them still land. The cost is that a
-new leader starts the ten minutes again.
+that are held. The planner proposes the landing again without those, so the changes ahead of them still land. A new leader at first
+started the ten minutes again. It now [takes over the count](whose-fault.md#ten-minutes-took-fourteen).
 
 - **Pending is not refused.** Before, a required check that was run again withdrew the change at once, and so rebuilt all behind it. A ruling now has three parts: refused, pending and unjudged.
 - **A rule that can't be judged pauses.** Before, it withdrew every queued pull request. One new default in GitHub's rulesets would have emptied the queue.

@@ -24,8 +24,25 @@ the commit alone, from an empty repository. A commit that only `refs/pull/*` hol
 
 The answer is empty, and no cache keeps an empty answer. A time in the question, as tags have, would have needed the worker's clock.
 
+## Asking once more before the push
+
+A pass may wait for hours behind a slow change or a pause, and content that was dropped meanwhile still landed. So the third option was added after all, in its cheapest form.
+The open question was how the leader learns what a tree adds. The losers were again ruled out on paper.
+
+| option | why not, or why |
+| --- | --- |
+| The leader compares the trees | It would repeat the worker's logic for attributes, `fetchexclude` and nested submodules, and cost every landing a diff. |
+| The worker reports the list with its result | Each build of a deep chain would store the pointers of all the changes ahead of it. |
+| Passes that add content expire | It costs a whole run where one request would do. |
+| **The worker names its tree when it confirms after a pass** | The leader already gets those questions, and only has to keep them. A repository with no such content pays nothing. |
+
+The leader asks again what a tree needs and the tree before it does not, unless the pass is under a second old. If a server says that something is gone, the candidate
+is voided, and its next build takes the usual path. So a passing 404 at that very moment costs a run, and blames nobody. A server that is down has not said so, and the landing goes ahead.
+The lists are saved every two seconds in one row of the store, so a new leader has them.
+
 ## Left open
 
-- Content that is dropped between a pass and its landing still lands. So does content that is dropped a moment after.
+- Content still lands if it is dropped between that last question and the push, or while its server is down or denies access.
+- A new leader lacks the lists of the last two seconds, and all of them if they take over 512 KiB.
 - LFS objects inside a submodule are not confirmed. The base does not say which of them are new, and a large submodule would cost hundreds of requests a build.
 - Each shard asks for itself. Questions that overlap share one request to the server.

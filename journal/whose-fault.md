@@ -51,8 +51,21 @@ On a gate from `tollgate up` with two workers, once each, on a busy machine. B i
 
 The time beyond the limit goes to the four aborted builds that the core requires, and to the pauses between retries, which grow.
 
+## Ten minutes took fourteen
+
+A host that accepted the connection and said nothing failed its change after 14.4 minutes, and a failover began the count again. There were five causes.
+
+| cause | now |
+| --- | --- |
+| The first try's minute of silence was not counted. | It counts, up to a minute, since it may have been a long download. |
+| Each of the aborted builds waited a minute for the host again. | For two minutes after such a verdict, a host gets 2 s to answer a probe. Repeating the verdict unasked was simpler, but would fail a change that is retried just after a repair. |
+| Retries slow to 40 s apart, of which 20 counted. | A gap of up to 45 s counts in full. |
+| Those aborted builds inherited the slow retries, in the core and in the worker. | Both count aborts apart from the outage's losses. |
+| The count was in the leader's memory. | It is saved every two seconds in one row of the store, with the forge's holds. |
+
+A record would have served too, but would add an event every few seconds that decides nothing. The row holds seconds, and not times, so no two clocks are compared.
+
 ## Left open
 
-- A new leader starts the clocks again.
 - A change's first LFS pointer holds the queue, as a named stall, if the origin's host has no web server at all. That looks like an outage.
 - A host that sends data for ever, however slowly, is neither down nor refusing.

@@ -1,6 +1,10 @@
 """What a job's checkout holds, on a running gate."""
 
+import json
 import shutil
+import sqlite3
+import time
+from contextlib import closing
 from functools import partial
 
 from tests.cluster.harness import TOLLGATE, run, until
@@ -8,6 +12,8 @@ from tests.git.rig import Host
 from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
 from tests.worker.test_leftovers import UNPRIVILEGED, needs_root, small_disk
 from tests.worker.test_verification import redirect
+from tollgate.coordinator.landing.lander import FRESH_PASS_SECONDS
+from tollgate.store.layout import archive_key
 
 
 def test_a_job_that_tests_what_changed_sees_every_change(gate, project):
@@ -59,6 +65,62 @@ def test_a_submodule_commit_that_is_dropped_during_its_build_does_not_land(gate,
     assert api.endings(dropped, api.approve(project.branch("good"))) == ["failed", "merged"]
     assert api.change(dropped)["reason"] == "unbuildable"
     gate.check_promises()
+
+
+def notes(gate):
+    """What the leader has stored for the next one."""
+    with closing(sqlite3.connect(f"file:{gate.folder}/store.sqlite?mode=ro", uri=True)) as db:
+        row = db.execute("SELECT value FROM rows WHERE key = ?", [archive_key("notes")]).fetchone()
+    return json.loads(row[0]) if row else {}
+
+
+def test_what_is_dropped_after_its_pass_does_not_land_even_under_a_new_leader(gate, project, tmp_path):
+    lib = Host(tmp_path / "lib.git")
+    api = gate.up("--workers", 2)
+    gate.cli("pause")
+    changes = [
+        api.approve(add_lib(project, "dropped", lib.change("a"), {})),
+        api.approve(project.branch("b")),
+    ]
+    until(lambda: all(api.change(each)["phase"] == "passed" for each in changes))
+    until(lambda: len(notes(gate).get("added_content", ())) == 2)
+    lib.forget_branches()
+    lib.git("gc", "--quiet", "--prune=now")
+    gate.kill("coordinator-1")
+    gate.cli("up")
+    gate.cli("resume")
+    assert api.endings(*changes) == ["failed", "merged"]
+    assert api.change(changes[0])["reason"] == "unbuildable"
+    gate.check_promises()
+
+
+def test_a_pass_lands_while_the_server_of_its_content_is_down(gate, project, tmp_path):
+    with content_server(tmp_path) as server:
+        api = gate.up("--workers", 1)
+        gate.cli("pause")
+        lfs = {".gitattributes": LFS_ATTRIBUTES, ".lfsconfig": f"[lfs]\nurl = {server.url}/a.git/info/lfs\n"}
+        change = api.approve(project.branch("a", lfs | {"a.bin": server.upload("a.git", b"a")}))
+        until(lambda: api.change(change)["phase"] == "passed" and notes(gate))
+        server.failing, server.requests = 503, 0
+        time.sleep(FRESH_PASS_SECONDS)
+        gate.cli("resume")
+        assert api.endings(change) == ["merged"]
+        assert server.requests and len(gate.change_runs()) == 1
+
+
+def test_a_new_leader_goes_on_counting_a_hosts_trouble(gate, project, tmp_path):
+    def lasted():
+        return sum(seconds for _, seconds, _ in notes(gate).get("troubles", ()))
+
+    with content_server(tmp_path) as server:
+        server.failing = 503
+        api = gate.up("--workers", 1)
+        api.approve(add_lib(project, "a", "1" * 40, {".gitmodules": gitmodules(lib=f"{server.url}/lib.git")}))
+        until(lambda: lasted() > 5)
+        gate.kill("coordinator-1")
+        before = lasted()
+        gate.cli("up")
+        assert until(lambda: (seconds := lasted()) != before and seconds) > before
 
 
 def test_lfs_content_and_submodules_are_tested(gate, project, tmp_path):

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.cluster.harness import until
+from tests.cluster.test_checkouts import notes
 from tests.forge.github.team import checks_rule, reviews_rule, rule
 
 NEVER = 3600
@@ -73,6 +74,21 @@ def test_a_check_that_was_added_and_never_comes_ends_in_a_withdrawal(new_team):
     team.gate.release()
     assert team.api.endings(waiting.id, ready.id) == ["withdrawn", "merged"]
     assert "after 1s of waiting, the required check scan" in team.api.change(waiting.id)["note"]
+
+
+def test_a_new_leader_goes_on_counting_a_hold(new_team):
+    def held_seconds():
+        return sum(notes(team.gate).get("holds", {}).values())
+
+    team = new_team
+    (pending,) = queue(team, "pending")
+    team.report(pending.commit, "lint", "pending")
+    team.gate.release()
+    until(lambda: held_seconds() > 5)
+    team.gate.kill("coordinator-1")
+    before = held_seconds()
+    team.gate.cli("up")
+    assert until(lambda: (seconds := held_seconds()) != before and seconds) > before
 
 
 def test_a_forge_that_is_down_is_a_pause_which_an_urgent_change_passes(new_team):

@@ -163,6 +163,20 @@ LISTED = (
         "pass",
     ),
     (
+        "coordinator/landing/lander.py",
+        "tests/cluster/test_checkouts.py",
+        "a landing confirms its sources",
+        "await self._added.first_dropped(stale)",
+        "None",
+    ),
+    (
+        "coordinator/leadership/leader.py",
+        "tests/cluster/test_checkouts.py",
+        "a new leader knows what passed trees add",
+        "await self._notes.load()",
+        "pass",
+    ),
+    (
         "base/errors.py",
         "tests/worker/test_faults.py",
         "an error holds no login",

@@ -36,7 +36,11 @@ LISTED = {
         ),
         ("late pins are swept, and deleted ones put back", "await self._pins.sweep()", "pass"),
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
-        ("a landing that was called off is not pushed", " and landing == self._state.landing", ""),
+        (
+            "a landing that was called off is not pushed",
+            "landing and landing == self._state.landing",
+            "landing",
+        ),
         ("a landing on its way is not called off", " or self._is_landing:", ":"),
     ],
     "coordinator/landing/queue_pins.py": [

@@ -32,6 +32,16 @@ def test_a_change_that_cannot_be_built_fails_and_those_behind_it_land(
     assert gate.world.state.builds[change.build].state == "failed"
 
 
+def test_the_losses_of_an_outage_do_not_delay_the_tries_after_an_abort(gate):
+    gate.approve("A")
+    for _ in range(10):
+        gate.loses("A", machine_died=False)
+        gate.wait(30)
+    gate.aborts("A")
+    assert gate.builds("A")[-1].state == "running"
+    gate.play()
+
+
 def test_controls_that_pass_while_a_tree_aborts_slowly_pile_up_no_builds(begin):
     gate = begin("scouted", workers=3, machines=3, shards=1)
     gate.approve("U", effect="aborts")

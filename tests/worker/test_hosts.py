@@ -1,16 +1,21 @@
 """When trouble with another server becomes a change's fault. The leader's clock is the test's."""
 
+import asyncio
 import socketserver
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
+from yarl import URL
 
 from tests.git.rig import Host
 from tests.worker.content_server import pointer
 from tests.worker.sources import offline_supply, with_lfs, with_submodule
 from tollgate.packs.faults import ServerFault, Unbuildable
 from tollgate.packs.publish import blame
+from tollgate.packs.publish.addresses import Address
+from tollgate.runtime.tokens import Tokens
 
 NEVER = None
 KINDS = ["lfs", "submodule"]
@@ -158,6 +163,26 @@ async def test_short_troubles_do_not_add_up(machine, stranger, clock, monkeypatc
         await machine.check_out(supply)
 
 
+async def test_a_silent_host_is_waited_for_ten_times_and_not_once_it_answers(clock, tmp_path, monkeypatch):
+    monkeypatch.setattr(blame, "PROBE_SECONDS", 0.01)
+    answers = asyncio.Event()
+    address = Address("http://127.0.0.1:1/lib.git", URL("http://127.0.0.1:1/lib.git"), trusted=False)
+    judge = blame.Blame(Tokens(tmp_path), AsyncMock(return_value=[]))
+
+    async def fetch():
+        async with judge.asking(blame.Need(address, "git", answers.wait)):
+            if not answers.is_set():
+                clock.now += 60
+                raise blame.Down("no answer in 60 s")
+
+    for raised in [blame.Down] * 9 + [Unbuildable] * 4:
+        with pytest.raises(raised, match="no answer"):
+            await fetch()
+    assert clock.now == 600
+    answers.set()
+    await fetch()
+
+
 async def test_a_malformed_login_is_named_and_blames_nobody(machine, stranger, tmp_path, clock, capsys):
     (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://ci:made-up#2027@"))
     stranger.logins = {"ci:made-up#2027"}
@@ -186,16 +211,16 @@ async def test_a_host_that_repeats_the_password_is_not_quoted(machine, server, t
 @pytest.mark.parametrize("status", [401, 403, 500, 503])
 @pytest.mark.parametrize("kind", KINDS)
 async def test_only_trouble_on_a_host_of_mains_is_an_outage(machine, server, stranger, clock, kind, status):
-    supplier = machine.network.publisher.supplier
+    seen = machine.network.publisher.supplier.blame
     for host in (stranger, server):
         supply = await machine.supply(naming(kind, machine, host, f"lib{host.server_port}"))
         host.failing, host.troubled = status, "lib"
         for _ in range(2):
-            assert supplier.outage is None
+            assert seen.outage is None
             clock.now += 10
             with pytest.raises(ServerFault):
                 await machine.check_out(supply)
-    assert server.url in supplier.outage
+    assert server.url in seen.outage
     server.failing = None
     await machine.check_out(supply)
-    assert supplier.outage is None
+    assert seen.outage is None

@@ -47,7 +47,7 @@ def apply(state: State, record: r.Record) -> None:
             candidate.rivals = record.rivals
             _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
         case r.Voided():
-            _void(state, [record.candidate], "the new leader's merge gave another tree")
+            _void(state, [record.candidate], record.why)
         case r.Approved():
             _approve(state, record)
         case r.KeyAdded():

@@ -172,6 +172,12 @@ class Gate:
         if refused:
             self.pauses.push_refused(now, why)
 
+    def content_dropped(self, now: float, candidate_id: int, why: str) -> None:
+        """The landing was not pushed, since a server no longer has something that this candidate adds."""
+        self.not_landed(now, why)
+        self._ledger.write(r.Voided(now, candidate_id, why))
+        self._ledger.cancel_void()
+
     def content_outage_seen(self, now: float, outage: str | None) -> None:
         """Why a server that main needs gives no LFS content or submodules. None once it does again."""
         self._content_outage = outage

@@ -151,7 +151,9 @@ class Ledger:
 
     def dispatch(self, build: Build) -> None:
         earlier = self.state.builds_of(self.state.candidates[build.candidate])
-        excess = sum(other.state == "lost" for other in earlier) - PROMPT_RETRIES
+        # Aborts lead to a verdict, which the losses of an outage before them must not put off.
+        aborted = [bool(other.aborted_on) for other in earlier if other.state == "lost"]
+        excess = (sum(aborted) if aborted and aborted[-1] else len(aborted)) - PROMPT_RETRIES
         if excess > 0:
             heapq.heappush(self._delayed, (self.now + min(excess, MAX_RETRY_SECONDS), build.id))
         else:

@@ -167,9 +167,10 @@ class Conflicted(Fact, frozen=True):
 
 
 class Voided(Fact, frozen=True):
-    """A new leader's merge gave another tree than the one on record."""
+    """The candidate must be merged and built again, and so must those on top of it."""
 
     candidate: int
+    why: str = "the new leader's merge gave another tree"
 
 
 class Planned(Fact, frozen=True):

@@ -6,7 +6,7 @@ of what a lost one would have said. Whether a pull request lands rests on neithe
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 import aiohttp
 import structlog
@@ -21,7 +21,7 @@ from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.reporter import Reporter
-from tollgate.forge.terms import Approved, Terms
+from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tasks import race
@@ -55,7 +55,7 @@ class Bridge:
         self._forge, settings = open_forge(config, tokens, session), settings_of(config)
         self._service, self._sync_seconds = service, settings.sync_seconds
         terms = Terms(self._forge.name, settings, config.repo.branch)
-        self._clearance = Clearance(self._forge, service, terms, settings)
+        self.clearance = Clearance(self._forge, service, terms, settings)
         messages = Messages(config.dashboard_url, settings)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
@@ -89,9 +89,6 @@ class Bridge:
             self._add(self._due, numbers)
         return json_response({}, 202)
 
-    async def may_land(self, changes: Sequence[Approved]) -> bool:
-        return await self._clearance.may_land(changes)
-
     async def vet(self, request: ApprovalRequest) -> int:
         """For an approval by a token: the commit's pull request. Raises unless that one may merge."""
         if self._since is None:
@@ -112,7 +109,7 @@ class Bridge:
     async def _recheck_holds(self) -> None:
         while True:
             with self._noting("holds"):
-                await self._clearance.recheck()
+                await self.clearance.recheck()
 
     async def _follow_forge(self) -> None:
         while self._since is None:

@@ -7,13 +7,13 @@
 | It is pending, or it alone is unreadable. | Holds the landing. After `hold_seconds` it is withdrawn. |
 | No pull request can be read or judged.    | Waits in a pause, unless it is urgent.                   |
 
-Nothing here outlasts the term: a new leader asks again before it pushes.
+A new leader asks again before it pushes. It takes over only how long each hold has lasted.
 """
 
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 import structlog
 from msgspec import Struct
@@ -51,6 +51,14 @@ class Clearance:
         self._held_since: dict[int, float] = {}
         self._outage = ""
         self._has_refusal = asyncio.Event()
+
+    @property
+    def held_seconds(self) -> dict[int, int]:
+        return {id: int(time.monotonic() - self._held_since[id]) for id in self._holds}
+
+    def resume(self, held_seconds: Mapping[int, int]) -> None:
+        """Goes on from an earlier leader's count."""
+        self._held_since = {id: time.monotonic() - seconds for id, seconds in held_seconds.items()}
 
     async def may_land(self, changes: Sequence[Approved]) -> bool:
         """If they may not, the gate has been told what to hold back until `recheck` lets it go."""

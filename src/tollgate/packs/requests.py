@@ -59,6 +59,8 @@ class ConfirmCommit(Question, frozen=True, kw_only=True):
     """Answered with nothing, if the server offers the commit now. An empty answer is never cached."""
 
     commit: Oid
+    # The tree that needs it, if that may land now.
+    passed_tree: str = ""
 
 
 class ConfirmLfs(Question, frozen=True, kw_only=True):
@@ -66,6 +68,11 @@ class ConfirmLfs(Question, frozen=True, kw_only=True):
 
     url: str | None = None
     pointers: tuple[Pointer, ...]
+    passed_tree: str = ""
+
+
+Confirm = ConfirmCommit | ConfirmLfs
+AnyQuestion = Snapshot | Tags | History | LfsObjects | Confirm
 
 
 def digest(content: bytes) -> str:

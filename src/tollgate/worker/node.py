@@ -48,6 +48,7 @@ class Node:
         self._released = asyncio.Event()
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
+        self._last_was_servers = False
 
     @functools.cached_property
     def workspace(self) -> Workspace:
@@ -161,11 +162,15 @@ class Node:
                 shipment.add_done_callback(lambda _: limit.cancel())
 
     async def _give_up(self, fault: TreeFault | MachineFault | ServerFault) -> None:
+        if self._last_was_servers and isinstance(fault, TreeFault):
+            # The leader has waited for that server long enough.
+            self._rest_seconds = FIRST_REST_SECONDS
+        self._last_was_servers = isinstance(fault, ServerFault)
         if not self._stopped:
             await asyncio.sleep(self._rest_seconds)
         self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
         self._amend(
             error=describe(fault)[:ERROR_CHARACTERS],
             aborted=isinstance(fault, TreeFault),
-            server_at_fault=isinstance(fault, ServerFault),
+            server_at_fault=self._last_was_servers,
         )

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from itertools import pairwise
 
 import structlog
 
@@ -19,6 +20,7 @@ from tollgate.core.model import Change, Landing, Pause
 from tollgate.git.mirror.inspection import Span
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
+from tollgate.packs.publish.added_content import AddedContent
 from tollgate.runtime.notifier import Notifier
 
 log = structlog.get_logger()
@@ -27,6 +29,8 @@ RETRY_SECONDS = 0.5
 REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
+# A pass that is older has its submodule commits and LFS objects confirmed again.
+FRESH_PASS_SECONDS = 1.0
 
 # Asked just before each push to main. After a no, it holds the changes back until it would say yes.
 LandingCheck = Callable[[Sequence[Change]], Awaitable[bool]]
@@ -43,11 +47,12 @@ class Lander:
         takeover: Takeover,
         pins: QueuePins,
         due: asyncio.Event,
+        added: AddedContent,
         may_land: LandingCheck | None,
     ) -> None:
         self._repo, self._engine, self._state = repo, engine, engine.state
         self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
-        self._pins, self._may_land = pins, may_land
+        self._pins, self._added, self._may_land = pins, added, may_land
         # Held while approvals are compared with main, so that none slips past a move of it.
         self.main_lock = asyncio.Lock()
         # Notified when the outcome of a push becomes known.
@@ -57,7 +62,7 @@ class Lander:
         # The latest landing whose intent is stored, and whether its push has begun.
         self._to_push: Landing | None = None
         self._is_landing = False
-        self._is_asking_forge = False
+        self._is_asking_others = False
         self._intended_index = 0
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
@@ -72,7 +77,7 @@ class Lander:
     def is_stuck(self) -> bool:
         """A cut that drops packets gives no error until git's long timeout."""
         usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.gap_seconds
-        return not self._is_asking_forge and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
+        return not self._is_asking_others and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     def push(self, landing: Landing) -> None:
         self._to_push, self._intended_index = landing, self._state.index
@@ -200,7 +205,7 @@ class Lander:
             return
         try:
             cleanup = await self._pins.cleanup(landing)
-            if not await self._is_cleared(landing):
+            if not (await self._has_its_content(landing) and await self._is_cleared(landing)):
                 return
             self._reads += 1
             commits, main = await self._origin.land(
@@ -221,17 +226,36 @@ class Lander:
             self._heed(main)
             self._settled(reread=main.commit != state.main)
 
+    @contextlib.contextmanager
+    def _asking_others(self) -> Iterator[None]:
+        """Nothing has been pushed yet, so a request may call the landing off meanwhile."""
+        self._is_asking_others, self._is_landing = True, False
+        try:
+            yield
+        finally:
+            self._is_asking_others, self._is_landing = False, True
+            self._turn_began = time.monotonic()
+
+    async def _has_its_content(self, landing: Landing) -> bool:
+        """A tree that has lost some is built again, and that build finds out whose fault it is."""
+        builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.steps)}
+        trees = [self._state.root.tree or "", *(step.tree for step in landing.steps)]
+        fresh_from = self._engine.now() - FRESH_PASS_SECONDS
+        stale = [(onto, tree) for onto, tree in pairwise(trees) if (builds[tree].ended_at or 0) < fresh_from]
+        with self._asking_others():
+            dropped = await self._added.first_dropped(stale)
+        if dropped and landing == self._state.landing:
+            tree, why = dropped
+            self._engine.submit(Gate.content_dropped, builds[tree].candidate, why)
+            self._settled(reread=False)
+        return landing == self._state.landing
+
     async def _is_cleared(self, landing: Landing) -> bool:
-        """Nothing has been pushed yet, so a request may call the landing off while the forge is asked."""
         if not self._may_land:
             return True
         changes = [self._state.changes[id] for step in landing.steps for id in step.changes]
-        self._is_asking_forge, self._is_landing = True, False
-        try:
+        with self._asking_others():
             may_land = await self._may_land(changes)
-        finally:
-            self._is_asking_forge, self._is_landing = False, True
-            self._turn_began = time.monotonic()
         if landing == self._state.landing and not may_land:
             self._engine.submit(Gate.not_landed, "the forge did not clear every pull request in it")
             self._settled(reread=False)

@@ -26,6 +26,7 @@ from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.service.approvals import Approvals
@@ -139,6 +140,7 @@ class Leader:
             self._takeover,
             pins,
             lander_is_due,
+            self.publisher.added,
             self._may_land if config.forge else None,
         )
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
@@ -150,6 +152,8 @@ class Leader:
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)
         self.bridge = self._make_bridge(context) if config.forge else None
+        clearance = self.bridge.clearance if self.bridge else None
+        self._notes = Notes(store, term, state, self.publisher, clearance)
 
     def _make_service(self, context: CoordinatorContext, term: Term, archive: Archive) -> GateService:
         config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover
@@ -177,6 +181,7 @@ class Leader:
     async def run(self) -> None:
         """Only ends by raising."""
         await self._takeover.load()
+        await self._notes.load()
         await race(
             self.engine.run(self._act),
             self.pool.run(),
@@ -189,6 +194,7 @@ class Leader:
             self._check_host(),
             self._report_content_outages(),
             self._standbys.run(),
+            self._notes.run(),
             *([self.bridge.run()] if self.bridge else []),
         )
 
@@ -198,7 +204,7 @@ class Leader:
 
     async def _may_land(self, changes: Sequence[Change]) -> bool:
         assert self.bridge
-        return await self.bridge.may_land(changes)
+        return await self.bridge.clearance.may_land(changes)
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)
@@ -242,7 +248,7 @@ class Leader:
         reported = None
         while True:
             await asyncio.sleep(CONTENT_CHECK_SECONDS)
-            if (outage := self.publisher.supplier.outage) != reported:
+            if (outage := self.publisher.supplier.blame.outage) != reported:
                 self.engine.submit(Gate.content_outage_seen, reported := outage)
 
     def is_cut_off(self) -> bool:

@@ -29,13 +29,19 @@ from tollgate.runtime.tokens import Tokens
 
 REFUSAL_SECONDS = 60.0
 OUTAGE_SECONDS = 600.0
-# Of the time between two failed tries, only so much counts. The server may have been well for the rest.
+# A retry comes this soon. Of a longer time between two failed tries only a little counts, since the server
+# may have been well for the rest.
+RETRY_GAP_SECONDS = 45.0
 LONGEST_GAP_SECONDS = 20.0
 # Trouble that no change can be blamed for is shown as an outage once it has lasted this long.
 SHOWN_AFTER_SECONDS = 5.0
 # Retries come sooner than this, so an outage that no try has met for so long no longer matters.
 FORGOTTEN_AFTER_SECONDS = 120.0
 KEPT_TROUBLES = 1024
+# A try that took this long to fail met a silent server. It counts as an outage of at most a minute, in case
+# it was a long download.
+SILENCE_SECONDS, LONGEST_SILENCE_SECONDS = 10.0, 60.0
+PROBE_SECONDS = 2.0
 
 Service = Literal["git", "lfs"]
 
@@ -61,12 +67,20 @@ class NoObject(Refused):
 
 
 class Need(NamedTuple):
-    """A server that a clone of main would ask."""
+    """A server that a clone would ask."""
 
     address: Address
     service: Service
     # Raises unless it serves the gate now.
     probe: Callable[[], Awaitable[object]]
+
+
+class Lasted(NamedTuple):
+    """How long a trouble has lasted, for the next leader."""
+
+    key: tuple[str, Service, str]
+    seconds: float
+    refused_seconds: float
 
 
 @dataclass(slots=True)
@@ -79,6 +93,8 @@ class _Trouble:
     is_mains: bool | None = None
     # The last error, if only the operator can end the trouble.
     outage: str | None = None
+    # Why the last try blamed the change, if it took long to find that out.
+    slow_verdict: str | None = None
 
 
 class Blame:
@@ -95,15 +111,39 @@ class Blame:
         recent = (each for each in reversed(self._troubles.values()) if each.seen_at > since)
         return next((each.outage for each in recent if each.outage), None)
 
+    @property
+    def lasted(self) -> list[Lasted]:
+        since = time.monotonic() - OUTAGE_SECONDS
+        recent = ((key, each) for key, each in self._troubles.items() if each.seen_at > since)
+        return [Lasted(key, each.seconds, each.refused_seconds) for key, each in recent]
+
+    def resume(self, lasted: Sequence[Lasted]) -> None:
+        """Goes on from an earlier leader's count."""
+        for key, seconds, refused_seconds in lasted:
+            self._troubles[key] = _Trouble(time.monotonic(), seconds, refused_seconds)
+
     @contextlib.asynccontextmanager
-    async def asking(self, address: Address, service: Service) -> AsyncIterator[None]:
+    async def asking(self, need: Need) -> AsyncIterator[None]:
         """Turns Down or Refused into Unbuildable, once it is the change's fault."""
+        address, service = need.address, need.service
+        await self._repeat_verdict(need)
         began = time.monotonic()
         try:
             yield
         except (Down, Refused) as error:
             raise await self._judge(address, service, await _sharpened(address, error), began) from None
         self._troubles.pop((str(address), service, ""), None)
+
+    async def _repeat_verdict(self, need: Need) -> None:
+        """A change fails only after several tries, and each would wait for a silent server to time out."""
+        trouble = self._troubles.get((str(need.address), need.service, ""))
+        if trouble and trouble.slow_verdict and time.monotonic() < trouble.seen_at + FORGOTTEN_AFTER_SECONDS:
+            verdict = Unbuildable(trouble.slow_verdict)
+            try:
+                with contextlib.suppress(TollgateError):
+                    await asyncio.wait_for(need.probe(), PROBE_SECONDS)
+            except TimeoutError:
+                raise verdict from None
 
     async def _judge(
         self, address: Address, service: Service, error: Down | Refused, began: float
@@ -122,13 +162,17 @@ class Blame:
         if not (is_overdue and await self._is_the_changes(address, service, error, trouble)):
             return error
         trouble.outage = None
-        return Unbuildable(f"{error} (tried for {duration(trouble.seconds)})")
+        verdict = f"{error} (tried for {duration(trouble.seconds)})"
+        trouble.slow_verdict = verdict if trouble.seen_at - began >= SILENCE_SECONDS else None
+        return Unbuildable(verdict)
 
     def _note(self, key: tuple[str, Service, str], error: Down | Refused, began: float) -> _Trouble:
         now = time.monotonic()
-        trouble = self._troubles[key] = self._troubles.pop(key, _Trouble(now))
-        seconds = min(now - trouble.seen_at, now - began + LONGEST_GAP_SECONDS)
-        trouble.seen_at = now
+        silence = min(now - began, LONGEST_SILENCE_SECONDS) if isinstance(error, Down) else 0.0
+        trouble = self._troubles[key] = self._troubles.pop(key, _Trouble(now - silence))
+        is_retry = began - trouble.seen_at <= RETRY_GAP_SECONDS
+        seconds = now - trouble.seen_at if is_retry else now - began + LONGEST_GAP_SECONDS
+        trouble.seen_at, trouble.slow_verdict = now, None
         trouble.seconds += seconds
         trouble.refused_seconds = trouble.refused_seconds + seconds if isinstance(error, Refused) else 0.0
         if len(self._troubles) > KEPT_TROUBLES:

@@ -13,6 +13,7 @@ from tollgate.base.errors import NotFound
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import Credentials
+from tollgate.packs.publish.added_content import AddedContent
 from tollgate.packs.publish.packer import Objects, Packer
 from tollgate.packs.publish.parcels import Parcel, divide
 from tollgate.packs.publish.supplier import Supplier
@@ -72,6 +73,7 @@ class Publisher:
         self._checkout = checkout or Checkout()
         self.supplier = Supplier(mirror, folder, tokens, self._checkout, credentials)
         self._sources = ResponseCache(self.supplier.answer)
+        self.added = AddedContent(lambda request: self._sources.get(request, fresh=True))
         self._folder = folder
         self._tokens = tokens
         self._epoch = epoch
@@ -112,7 +114,8 @@ class Publisher:
         if isinstance(wanted, TreeRequest):
             return await (await self._trees.get(wanted, wants_fresh(request))).send(request)
         if isinstance(wanted, SourceRequest):
-            return await (await self._sources.get(wanted, wants_fresh(request))).send(request)
+            answer = await self._sources.get(self.added.note(wanted), wants_fresh(request))
+            return await answer.send(request)
         for stream in self._streams:
             if stream.name == wanted.name and wanted.need <= stream.log.length:
                 return await stream.log.send(request, wanted.start)

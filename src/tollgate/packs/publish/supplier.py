@@ -24,6 +24,8 @@ from tollgate.packs.publish.blame import Blame, Need
 from tollgate.packs.publish.clone import Clone
 from tollgate.packs.publish.lfs import LfsServer
 from tollgate.packs.requests import (
+    AnyQuestion,
+    Confirm,
     ConfirmCommit,
     ConfirmLfs,
     History,
@@ -41,7 +43,6 @@ log = structlog.get_logger()
 # Those who ask the same meanwhile share the failure, which spares a server that is in trouble.
 REST_SECONDS = 1.0
 KEPT_TAG_LISTS = 256
-_Question = Snapshot | Tags | History | LfsObjects | ConfirmCommit | ConfirmLfs
 
 
 class Supplier:
@@ -61,15 +62,11 @@ class Supplier:
         self._clones: dict[Path, Clone] = {}
         self._locks: defaultdict[Path, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._tag_lists: dict[str, bytes] = {}
-        self._blame = Blame(tokens, self._main_needs)
-
-    @property
-    def outage(self) -> str | None:
-        return self._blame.outage
+        self.blame = Blame(tokens, self._main_needs)
 
     async def answer(self, request: SourceRequest, fresh: bool) -> PackStream:
         """`fresh`: the last answer to this arrived damaged."""
-        question = msgspec.json.decode(request.json, type=_Question)
+        question = msgspec.json.decode(request.json, type=AnyQuestion)
         await tidy(self._folder)
         try:
             match question:
@@ -108,14 +105,14 @@ class Supplier:
             addresses, address, bool(url), self._mirror.git_dir, self._mirror.repo.timeout_seconds
         )
 
-    async def _confirm(self, question: ConfirmCommit | ConfirmLfs) -> None:
+    async def _confirm(self, question: Confirm) -> None:
         if isinstance(question, ConfirmCommit):
             clone, address = await self._clone(question.via)
-            async with self._blame.asking(address, "git"):
+            async with self.blame.asking(_git_need(clone, address)):
                 await clone.confirm(address, question.commit)
         else:
             server = await self._lfs_server(question.via, question.url)
-            async with self._blame.asking(server.address, "lfs"):
+            async with self.blame.asking(_lfs_need(server)):
                 await server.confirm(question.pointers)
 
     async def _main_needs(self) -> list[Need]:
@@ -127,19 +124,18 @@ class Supplier:
             # What main names, and the gate would never fetch, needs no host.
             with contextlib.suppress(Unbuildable):
                 clone, address = await self._clone(via)
-                needs.append(Need(address, "git", partial(clone.probe, address)))
+                needs.append(_git_need(clone, address))
                 await clone.require(address, commit)
                 lfs, submodules = await _declared_in(clone.git_dir, commit)
                 if self._checkout.submodules:
                     repositories += [((*via, url), commit) for url, commit in submodules]
                 if await _has_lfs_files(clone.git_dir, commit):
-                    server = await self._lfs_server(via, lfs)
-                    needs.append(Need(server.address, "lfs", server.probe))
+                    needs.append(_lfs_need(await self._lfs_server(via, lfs)))
         return needs
 
     async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
         clone, address = await self._clone(question.via)
-        async with self._blame.asking(address, "git"):
+        async with self.blame.asking(_git_need(clone, address)):
             await clone.require(address, question.commit)
         packer = clone.packer
         if isinstance(question, Snapshot):
@@ -157,7 +153,7 @@ class Supplier:
 
     async def _tags(self, question: Tags) -> AsyncIterator[bytes]:
         clone, address = await self._clone(question.via)
-        async with self._blame.asking(address, "git"):
+        async with self.blame.asking(_git_need(clone, address)):
             listing = await clone.tags(address, question.commit, question.at)
         name = digest(listing)
         self._tag_lists.pop(name, None)
@@ -172,11 +168,19 @@ class Supplier:
             store.folder.mkdir(parents=True, exist_ok=True)
             git_dir.touch()
             if missing := [pointer for pointer in question.pointers if fresh or not store.has(pointer)]:
-                async with self._blame.asking(server.address, "lfs"):
+                async with self.blame.asking(_lfs_need(server)):
                     await server.download(missing, store)
         for pointer in question.pointers:
             async for chunk in chunks_of(store.path(pointer)):
                 yield chunk
+
+
+def _git_need(clone: Clone, address: Address) -> Need:
+    return Need(address, "git", partial(clone.probe, address))
+
+
+def _lfs_need(server: LfsServer) -> Need:
+    return Need(server.address, "lfs", server.probe)
 
 
 async def _has_lfs_files(git_dir: Path, commit: str) -> bool:

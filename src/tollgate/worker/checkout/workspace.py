@@ -14,13 +14,14 @@ from functools import partial
 from pathlib import Path
 
 import structlog
+from msgspec.structs import replace
 
 from tollgate.base.config import Checkout
 from tollgate.git.command import GitFailed
 from tollgate.git.reader import WrongContent
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault, Unbuildable
-from tollgate.packs.requests import ConfirmCommit, ConfirmLfs
+from tollgate.packs.requests import Confirm
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
@@ -54,7 +55,7 @@ class Workspace:
         # Of the last checkout.
         self._settings: Checkout | None = None
         self._loans: list[Loan] = []
-        self._confirmations: list[ConfirmCommit | ConfirmLfs] = []
+        self._confirmations: list[Confirm] = []
 
     @property
     def _loans_folder(self) -> Path:
@@ -96,7 +97,8 @@ class Workspace:
     async def confirm_sources(self, supply: Supply) -> None:
         """Raises Unbuildable if a server has dropped, since the checkout, content that the tree adds."""
         for question in self._confirmations:
-            await supply.through_cell(partial(confirm, self.cache, question))
+            tree = supply.ticket.tree if supply.ticket.kind == "chain" else ""
+            await supply.through_cell(partial(confirm, self.cache, replace(question, passed_tree=tree)))
 
     async def make_room(self, *, anyway: bool = False) -> bool:
         """Deletes an idle checkout if the disk is full. Returns whether it was."""

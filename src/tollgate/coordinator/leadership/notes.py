@@ -1,0 +1,64 @@
+"""What a leader has heard from other servers, kept in the store for the next leader.
+
+None of it is in the record. If it is lost, some waits start again and some content is not asked for again.
+"""
+
+import asyncio
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from tollgate.core.state import State
+from tollgate.forge.clearance import Clearance
+from tollgate.packs.publish.blame import Lasted
+from tollgate.packs.publish.publisher import Publisher
+from tollgate.packs.requests import Confirm
+from tollgate.store.backend import BATCH_BYTES
+from tollgate.store.interface import Store, StoreUnavailable, Term
+
+log = structlog.get_logger()
+
+SAVE_SECONDS = 2.0
+_KEY = "notes"
+
+
+class _Row(Struct):
+    troubles: list[Lasted] = []
+    # By change id, for how many seconds its pull request has held a landing.
+    holds: dict[int, int] = {}
+    added_content: dict[str, set[Confirm]] = {}
+
+
+class Notes:
+    def __init__(
+        self, store: Store, term: Term, state: State, publisher: Publisher, clearance: Clearance | None
+    ) -> None:
+        self._store, self._term, self._state = store, term, state
+        self._blame, self._content, self._clearance = publisher.supplier.blame, publisher.added, clearance
+        self._saved = msgspec.json.encode(_Row())
+
+    async def load(self) -> None:
+        self._saved = (await self._store.get([_KEY]))[0] or self._saved
+        row = msgspec.json.decode(self._saved, type=_Row)
+        self._blame.resume(row.troubles)
+        self._content.by_tree |= row.added_content
+        if self._clearance:
+            self._clearance.resume(row.holds)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(SAVE_SECONDS)
+            try:
+                if (row := self._encoded()) != self._saved:
+                    await self._store.put(self._term, {_KEY: row})
+                    self._saved = row
+            except StoreUnavailable as error:
+                log.warning("can't save notes for the next leader", error=str(error))
+
+    def _encoded(self) -> bytes:
+        if self._content.by_tree:
+            self._content.keep_only({each.tree for each in self._state.candidates.values() if not each.void})
+        holds = self._clearance.held_seconds if self._clearance else {}
+        whole = msgspec.json.encode(_Row(self._blame.lasted, holds, self._content.by_tree))
+        return whole if len(whole) <= BATCH_BYTES else msgspec.json.encode(_Row(self._blame.lasted, holds))
