@@ -168,7 +168,7 @@ LISTED = {
         ("two unrelated forks give no base", "len(bases) == 1", "bases"),
     ],
     "git/merge/in_memory.py": [
-        ("a merged directory is sorted", "if not in_order:", "if False:"),
+        ("a merged directory is sorted", "if misplaced:", "if False:"),
         ("an emptied directory goes to git", "not entries or ", ""),
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),

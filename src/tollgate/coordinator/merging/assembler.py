@@ -1,7 +1,9 @@
 """Turns candidates into real merges, and builds into tickets for the pool."""
 
 import asyncio
+import functools
 import time
+from collections.abc import Iterator
 from weakref import WeakValueDictionary
 
 import structlog
@@ -22,7 +24,7 @@ from tollgate.git.merge.selection import before_recent_landings, write_base
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.pool import Pool
-from tollgate.runtime.tasks import race
+from tollgate.runtime.tasks import all_of, race
 
 log = structlog.get_logger()
 
@@ -30,7 +32,8 @@ RETRY_SECONDS = 1.0
 # The chain can only be merged in order. Scouts don't depend on each other, and must not hold it up.
 SCOUT_LANES = 3
 TURN_SECONDS = 0.01
-# A merge that nothing builds is not saved, but for one in so many, from which the others are made again.
+# A merge that nothing builds or branches from is not saved, but for one in so many, from which the others
+# are made again.
 SAVED_EVERY = 64
 FEW_MERGES = 500
 # The most urgent builds of a storm share a pack, and start while the others are packed.
@@ -132,7 +135,7 @@ class Assembler:
                     if not (merged := self._known(step) or await self._merge(merged, step)):
                         return None
                     self._in_hand[step.id] = merged
-                    if step.depth % SAVED_EVERY == 0 or self._is_awaited(step):
+                    if step.depth % SAVED_EVERY == 0 or step.branches > 1 or self._is_awaited(step):
                         self._save(step, merged)
             if await self._take_turns() or waits:
                 merged, steps = self._path_to(candidate)
@@ -249,28 +252,28 @@ class Assembler:
                 await self._back_off(error)
 
     async def _dispatch(self, batch: list[Dispatch]) -> None:
-        state, ready, pairs = self._state, [], []
+        """The whole batch is packed at once, since each pack costs two runs of git."""
+        state, ready = self._state, list[tuple[Dispatch, Build, str]]()
+        self._made_bases = {id: each for id, each in self._made_bases.items() if id in state.live_builds}
+        pairs, seen = list[tuple[int, str, str]](), set[int]()
+        has_commit = functools.cache(self._mirror.has)
         for dispatch in batch:
-            if dispatch.build in state.live_builds:
-                candidate = state.candidates[state.builds[dispatch.build].candidate]
-                if await self.tree_of(candidate.id) == dispatch.tree:
-                    ready.append(dispatch)
-                    parent = self._nearest_built_tree(candidate) or dispatch.tree
-                    pairs.append((candidate.depth, parent, dispatch.tree))
-                else:
-                    self._give_up(candidate.id)
-        await self._publisher.publish(self.require_main(), [pair[1:] for pair in sorted(pairs)])
-        for dispatch in ready:
             if dispatch.build not in state.live_builds:
                 continue
             build = state.builds[dispatch.build]
+            candidate = state.candidates[build.candidate]
             # A scout outlives the main that it is on, even one that was rewritten and is gone.
-            if not self._mirror.has(build.base):
-                self._give_up(build.candidate)
-                continue
-            base = await self._base_for_job(build, dispatch.tree)
+            if await self.tree_of(candidate.id) != dispatch.tree or not has_commit(build.base):
+                self._give_up(candidate.id)
+            elif build.live:
+                pairs += self._differences_to(candidate, dispatch.tree, seen)
+                ready.append((dispatch, build, await self._base_for_job(build, dispatch.tree)))
+        main, publish = self.require_main(), self._publisher.publish
+        bases = (publish(main, [(main.tree, dispatch.tree)], base) for dispatch, _, base in ready)
+        await all_of([publish(main, [pair[1:] for pair in sorted(pairs)]), *bases])
+        for dispatch, build, base in ready:
             ticket = await self._publisher.ticket(self.require_main(), dispatch.tree, base, build.planned_at)
-            if dispatch.build in state.live_builds:
+            if build.live:
                 self._pool.dispatch(dispatch, replace(ticket, kind=build.kind))
 
     async def _base_for_job(self, build: Build, tree: str) -> str:
@@ -288,13 +291,23 @@ class Assembler:
             self._made_bases[build.id] = base
         return base
 
-    def _nearest_built_tree(self, candidate: Candidate) -> str | None:
-        """Workers have most of it already, so only the difference is packed."""
+    def _differences_to(
+        self, candidate: Candidate, tree: str, seen: set[int]
+    ) -> Iterator[tuple[int, str, str]]:
+        """Each saved tree on the way from the nearest one that is built, with its depth and the one above it.
+
+        Workers have most of that one already. Scouts that branch from one place share the way to it.
+        """
+        depth = candidate.depth
         while parent := self._state.candidates.get(candidate.parent or 0):
-            if parent.builds and parent.id in self._merged:
-                return parent.tree
+            if merged := self._merged.get(parent.id):
+                yield depth, merged.tree, tree
+                if parent.builds or parent.id in seen or parent is self._state.root:
+                    return
+                seen.add(parent.id)
+                depth, tree = parent.depth, merged.tree
             candidate = parent
-        return None
+        yield depth, tree, tree
 
     def _give_up(self, candidate_id: int) -> None:
         candidate = self._state.candidates.get(candidate_id)

@@ -6,6 +6,7 @@ A file that both sides edited is merged only as git has already merged those sam
 at the same path and under the same attribute files.
 """
 
+import bisect
 import contextlib
 import hashlib
 import re
@@ -70,7 +71,7 @@ class TrivialMerges:
         ) -> bytes:
             draft = drafts.get(path)
             entries = (draft.entries if draft and draft.id == ours else self._entries(ours)).copy()
-            rules, in_order = (*rules, entries.get(attributes.NAME, b"")), True
+            rules, misplaced = (*rules, entries.get(attributes.NAME, b"")), []
             for name, old, new in self._difference(base, theirs):
                 versions = old, (mine := entries.get(name, b"")), new
                 if mine == old:
@@ -87,11 +88,11 @@ class TrivialMerges:
                 if not new:
                     del entries[name]
                 elif not old or old.startswith(_DIRECTORY) != new.startswith(_DIRECTORY):
-                    in_order = False
+                    misplaced.append(name)
             if not entries or len(made) >= MOST_DIRECTORIES:
                 raise NeedsGit
-            if not in_order:
-                entries = dict(sorted(entries.items(), key=_place))
+            if misplaced:
+                entries = _put_in_place(entries, misplaced)
             content = b"".join(entries.values())
             made[path] = Draft(hashlib.sha1(b"tree %d\0%s" % (len(content), content)).digest(), entries)
             return made[path].id
@@ -145,6 +146,15 @@ def _parse(content: bytes) -> Entries:
     if sum(map(len, entries.values())) != len(content):
         raise NeedsGit
     return entries
+
+
+def _put_in_place(entries: Entries, misplaced: list[bytes]) -> Entries:
+    """The other names are in order. Sorting them all would be a third of a merge's cost."""
+    moving = [(name, entries.pop(name)) for name in misplaced]
+    ordered = list(entries.items())
+    for item in moving:
+        bisect.insort(ordered, item, key=_place)
+    return dict(ordered)
 
 
 def _place(item: tuple[bytes, bytes]) -> bytes:

@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Iterable
 from pathlib import Path
+from statistics import median
 
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, git, init_bare
@@ -17,7 +18,7 @@ from tollgate.runtime.tasks import race
 ARRIVAL_POLL_SECONDS = 0.005
 MOST_FETCHED_AT_ONCE = 500
 MOST_FETCHES = 16
-# A fetch of several commits that takes this long, and twice as long as a recent one, is made again in parts.
+# A fetch of several commits that takes this long, and twice as long as usual, is made again in parts.
 LEAST_WAIT_SECONDS = 0.25
 SECONDS_A_COMMIT = 0.003
 PARTS = 8
@@ -101,7 +102,9 @@ class Fetcher:
         A part is cut again only once another fetch has ended, which shows that the origin is not just slow.
         """
         began = time.monotonic()
-        await asyncio.sleep(max(LEAST_WAIT_SECONDS, 2 * min(self._seconds)) + SECONDS_A_COMMIT * len(commits))
+        await asyncio.sleep(
+            max(LEAST_WAIT_SECONDS, 2 * median(self._seconds)) + SECONDS_A_COMMIT * len(commits)
+        )
         while len(commits) == 1 or (is_part and self._last_fetched_at < began):
             await asyncio.sleep(LEAST_WAIT_SECONDS)
         return PARTS

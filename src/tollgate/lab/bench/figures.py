@@ -58,6 +58,9 @@ class Storm(msgspec.Struct, kw_only=True):
 class Timings(msgspec.Struct, kw_only=True):
     ack_seconds: Spread
     pass_to_main_seconds: Spread
+    # Of the builds that started. The second includes any wait for workers.
+    plan_to_merge_seconds: Spread
+    merge_to_start_seconds: Spread
     storm: Storm | None
     # Of a local cluster: from its first process until every worker had joined.
     start_seconds: float | None = None
@@ -65,6 +68,8 @@ class Timings(msgspec.Struct, kw_only=True):
 
     def rows(self) -> Iterator[tuple[str, str]]:
         yield "acknowledgement, s", str(self.ack_seconds)
+        yield "a build's plan to its merge, s", str(self.plan_to_merge_seconds)
+        yield "its merge to its start, s", str(self.merge_to_start_seconds)
         yield "last pass to main, s", str(self.pass_to_main_seconds)
         if storm := self.storm:
             freed = "" if storm.freed_seconds is None else f" in {storm.freed_seconds:.2f} s"
@@ -106,9 +111,12 @@ def score(
         failover_seconds=longest_failover(driver.led_at, outages),
     )
     acknowledged = (each for each in driver.exchanges if each.action == "approve" and each.done)
+    starts = list(_start_delays(history, evidence.events))
     timings = Timings(
         ack_seconds=Spread.of(each.answered_at - each.sent_at for each in acknowledged),
         pass_to_main_seconds=Spread.of(_landing_delays(history)),
+        plan_to_merge_seconds=Spread.of(merging for merging, _ in starts),
+        merge_to_start_seconds=Spread.of(starting for _, starting in starts),
         storm=largest_storm(history, evidence.events, evidence.ran),
     )
     return Result(report, timings, findings, history)
@@ -152,6 +160,15 @@ def longest_failover(led_at: Sequence[tuple[float, int]], outages: Sequence[tupl
                 longest, last = max(longest, begin - last), end
         longest = max(longest, again - last)
     return longest
+
+
+def _start_delays(history: History, events: Sequence[Event]) -> Iterator[tuple[float, float]]:
+    merged_at = {event["candidate"]: event["at"] for event in events if event["type"] == "assembled"}
+    for build in history.builds.values():
+        if build.started:
+            planned_at = build.planned["at"]
+            ready_at = max(planned_at, merged_at.get(build.planned["candidate"], planned_at))
+            yield ready_at - planned_at, build.started["at"] - ready_at
 
 
 def _landing_delays(history: History) -> Iterator[float]:
