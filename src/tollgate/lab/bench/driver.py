@@ -58,6 +58,8 @@ class Driver:
         self.policy = "unknown"
         # The live builds that look for a failed change's partner. They may outlast the queue.
         self._probes: set[int] = set()
+        # Without this wait, which may take hours of the workload, their workers count as leaked.
+        self.waits_for_probes = True
 
     async def close(self) -> None:
         await self._client.close()
@@ -73,7 +75,8 @@ class Driver:
             await clock.until(max((event.at for event in self._workload.events), default=0))
             if not await self._drained(people, clock):
                 self._note(f"gave up with {self.status.get('queued')} queued: {self.status.get('paused')}")
-            await self._released(clock)
+            if self.waits_for_probes:
+                await self._released(clock)
             for task in (people, *tasks):
                 task.cancel()
         with contextlib.suppress(TimeoutError):

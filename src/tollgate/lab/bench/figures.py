@@ -163,11 +163,11 @@ def longest_failover(led_at: Sequence[tuple[float, int]], outages: Sequence[tupl
 
 
 def _start_delays(history: History, events: Sequence[Event]) -> Iterator[tuple[float, float]]:
-    merged_at = {event["candidate"]: event["at"] for event in events if event["type"] == "assembled"}
+    merged_at = {event["candidate"]: float(event["at"]) for event in events if event["type"] == "assembled"}
     for build in history.builds.values():
         if build.started:
             planned_at = build.planned["at"]
-            ready_at = max(planned_at, merged_at.get(build.planned["candidate"], planned_at))
+            ready_at = max(planned_at, merged_at.get(build.planned["candidate"], 0.0))
             yield ready_at - planned_at, build.started["at"] - ready_at
 
 

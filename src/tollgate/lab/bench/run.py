@@ -203,11 +203,17 @@ class LocalBench:
     async def __aexit__(self, *_: object) -> None:
         await self.cluster.down()
 
-    async def play(self, meddle: Callable[[Driver], Coroutine[Any, Any, None]] | None = None) -> Result:
+    async def play(
+        self,
+        meddle: Callable[[Driver], Coroutine[Any, Any, None]] | None = None,
+        *,
+        waits_for_probes: bool = True,
+    ) -> Result:
         """`meddle` runs in place of the workload's faults, for those that must strike at an exact step."""
         gate = self.cluster.manifest
         target = Target(urls=gate.api, token=gate.token, tls_ca=None, origin=gate.origin, script=self._script)
         run, meter = Run(self._repository, target, self._folder, self._watcher), UsageMeter(self.cluster)
+        run.driver.waits_for_probes = waits_for_probes
         async with _in_background(meter.watch()):
             clock = Clock(self._speed)
             await run.play(clock, meddle(run.driver) if meddle else self._faults.play(clock))
