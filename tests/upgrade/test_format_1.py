@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.cluster.harness import run
+from tests.cluster.harness import run, until
 from tests.upgrade.make_fixture import METHODS
 
 STORED_FORMAT = 1
@@ -35,6 +35,8 @@ def test_a_backup_of_format_1_catches_up_and_lands_nothing_that_had_ended(old, o
     else:
         old.install()
         gate.cli("up")
+        # Release 0.1.0 wrote no endings. This one is written when the search for its partner ends.
+        until(lambda: not gate.api.change(ids["broken-later"])["searching"])
         gate.cli("down")
         old.restore("early.backup")
     gate.cli("up")
@@ -46,8 +48,8 @@ def test_a_backup_of_format_1_catches_up_and_lands_nothing_that_had_ended(old, o
             state = "merged" if change["key"] == "in-doubt" else change["state"]
             assert api.change(change["id"])["state"] == state
     status, reply = api.ask("GET", f"/v1/changes/{ids['broken-later']}")
-    # The upgraded gate may have ended its search for that change's partner, and so written its ending.
-    if origin == "upgraded since" and status == 200:
+    if origin == "upgraded since":
+        assert status == 200, reply
         (told,) = (change for change in old.answers["changes"] if change["key"] == "broken-later")
         fields = ("state", "commit", "key", "reason", "build")
         assert [reply[field] for field in fields] == [told[field] for field in fields]
