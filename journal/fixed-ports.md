@@ -37,6 +37,13 @@ another port before its job is stopped.
 
 Only TCP was watched at first. A suite that bound one UDP port then failed 2 of 6 good changes, so UDP takes turns too.
 
+A later trial of six kinds of server found two more faults.
+
+- **A broken change landed** behind a server that retries its `bind` in a loop. Its client tested the neighbour's server, the port then came free, and the successful `bind` counted as
+  moving on. Only another port counts now.
+- **A server without `SO_REUSEADDR` stopped the queue.** Its closed connections block the port for a minute, so the next job failed, and so did the controls. Such a port now counts as taken until it is free.
+  Setting that option on the job's socket would save the minute, but would pass a change that removes the option from a server which needs it.
+
 ## Limits
 
 A client that finishes with its neighbour's server before its own server has tried to bind is not noticed. Catching that means watching every `connect`.

@@ -57,7 +57,7 @@ class Claims:
         """Keeps new users out, and returns whether the old ones have gone. Call it until they have."""
         with contextlib.suppress(BlockingIOError):
             self._lock(fcntl.F_OFD_SETLK, fcntl.F_WRLCK, port, _RESERVED)
-            return not self._held_by_another(port, _USED)
+            return not (self._held_by_another(port, _USED) or _lingers(port))
         return False
 
     def use(self, family: int, kind: int, host: str, port: int) -> bool:
@@ -67,7 +67,11 @@ class Claims:
             if port not in self._used and self._held_by_another(port, _RESERVED):
                 return False
             # Jobs that each pick a free port will sometimes pick one that another has finished with.
-            if self._held_by_another(port, _USED) and _is_bound(family, kind, host, port):
+            if self._held_by_another(port, _USED):
+                time.sleep(SETTLE_SECONDS)
+                if _is_bound(family, kind, host, port):
+                    return False
+            elif port not in self._used and kind == socket.SOCK_STREAM and _lingers(port):
                 return False
             self._lock(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, port, _USED)
             self._used.add(port)
@@ -89,7 +93,7 @@ class BindWatch:
     def __init__(self, listeners: list[int], claims: Claims) -> None:
         self.listeners = listeners
         self._claims = claims
-        # By process: the port that it was last refused, and when its time to move on ends.
+        # By process: the port that it was first refused, and when its time to move on ends.
         self._refused: dict[str, tuple[int, float]] = {}
 
     @property
@@ -130,7 +134,9 @@ class BindWatch:
         port = int.from_bytes(name[2:4])
         process = (thread / "status").read_bytes().partition(b"\nTgid:")[2].split()[0].decode()
         if not port or self._claims.use(family, kind, host, port):
-            self._refused.pop(process, None)
+            # One that only waited for its port may have clients that reached the neighbour meanwhile.
+            if process in self._refused and self._refused[process][0] != port:
+                del self._refused[process]
             return True
         self._refused.setdefault(process, (port, time.monotonic() + MOVE_ON_SECONDS))
         return False
@@ -153,11 +159,23 @@ def listen_to_binds() -> list[int]:
     return [listener] if listener >= 0 else []
 
 
-def _is_bound(family: int, kind: int, host: str, port: int) -> bool:
-    time.sleep(SETTLE_SECONDS)
-    with socket.socket(family, kind) as probe:
-        try:
+def _is_bound(family: int, kind: int, host: str, port: int, *, reuse: bool = False) -> bool:
+    try:
+        with socket.socket(family, kind) as probe:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, reuse)
             probe.bind((host, port))
-        except OSError as error:
-            return error.errno == errno.EADDRINUSE
+    except OSError as error:
+        return error.errno == errno.EADDRINUSE
     return False
+
+
+def _lingers(port: int) -> bool:
+    """After a server without SO_REUSEADDR has gone, its closed connections block the port for a minute."""
+    families = (socket.AF_INET, socket.AF_INET6)
+    if not any(_is_bound(family, socket.SOCK_STREAM, "", port, reuse=True) for family in families):
+        return False
+    rows = (
+        line.split() for table in Path("/proc/net").glob("tcp*") for line in table.read_text().splitlines()
+    )
+    # The inode is 0 for a socket that no process has.
+    return {row[9] for row in rows if row[1].endswith(f":{port:04X}")} == {"0"}
