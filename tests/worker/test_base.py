@@ -35,6 +35,7 @@ async def test_the_difference_from_the_base_holds_every_change_that_has_not_land
         "ls .git/description .git/refs/heads .git/refs/tags .git/objects/pack",
         "git remote get-url origin && git fetch origin main && git diff --quiet FETCH_HEAD HEAD^",
         "git fetch && git fetch --depth=1 origin main && git diff --quiet origin/main HEAD^",
+        "git checkout main && git pull && git rev-parse @{upstream} && git config core.filemode",
         "git checkout -b work && git reflog work && ! git push origin work",
     ],
 )

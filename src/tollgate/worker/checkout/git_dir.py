@@ -12,13 +12,17 @@ FILES = {
     "description": "",
     "info/exclude": "",
     # As in a recursive clone, every submodule counts as initialised.
-    "config": "[core]\n\trepositoryformatversion = 0\n\tbare = false\n[submodule]\n\tactive = .\n",
+    "config": "[core]\n\trepositoryformatversion = 0\n\tfilemode = true\n\tbare = false\n"
+    "[submodule]\n\tactive = .\n",
 }
 # A job has no login for the origin. It fetches from itself, and so finds main at the build's base.
 REMOTE = """[remote "origin"]
 \turl = .
 \tpushurl = /jobs/may/not/push
 \tfetch = +refs/heads/*:refs/remotes/origin/*
+[branch "{branch}"]
+\tremote = origin
+\tmerge = "refs/heads/{branch}"
 """
 
 
@@ -47,7 +51,7 @@ def write_build(git_dir: Path, ticket: Ticket, base_commit: bytes) -> None:
     head = write_loose(git_dir, "commit", f"{commit}\nThe tree under test\n")
     (git_dir / "HEAD").write_text(f"{head}\n")
     with (git_dir / "config").open("a") as config:
-        config.write(REMOTE)
+        config.write(REMOTE.format(branch=ticket.branch.replace('"', '\\"')))
     (git_dir / "refs/remotes/origin").mkdir(parents=True)
     (git_dir / "refs/remotes/origin/HEAD").write_text(f"ref: refs/remotes/origin/{ticket.branch}\n")
 
