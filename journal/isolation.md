@@ -93,3 +93,19 @@ The thousand were not measured again. Preparing the next sandbox while a job run
 
 Git lists only the includes whose condition holds where it runs, and the gate's repository may meet another. So each included file is listed by itself, whatever its condition.
 `ssh -G` gives the keys for one host, and with `-v` the files that it read, but it prints `%d` and `%h` unexpanded. It does expand `UserKnownHostsFile`, so each such name is passed through that setting.
+
+A later trial planted about 25 credentials in one home, and a job read nine. Four were in variables, as in the common helper `!echo password=$PUSH_TOKEN`. Two were behind a script's own
+script or an interpreter, one was in `$NETRC`, and one behind a link in a hidden folder. Those eight are now hidden. The ninth is a file that a helper finds after a `cd`.
+Withholding every variable that a helper names would take `$HOME` and `$LANG` too, so a variable must follow `password=` or be named like a secret.
+
+## Ninety-four commands, both ways
+
+Each ran in a plain clone and in a job, as root. `git pull` on main failed for want of an upstream, and `core.filemode` was unset. Both are mended. These still differ:
+
+| command | why |
+| --- | --- |
+| `git symbolic-ref HEAD`, and `@{u}` on `HEAD` | `HEAD` is detached, as in most CI systems. |
+| `mknod`, a raw socket, a mount namespace without a user namespace | Root's capabilities are dropped on purpose. |
+| Deleting or renaming over `~/.ssh`, `~/.netrc` or `~/.bashrc`, renaming into `~/.ssh`, and a hard link from `/usr` or Python's folder | Each is a mount. |
+| `bwrap --ro-bind / /` | It can't remount the link that stands for `~/.gitconfig`. Without that link, `git config --global` would fail. |
+| `statvfs` on every mount in the table | The mounts that pin folders are covered, and still listed. `df` copes. |

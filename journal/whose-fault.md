@@ -63,6 +63,16 @@ A host that accepted the connection and said nothing failed its change after 14.
 | Those aborted builds inherited the slow retries, in the core and in the worker. | Both count aborts apart from the outage's losses. |
 | The count was in the leader's memory. | It is saved every two seconds in one row of the store, with the forge's holds. |
 
+On a gate from `tollgate up` with two workers, once each. In the last two the leader was killed after five minutes.
+
+| the host | failed the change before | now |
+| --- | --- | --- |
+| Refuses | 95 s | 67 s |
+| Answers 503 | 728 s | 618 s |
+| Is silent | 864 s | 684 s |
+
+A silent host still costs the try during which the limit passes, and here also the one that the failover cut short.
+
 A record would have served too, but would add an event every few seconds that decides nothing. The row holds seconds, and not times, so no two clocks are compared.
 
 ## Left open

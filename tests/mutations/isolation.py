@@ -23,6 +23,7 @@ LISTED = {
     "worker/sandbox/sandbox.py": (
         (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
+        ("nor one that git signs in with", "if name not in given_to_git", ""),
         ("no variable holds a token", "set(_tokens_in(tokens_dir))", "set()"),
         ("no variable holds the password", "[origin_secret(config)]", "[]"),
         ("a job has its own processes", '"--unshare-pid", ', ""),
@@ -61,8 +62,10 @@ LISTED = {
     ),
     "worker/sandbox/ports.py": (
         ("tests/cluster/test_ports.py",),
-        ("a port in use is refused", " and _is_bound(family, kind, host, port)", " and False"),
-        ("a job that moves on is left alone", "self._refused.pop(process, None)", "pass"),
+        ("a port in use is refused", "if _is_bound(family, kind, host, port):", "if False:"),
+        ("a job that moves on is left alone", "del self._refused[process]", "pass"),
+        ("waiting for a port is not moving on", " and self._refused[process][0] != port", ""),
+        ("a port that lingers is refused", "STREAM and _lingers(port)", "STREAM and False"),
     ),
     "worker/sandbox/slots.py": (
         (LIKE_A_SHELL,),

@@ -24,6 +24,12 @@ GIT = {
         "bin/git-credential-corp": "#!/bin/sh\ncat ~/keys/login\n",
     },
     "a command": {".gitconfig": "[core]\naskPass = ask\n", "bin/ask": "#!/bin/sh\ncat ~/keys/login\n"},
+    "a script's script": {
+        ".gitconfig": "[credential]\nhelper = !~/bin/outer\n",
+        "bin/outer": "#!/bin/sh\nexec ~/bin/inner ~/bin/outer\n",
+        "bin/inner": "#!/bin/sh\ncat ~/keys/login\n",
+    },
+    "an interpreter": {".gitconfig": "[credential]\nhelper = !sh ~/ask.sh\n", "ask.sh": "cat ~/keys/login\n"},
     "a proxy's key": {".gitconfig": "[http]\nproxySSLKey = ~/keys/login\n"},
     "an include": {".gitconfig": "[include]\npath = a/b\n", "a/b": "[include]\npath = c\n", "a/c": STORE},
     "a condition": {".gitconfig": '[includeIf "gitdir:/srv/"]\npath = ~/a/b\n', "a/b": STORE},
@@ -61,6 +67,28 @@ async def test_a_credential_that_the_settings_lead_to_is_hidden(tmp_path, home, 
     for name, text in files.items():
         write(home / name, text.replace(" HOME/", f" {home}/")).chmod(0o700 if "bin/" in name else 0o600)
     assert await output_of(tmp_path, "cat ~/keys/login 2>&-; cat ~/keys/unnamed") == "shown"
+
+
+@pytest.mark.parametrize(
+    ("helper", "variable"),
+    [("!echo password=${FOR_PUSHES} $LANG", "FOR_PUSHES"), ("!~/ask.py $LANG", "BOT_TOKEN"), ("", "SSHPASS")],
+)
+async def test_a_variable_that_git_signs_in_with_is_withheld(tmp_path, home, monkeypatch, helper, variable):  # noqa: F811
+    for name, value in {variable: SECRET, "LANG": "C", "OWN_TOKEN": "own"}.items():
+        monkeypatch.setenv(name, value)
+    write(home / ".gitconfig", f"[credential]\nhelper = {helper}\n")
+    write(home / "ask.py", "print(os.environ['BOT_TOKEN'])")
+    assert await output_of(tmp_path, f"echo ${variable} $LANG $OWN_TOKEN") == "C own\n"
+
+
+@pytest.mark.parametrize("way", ["a link", "NETRC"])
+async def test_a_usual_file_of_logins_is_hidden_in_another_place(tmp_path, home, monkeypatch, way):  # noqa: F811
+    login = write(home / "keys/login")
+    if way == "NETRC":
+        monkeypatch.setenv("NETRC", str(login))
+    else:
+        write(home / ".config/git/config", "").with_name("credentials").symlink_to(login)
+    assert await output_of(tmp_path, "cat ~/keys/login") == ""
 
 
 async def test_a_key_that_is_named_after_the_worker_started_is_hidden(tmp_path, home):  # noqa: F811

@@ -7,27 +7,28 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tollgate.worker.sandbox.git_settings import GitSettings
-from tollgate.worker.sandbox.named_files import files_named_in
+from tollgate.worker.sandbox.named_files import files_named_in, secret_variables_in
 from tollgate.worker.sandbox.ssh_settings import SshSettings, account_homes
 
 # The gate's settings, and the ways in which git and the forges' clients find credentials or a repository.
 WITHHELD_VARIABLES = (
     *("TOLLGATE_", "GIT_", "SSH_AUTH_SOCK", "SSH_ASKPASS", "CREDENTIALS_DIRECTORY"),
     *("DBUS_SESSION_BUS_ADDRESS", "GH_TOKEN", "GH_ENTERPRISE_TOKEN", "GITHUB_TOKEN"),
-    *("GITEA_TOKEN", "GITLAB_TOKEN"),
+    *("GITEA_TOKEN", "GITLAB_TOKEN", "SSHPASS"),
 )
 # These of git's say who commits and whom to trust, and hold no secret.
 HARMLESS_VARIABLES = ("GIT_AUTHOR_", "GIT_COMMITTER_", "GIT_SSL_CA", "GIT_SSL_NO_VERIFY", "GIT_EXEC_PATH")
 # Their values name files that hold or hand out a credential.
 _NAMING_VARIABLES = (
     *("GIT_ASKPASS", "GIT_SSH", "GIT_SSH_COMMAND", "GIT_SSL_KEY", "SSH_ASKPASS", "SSH_AUTH_SOCK"),
-    *("GIT_SSL_CERT", "DBUS_SESSION_BUS_ADDRESS"),
+    *("GIT_SSL_CERT", "DBUS_SESSION_BUS_ADDRESS", "NETRC"),
 )
 _IN_HOME = (
     *(".ssh", ".gnupg", ".netrc", ".git-credentials", ".git-credential-cache", ".cache/git/credential"),
     *(".local/share/keyrings", ".bash_history", ".zsh_history"),
 )
 _IN_CONFIG_HOME = ("git", "gh", "glab-cli", "tea")
+_LINKED = ("git/credentials", "gh/hosts.yml", "glab-cli/config.yml", "tea/config.yml")
 # These start programs outside the sandbox for whoever asks.
 _SERVICES = (
     *("/run/docker.sock", "/run/containerd", "/run/podman", "/run/systemd/private", "/run/dbus"),
@@ -67,6 +68,8 @@ class Credentials:
             *(path for path in named if not os.path.isdir(path) and str(path) != os.devnull),  # noqa: PTH112
             *(home / name for home in account_homes() for name in _IN_HOME),
             *(self._config_home / name for name in _IN_CONFIG_HOME),
+            # Hiding a folder does not hide where its links lead, such as into a repository of settings.
+            *(link.resolve() for link in (self._config_home / name for name in _LINKED) if link.is_symlink()),
             *map(Path, filter(None, [os.environ.get("CREDENTIALS_DIRECTORY"), *_SERVICES])),
             *_own_session_folders(),
         }
@@ -75,9 +78,9 @@ class Credentials:
         self.git = GitSettings()
         variables = [os.environ.get("GIT_SSH_COMMAND"), shlex.join(filter(None, [os.environ.get("GIT_SSH")]))]
         self._ssh = SshSettings([*self.git.ssh_commands, *filter(None, variables)], self._origin)
-        self._named = {
-            path for name in _NAMING_VARIABLES for path in files_named_in(os.environ.get(name, ""))
-        }
+        values = [os.environ.get(name, "") for name in _NAMING_VARIABLES]
+        self._named = {path for value in values for path in files_named_in(value)}
+        self.variables = self.git.variables.union(*map(secret_variables_in, values))
         self._stamps_when_read = self._stamps()
 
     def _stamps(self) -> dict[Path, int]:

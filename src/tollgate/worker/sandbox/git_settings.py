@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from tollgate.worker.sandbox.named_files import files_named_in
+from tollgate.worker.sandbox.named_files import files_named_in, secret_variables_in
 
 _SECRET = re.compile(
     r"^(credential\.|core\.(sshcommand|askpass)\n)|\.(extraheader|cookiefile|(proxy)?ssl(key|cert))\n"
@@ -33,6 +33,7 @@ class GitSettings:
         # Those that jobs must neither read nor write, and those that the settings in them name.
         self.files: set[Path] = set()
         self.named: set[Path] = set()
+        self.variables: set[str] = set()
         # Git replaces these at every use.
         self.stores: set[Path] = set()
         self.ssh_commands: list[str] = []
@@ -63,10 +64,12 @@ class GitSettings:
             self._include(setting)
         elif _is_secret(setting):
             self.named |= (named := files_named_in(setting.value))
+            self.variables |= secret_variables_in(setting.value)
             if setting.key.endswith(".helper") and _STORE_HELPER.search(setting.value):
                 self.stores |= named or {Path.home() / ".git-credentials"}
             if setting.key.endswith(".helper") and (program := _helper_program(setting.value)):
                 self.named |= files_named_in(program)
+                self.variables |= secret_variables_in(program)
             if setting.key == "core.sshcommand":
                 self.ssh_commands.append(setting.value)
 

@@ -1,4 +1,4 @@
-"""Finds the files that a setting or a shell command may name."""
+"""Finds the files and variables that a setting or a shell command may name."""
 
 import contextlib
 import os
@@ -12,20 +12,39 @@ _FILE_NAME = re.compile(r"""(?<=["'])[~/][^"']*|(?<![^\s=!<(])[~/][^\s"',;)|&`]*
 _WITH_DEFAULT = re.compile(r"\$\{(\w+):?[-=]((?:\$\{\w+\}|[^{}])*)\}")
 _OPTION = re.compile(r"^-\w(?=/)|^[^=]*=")
 _SYSTEM_FOLDERS = ("/usr/", "/bin/", "/dev/", "/proc/", "/sys/")
+_SCRIPT_SUFFIXES = (".sh", ".py", ".pl", ".rb", ".js")
+_GIVEN_AS_PASSWORD = re.compile(r"""password=["']?\$\{?(\w+)""")
+_SECRET_NAME = re.compile(r"PASS|TOKEN|SECRET|CRED|(^|_)(PAT|PW|KEY)$")
 LARGEST_SCRIPT_BYTES = 8192
 
 
 def files_named_in(text: str) -> set[Path]:
     """They may not exist yet. A helper script counts with the files that it names in turn."""
-    named = set(_names_in(text))
+    in_scripts = (path for script in _scripts_run_by(text) for path in _names_in(script))
+    named = {*_names_in(text), *(path for path in in_scripts if not is_public(path))}
+    return {path for path in named if not str(path).startswith(_SYSTEM_FOLDERS)}
+
+
+def secret_variables_in(text: str) -> set[str]:
+    """Those from which the command, or a script that it runs, may take a password."""
+    whole = "\n".join([text, *_scripts_run_by(text)])
+    names = {*_GIVEN_AS_PASSWORD.findall(whole), *filter(_SECRET_NAME.search, re.findall(r"\w+", whole))}
+    return names & os.environ.keys()
+
+
+def _scripts_run_by(text: str) -> Iterator[str]:
     # A command that is found on the search path may be a script too. Jobs may need it, so it stays in sight.
     commands = filter(None, map(shutil.which, re.findall(r"^!?\s*([\w.-]+)(?!\S)", text)))
-    for path in [*named, *map(Path, commands)]:
+    paths = [*_names_in(text), *map(Path, commands)]
+    for path in paths:
         with contextlib.suppress(OSError):
-            is_small = path.is_file() and path.stat().st_size <= LARGEST_SCRIPT_BYTES
-            if is_small and (script := path.read_bytes()).startswith(b"#!"):
-                named.update(each for each in _names_in(os.fsdecode(script)) if not is_public(each))
-    return {path for path in named if not str(path).startswith(_SYSTEM_FOLDERS)}
+            if not path.is_file() or path.stat().st_size > LARGEST_SCRIPT_BYTES:
+                continue
+            script = os.fsdecode(path.read_bytes())
+            if script.startswith("#!") or path.suffix in _SCRIPT_SUFFIXES:
+                yield script
+                inner = set(_names_in(script)).difference(paths)
+                paths += (each for each in inner if not str(each).startswith(_SYSTEM_FOLDERS))
 
 
 def _names_in(text: str) -> Iterator[Path]:

@@ -83,6 +83,7 @@ class Sandbox:
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
             self._secrets.update(filter(None, [origin_secret(config)]))
         self._tokens_dir, self._origin = tokens_dir, origin
+        self._credentials: Credentials | None = None
         if not isolation.enabled:
             return
         self._bwrap = _find_bubblewrap()
@@ -131,9 +132,11 @@ class Sandbox:
 
     def environment(self) -> dict[str, str]:
         """The worker's own, without what holds or leads to a secret."""
+        given_to_git = self._credentials.variables if self._credentials else set()
         variables = {
             name: value
             for name, value in os.environ.items()
+            if name not in given_to_git
             if not name.startswith(WITHHELD_VARIABLES) or name.startswith(HARMLESS_VARIABLES)
             if self._secrets.isdisjoint([value, *re.split(r"[\s=@:]|//", value)])
         }
