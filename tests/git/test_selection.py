@@ -11,8 +11,9 @@ FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/d
 async def selected(leader, host, change, base=None, stand_in=0):
     """What the job sees, as git's letters and paths."""
     main = await leader.origin.read_main()
+    fork = await leader.merger.fork_of(change, main.history)
     made = await write_base(
-        leader.mirror, base or main.commit, main.tree, change, main.history, 10**9, stand_in
+        leader.mirror.objects, base or main.commit, main.tree, change, fork, 10**9, stand_in
     )
     git_dir = leader.mirror.git_dir
     run_git(git_dir, "fsck", "--no-dangling", made)
@@ -73,3 +74,15 @@ async def test_recent_landings_end_at_a_push_from_outside(leader, host):
     host.set_main(pushed := host.change("pushed"))
     main = await leader.land(host.change("A"), host.change("B"))
     assert before_recent_landings(leader.mirror.objects, main.commit) == pushed
+
+
+async def test_where_a_change_forks_is_known_without_git_once_anything_is_merged(leader, host, monkeypatch):
+    main = await leader.land(parent := host.change("parent"))
+    child, sibling = host.change("child", parent), host.change("sibling")
+    await leader.merged(main.history, child, main.history)
+    await leader.mirror.require([sibling])
+    monkeypatch.delattr(type(leader.mirror), "git")
+    assert [await leader.merger.fork_of(each, main.history) for each in (child, sibling)] == [
+        parent,
+        host.first,
+    ]

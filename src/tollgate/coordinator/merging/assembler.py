@@ -268,6 +268,7 @@ class Assembler:
             elif build.live:
                 pairs += self._differences_to(candidate, dispatch.tree, seen)
                 ready.append((dispatch, build, await self._base_for_job(build, dispatch.tree)))
+            await self._take_turns()
         main, publish = self.require_main(), self._publisher.publish
         bases = (publish(main, [(main.tree, dispatch.tree)], base) for dispatch, _, base in ready)
         await all_of([publish(main, [pair[1:] for pair in sorted(pairs)]), *bases])
@@ -283,11 +284,10 @@ class Assembler:
         mirror, state = self._mirror, self._state
         base = before_recent_landings(mirror.objects, build.base) if build.with_landed else build.base
         if subject := state.changes.get(build.subject or 0):
-            history = self.require_main().history
+            fork = await self._merger.fork_of(subject.commit, self.require_main().history)
             base = await write_base(
-                mirror, base, tree, subject.commit, history, build.planned_at, build.stand_in
+                mirror.objects, base, tree, subject.commit, fork, build.planned_at, build.stand_in
             )
-            self._made_bases = {id: each for id, each in self._made_bases.items() if id in state.live_builds}
             self._made_bases[build.id] = base
         return base
 

@@ -90,8 +90,9 @@ class Probes:
             merger.save(merged := result)
         base = build.base
         if probe.also_selects:
+            fork = await merger.fork_of(probe.also_selects, probe.onto)
             base = await write_base(
-                mirror, base, merged.tree, probe.also_selects, probe.onto, build.planned_at
+                mirror.objects, base, merged.tree, probe.also_selects, fork, build.planned_at
             )
         made = self._made[build.id] = _Made(merged, base)
         self._engine.submit(Gate.assembled, build.candidate, merged.tree)

@@ -78,6 +78,18 @@ class Merger:
         tree, drafts, attributes = result
         return Merged(tree, (*heads, commit), main or onto.main, onto.generation, drafts, attributes)
 
+    async def fork_of(self, commit: str, main: str) -> str:
+        """The merge base of an approved commit and a `Main.history`, which may be an earlier one."""
+        await self._mirror.require([commit])
+        try:
+            known = await self._forks.base(commit, main, shared=set())
+            return known or (await self._mirror.git("merge-base", main, commit)).decode().strip()
+        except GitFailed as error:
+            if error.exit_status != 1:
+                raise
+            # Main was rewritten. The change can't be merged any more, so it counts as changing nothing.
+            return commit
+
     async def by_attributes_of(self, future: Merged, ours: str, theirs: str) -> str | Conflicted:
         """Git's merge of any two commits, with `future`'s attribute files. Returns the tree."""
         self.save(future)

@@ -13,9 +13,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from itertools import islice
 
-from tollgate.git.command import GitFailed
 from tollgate.git.commits import parse_landed
-from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.objects import Objects
 from tollgate.git.trees import ABSENT, Entry, by_name, differences, join_tree
 
@@ -35,16 +33,14 @@ def before_recent_landings(objects: Objects, commit: str) -> str:
 
 
 async def write_base(
-    mirror: Mirror, base: str, tree: str, change: str, main: str, at: float, stand_in: int = 0
+    objects: Objects, base: str, tree: str, change: str, fork: str, at: float, stand_in: int = 0
 ) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
-    `main` is a `Main.history`. Each `stand_in` takes neighbours from another folder, where that is a guess.
+    `fork` is from `Merger.fork_of`. Each `stand_in` takes neighbours from another folder, where that is a guess.
     """
-    objects = mirror.objects
-    await mirror.require([change])
     tested, edits = _Tree(objects, bytes.fromhex(tree), stand_in), dict[bytes, Entry]()
-    sides = [bytes.fromhex(objects.tree_of(commit)) for commit in (await _fork(mirror, main, change), change)]
+    sides = [bytes.fromhex(objects.tree_of(commit)) for commit in (fork, change)]
     for count, changed in enumerate(differences(objects.entries_of, *sides), start=1):
         if not changed.is_directory:
             edits |= _selecting(tested, changed.path, ABSENT if _is_folder(changed.new) else changed.new)
@@ -52,16 +48,6 @@ async def write_base(
             await asyncio.sleep(0)
     edited = _Tree(objects, bytes.fromhex(objects.tree_of(base))).write_edited(edits)
     return objects.write_commit(edited, [base], f"A base that selects the tests of {change}\n", at=int(at))
-
-
-async def _fork(mirror: Mirror, main: str, change: str) -> str:
-    try:
-        return (await mirror.git("merge-base", main, change)).decode().strip()
-    except GitFailed as error:
-        if error.exit_status != 1:
-            raise
-        # Main was rewritten. The change can't be merged any more, so it has no tests to select.
-        return change
 
 
 def _selecting(tested: "_Tree", path: bytes, changed: Entry) -> dict[bytes, Entry]:
