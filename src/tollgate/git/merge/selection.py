@@ -14,7 +14,7 @@ from collections.abc import Iterator, Mapping
 from itertools import islice
 
 from tollgate.git.commits import parse_landed
-from tollgate.git.objects import Objects
+from tollgate.git.objects import CACHED_OBJECTS, Objects
 from tollgate.git.trees import ABSENT, Entry, by_name, differences, join_tree
 
 RECENT_LANDINGS = 8
@@ -37,7 +37,8 @@ async def write_base(
 ) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
-    `fork` is from `Merger.fork_of`. Each `stand_in` takes neighbours from another folder, where that is a guess.
+    `fork` is from `Merger.fork_of`.
+    Each `stand_in` takes neighbours from another folder, where that is a guess.
     """
     tested, edits = _Tree(objects, bytes.fromhex(tree), stand_in), dict[bytes, Entry]()
     sides = [bytes.fromhex(objects.tree_of(commit)) for commit in (fork, change)]
@@ -106,11 +107,10 @@ class _Tree:
         pending = deque([(folder, id)])
         while pending:
             folder, id = pending.popleft()
-            for name, entry in sorted(self._entries(id).items()):
-                if _is_folder(entry):
-                    pending.append((posixpath.join(folder, name), entry.id))
-                else:
-                    yield posixpath.join(folder, name)
+            prefix = folder and folder + b"/"
+            files, folders = _files_and_folders(self._objects.entries_of(id))
+            yield from (prefix + name for name in files)
+            pending += [(prefix + name, id) for name, id in folders]
 
     def write_edited(self, edits: Mapping[bytes, Entry]) -> str:
         """Returns the new tree's id."""
@@ -129,6 +129,14 @@ class _Tree:
                 above, _, name = folder.rpartition(b"/")
                 folders[above][name] = Entry(stat.S_IFDIR, bytes.fromhex(id)) if kept else ABSENT
         return id
+
+
+@functools.lru_cache(CACHED_OBJECTS)
+def _files_and_folders(entries: frozenset[bytes]) -> tuple[list[bytes], list[tuple[bytes, bytes]]]:
+    """Both by name. A search may go through hundreds of folders, and the next one through the same."""
+    ordered = sorted(by_name(entries).items())
+    files = [name for name, entry in ordered if not _is_folder(entry)]
+    return files, [(name, entry.id) for name, entry in ordered if _is_folder(entry)]
 
 
 def _is_folder(entry: Entry) -> bool:

@@ -175,7 +175,7 @@ def _not_a_commit(id: str, kind: str) -> TollgateError:
 
 def _indexes(git_dir: Path) -> list[Path]:
     """A pack is whole once its index is there."""
-    return list(git_dir.glob("objects/pack/pack-*.idx"))
+    return [path for path in (git_dir / "objects/pack").iterdir() if path.name.endswith(".idx")]
 
 
 async def _pack_arrives(git_dir: Path) -> None:
