@@ -89,6 +89,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## Testing
 
 - [checking-the-promises](checking-the-promises.md): Three kinds of test for the promises
+- [chaotic-tests](chaotic-tests.md): Which policy tests passed only by their seed's luck
 - [audit](audit.md): An audit that can disagree with the gate
 - [independent-check](independent-check.md): Checking the promises from outside
 - [one-simulator](one-simulator.md): One simulator for workloads and faults

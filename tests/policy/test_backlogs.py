@@ -7,6 +7,7 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Defect, OutsidePush
+from tollgate.policy.scouted.tuning import Tuning
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 600, 23)}
 
@@ -83,6 +84,11 @@ def test_neighbours_that_break_the_same_tests_are_tested_alone(keep_going):
 
 def test_nameless_failures_that_move_are_tested_alone_and_the_queue_keeps_up():
     late = {number: msgspec.structs.replace(each, at=1.0) for number, each in BROKEN.items() if number < 450}
-    play = Play(changes(450, 100, late), workers=2400, test_names=False, sharding="moving")
+    play = Play(changes(450, 100, late), workers=2400, test_names=False, sharding="moving").until(3.5)
+    live = [build for build in scouts(play, "early") if build.live and not build.only]
+    assert len(live) > 50
+    # In a pool, a change has others of its batch just ahead of it.
+    for *base, change in map(play.state.members, live):
+        assert change - max(base, default=0) > Tuning().largest_batch
     assert longest_wait(play) < 4
     assert play.failed == list(late)

@@ -57,7 +57,7 @@ class Lab:
         for members in builds:
             self.end(self.start(*members), "passed", RUN)
 
-    def likely(self, now: float = 400) -> dict[int, float]:
+    def likely(self, now: float = 350) -> dict[int, float]:
         bits = self.columns.bits
         queued = bits(self.changes) & ~bits([*self.landed, *self.dropped])
         standing = Standing(bits(self.landed), queued, queued | bits(self.landed), 0)
@@ -131,9 +131,9 @@ def test_a_result_that_was_only_late_clears_nobody():
     lab = Lab()
     lab.fail((3, 4))
     late = lab.start(3, 5)
-    assert 3 not in lab.likely(now=400)
+    assert 3 not in lab.likely(now=350)
     lab.end(late, "failed", 300, "t")
-    assert lab.likely(now=410)[3] > 0.9
+    assert lab.likely(now=360)[3] > 0.9
 
 
 @pytest.mark.parametrize(("members", "chance"), [((3,), 0.9), ((1, 2, 3), 0.5)])

@@ -37,11 +37,14 @@ def test_a_failure_that_forces_a_rebuild_shrinks_the_window(floor, after):
     assert play.policy.window == after
 
 
-def test_a_failure_that_scouts_foresaw_costs_no_rebuild():
-    play = Play(changes(400, 150, {300: defect(0.1)}), Queue(window_start=300))
+@pytest.mark.parametrize("culprit", [110, 150, 190])
+def test_a_failure_that_scouts_foresaw_costs_no_rebuild(culprit):
+    """The window keeps the chain from the culprit for a run, so its scouts are sure to come first."""
+    play = Play(changes(200, 1000, {culprit: defect(0.1)}), Queue(window_start=100))
     play.to_the_end()
-    assert play.failed == [300]
-    assert not [build for build in play.chain_builds() if build.state == "cancelled" and "300" in build.note]
+    assert play.failed == [culprit]
+    assert not [build for build in play.chain_builds() if "is expected to" in build.note]
+    assert not [build for build in play.chain_builds() if culprit in play.state.members(build)[:-1]]
 
 
 def test_failures_that_scouts_foresee_leave_the_window_alone():
@@ -91,6 +94,15 @@ def test_scouts_find_a_pair_in_one_project_before_the_chain_could(names):
     play = Play(traffic, test_names=names).until(320 / 150 + 1.05)
     change = play.state.changes[320]
     assert play.policy.suspicion(change) and play.policy.beliefs.chance(320) > 0.99
+    # A scout took the partner along for its project, and not as one of all the changes ahead.
+    failed = [build for build in play.builds if any(each.outcome == "failed" for each in build.results)]
+    trees = [set(play.state.members(build)) for build in failed if build.kind == "scout"]
+    assert any({280, 320} <= tree and not {279, 281} & tree for tree in trees)
+    # The suspicion came before any chain build had failed.
+    deciding = next(build for build in play.chain_builds() if build.change == 320 and "to fail" in build.why)
+    assert all(
+        build.started_at + 0.9 * RUN > deciding.planned_at for build in failed if build.kind == "chain"
+    )
     play.to_the_end()
     assert (play.failed, change.because_of) == ([320], (280,))
 
@@ -123,25 +135,34 @@ def test_a_conflict_has_one_build_in_each_future():
 def test_learnt_rates_and_evidence_survive_a_failover():
     kill = Fault(at=2.6 * RUN, kind="kill", target="leader")
     traffic = changes(450, 150, {330: defect(0.1), 200: defect(0.3, test="u")})
-    play = Play([*traffic, kill], flake_rate=0.1).until(2.599)
-    old, running = play.policy, play.chain_builds(live=True)
-    play.until(2.62)
-    assert play.policy is not old
-    assert statistics.median(play.policy.rates.passes) == pytest.approx(RUN)
-    assert play.policy.rates.flakes.value == pytest.approx(old.rates.flakes.value, rel=0.2)
-    assert old.rates.flakes.value > 2 * Rates().flakes.value
-    assert play.policy.rates.flaky_names.keys() >= {"flaky/1", "flaky/2"}
-    assert play.policy.suspicion(play.state.changes[330])
-    assert running
-    assert not [build for build in running if "expected to fail" in play.state.builds[build.id].note]
-    assert not [build for build in running if "is expected to land" in play.state.builds[build.id].note]
+    flake_rates, flaky_names = [], set()
+    for seed in (1, 2, 3):
+        play = Play([*traffic, kill], flake_rate=0.1, seed=seed).until(2.5)
+        # What was learnt in the last moments may not have been stored yet.
+        named = set(play.policy.rates.flaky_names)
+        old, running = play.until(2.599).policy, play.chain_builds(live=True)
+        new = play.until(2.62).policy
+        assert new is not old
+        assert statistics.median(new.rates.passes) == pytest.approx(RUN)
+        assert new.rates.flakes.value == pytest.approx(old.rates.flakes.value, rel=0.2)
+        assert new.rates.flaky_names.keys() >= named
+        assert new.suspicion(play.state.changes[330])
+        assert running
+        assert not [build for build in running if "is expected to" in play.state.builds[build.id].note]
+        flake_rates.append(old.rates.flakes.value)
+        flaky_names |= named
+    assert statistics.fmean(flake_rates) > 2 * Rates().flakes.value
+    assert flaky_names >= {"flaky/1", "flaky/2"}
 
 
 def test_a_flake_storm_is_followed_in_and_out_and_fails_nobody():
     storm = [FlakeRate(at=2 * RUN, rate=0.2), FlakeRate(at=5 * RUN, rate=0.02)]
-    play = Play([*changes(1000, 100), *storm], flake_rate=0.02)
-    assert (height := play.until(5).policy.rates.flakes.value) > 0.12
-    assert len(play.sim.endings) > 250
+    # The rate is learnt from the last 200 runs, so one day's is off by 0.02 by chance alone.
+    days = [Play([*changes(1000, 100), *storm], flake_rate=0.02, seed=seed).until(5) for seed in (1, 2, 3, 4)]
+    assert statistics.fmean(play.policy.rates.flakes.value for play in days) > 0.12
+    assert all(len(play.sim.endings) > 250 and not play.failed for play in days)
+    play = days[0]
+    height = play.policy.rates.flakes.value
     assert play.until(10).policy.rates.flakes.value < height / 2
     report = play.to_the_end()
     assert report.failed == 0

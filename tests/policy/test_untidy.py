@@ -1,17 +1,23 @@
 """`scouted` on what real traffic and real jobs do."""
 
+import math
+
 import msgspec
 import pytest
 
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
-from tollgate.lab.sim import Delays, Simulation, sim_config
-from tollgate.lab.workloads.catalog import load_workload
+from tollgate.core.records import Landed
+from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
+from tollgate.policy.scouted.inference.blame import Beliefs
+from tollgate.policy.scouted.inference.evidence import observe
 from tollgate.policy.scouted.inference.findings import Finding, Solver
 from tollgate.policy.scouted.inference.hypotheses import Hypothesis, Kind
+from tollgate.policy.scouted.inference.learn import Learner
 from tollgate.policy.scouted.inference.rates import Rates, Share
+from tollgate.policy.scouted.tuning import Tuning
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 450, 37)}
 JOBS = {
@@ -218,8 +224,14 @@ def test_a_promoted_change_is_named_as_a_partner_if_it_is_one():
     assert (change.state, change.because_of) == ("failed", (3,))
 
 
-def test_a_build_that_ends_as_its_tree_lands_does_not_spoil_the_flake_rate():
-    workload = load_workload("real-going", 41)
-    simulation = Simulation(workload, sim_config(workload))
-    simulation.run(until=2.5 * workload.header.run_seconds)
-    assert 0 < simulation.gate.policy.rates.flakes.value < 0.05
+@pytest.mark.parametrize("read_at", [0.5, 1.5], ids=["last read while it ran", "read since"])
+def test_a_build_that_ends_as_its_tree_lands_does_not_spoil_the_flake_rate(read_at):
+    play, rates, tuning = Play(changes(1, 10)).until(0.2), Rates(), Tuning()
+    learner, (build,) = Learner(play.state, rates, tuning), play.chain_builds()
+    play.until(read_at)
+    observation = observe(build, bool, RUN, tuning)
+    play.to_the_end()
+    learner.note(next(each for each in play.records if isinstance(each, Landed)), Beliefs(), RUN)
+    learner.flakes_proved({build.id: observation}, RUN, math.inf)
+    prior = Rates().flakes
+    assert rates.flakes == Share(prior.count, prior.total + (read_at > 1), prior.horizon)

@@ -1,5 +1,6 @@
-from tests.policy.traffic import Play, changes, defect
+from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
+from tollgate.lab.workloads.workload import FlakeRate
 
 WIDE = Queue(policy="wide")
 
@@ -18,6 +19,13 @@ def test_a_break_cuts_the_chain_and_takes_two_failures():
 
 
 def test_a_later_pass_carries_a_flake():
-    report = Play(changes(200, 100), WIDE, flake_rate=0.05).to_the_end()
-    assert report.failed == 0
-    assert 0 < report.carried_share < 0.15
+    """Only the builds that start as changes 5 and 12 are approved flake."""
+    flakes = [
+        FlakeRate(at=(number + offset) * RUN / 100, rate=rate)
+        for number in (5, 12)
+        for offset, rate in ((-0.5, 1), (0.5, 0))
+    ]
+    play = Play([*changes(20, 100), *flakes], WIDE, flake_at=0.5)
+    report = play.to_the_end()
+    assert sorted(build.change for build in play.chain_builds() if build.state == "failed") == [5, 12]
+    assert (report.merged, report.carried_share) == (20, 2 / 20)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Queue
 from tollgate.core.model import Build
-from tollgate.core.records import Planned, Record
+from tollgate.core.records import BuildEnded, Planned, Record
 from tollgate.lab.sim import Delays, Simulation, sim_config
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Workload
 from tollgate.policy.scouted.policy import Scouted
@@ -57,13 +57,18 @@ class Play:
         config = replace(config, jobs=(replace(config.jobs[0], **job or {}),))
         self.sim = Simulation(workload, config, tuning and partial(Scouted, tuning=tuning), delays)
         self.records: list[Record] = []
-        self.builds: list[Build] = []
+        self._builds: dict[int, Build] = {}
         self.sim.on_record = self._note
 
     def _note(self, record: Record) -> None:
         self.records.append(record)
-        if isinstance(record, Planned):
-            self.builds.append(self.state.builds[record.build])
+        # A new leader has its own copy of each build, and the old leader's copy never ends.
+        if isinstance(record, Planned | BuildEnded):
+            self._builds[record.build] = self.state.builds[record.build]
+
+    @property
+    def builds(self) -> list[Build]:
+        return list(self._builds.values())
 
     @property
     def state(self):
