@@ -50,6 +50,40 @@ def test_a_rename_that_breaks_a_change_ahead_fails_though_that_one_lands_first(g
     gate.check_promises()
 
 
+def test_such_a_rename_fails_though_a_push_voids_the_build_that_showed_it(gate, project, tmp_path):
+    """The pause holds its verdict back until after the push, but lets the urgent caller land."""
+    caller = project.branch("caller", {"a/test.sh": "test -e b/old\n"})
+    pushed = project.branch("pushed", {"c/test.sh": "false\n"})
+    project.git("checkout", "--quiet", project.root)
+    project.git("mv", "b/old", "b/new")
+    rename = project.branch("rename", {"b/test.sh": "true # renamed\n"})
+    api = gate.up()
+    gate.cli("pause")
+    gate.hold()
+    first, second = api.approve(caller), api.approve(rename)
+    gate.chain_builds(2)
+    gate.release()
+    until(lambda: has_failed_a_chain_build(api))
+    gate.cli("promote", first, "--urgent")
+    assert api.endings(first) == ["merged"]
+    project.git("fetch", "--quiet", "origin", "main")
+    project.git("checkout", "--quiet", "FETCH_HEAD")
+    project.git("cherry-pick", pushed)
+    project.git("push", "origin", "HEAD:main")
+    until(lambda: api.status()["main"] == project.git("rev-parse", "HEAD"))
+    gate.cli("resume")
+
+    assert api.endings(second) == ["failed"]
+    assert "c/test.sh" not in (tmp_path / "diffs").read_text()
+    gate.check_promises()
+
+
+def has_failed_a_chain_build(api):
+    events = api.get("/v1/events")["events"]
+    chain = {each["build"] for each in events if each["type"] == "planned" and each["kind"] == "chain"}
+    return any(each.get("state") == "failed" and each["build"] in chain for each in events)
+
+
 @pytest.mark.parametrize("count", [1, 8])
 def test_an_outage_is_a_pause_though_main_alone_passes(gate, project, tmp_path, count):
     api = gate.up()
@@ -107,4 +141,13 @@ def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
     changes = list(map(api.approve, together))
     gate.release()
     assert api.endings(*changes) == ["failed", "failed"]
+    gate.check_promises()
+
+
+def test_on_a_new_gate_they_fail_if_a_recent_commit_has_one(gate, project):
+    project.branch("good", {"news/good.md": "", "b/good": ""})
+    project.git("push", "origin", "good:main")
+    gate.job += f"; {CHANGED} | grep -q ^news/"
+    api = gate.up()
+    assert api.endings(*map(api.approve, edits(project, 3))) == ["failed"] * 3
     gate.check_promises()

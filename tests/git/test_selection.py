@@ -3,12 +3,18 @@
 import pytest
 
 from tests.git.rig import LINES, run_git
-from tollgate.git.merge.selection import before_recent_landings, write_base
+from tollgate.git.merge.selection import (
+    NEAREST,
+    StandIn,
+    before_recent_landings,
+    write_base,
+    write_base_since,
+)
 
 FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/deep/lib.py": "1"}
 
 
-async def selected(leader, host, change, base=None, stand_in=0):
+async def selected(leader, host, change, base=None, stand_in=NEAREST):
     """What the job sees, as git's letters and paths."""
     main = await leader.origin.read_main()
     fork = await leader.merger.fork_of(change, main.history)
@@ -47,9 +53,11 @@ async def test_the_diff_holds_the_paths_of_the_change_or_their_nearest_neighbour
 async def test_each_stand_in_for_a_new_folder_comes_from_another(leader, host):
     host.set_main(host.commit(host.first, FILES))
     change = host.commit(host.main, {"c/x.py": "", "b/deep/own.py": ""})
-    assert [await selected(leader, host, change, stand_in=number) for number in range(3)] == [
+    stand_ins = StandIn(0), StandIn(1), StandIn(2), StandIn(2, failed=2)
+    assert [await selected(leader, host, change, stand_in=each) for each in stand_ins] == [
         ["A a/main.py", "A b/deep/lib.py"],
         ["A b/deep/lib.py"],
+        ["A a/main.py", "A b/deep/lib.py"],
         ["A b/deep/lib.py", "D c/x.py"],
     ]
 
@@ -86,3 +94,23 @@ async def test_where_a_change_forks_is_known_without_git_once_anything_is_merged
         parent,
         host.first,
     ]
+
+
+async def test_until_the_gate_has_landed_something_anybodys_commits_are_recent(leader, host):
+    host.set_main(host.change("two", host.change("one")))
+    main = await leader.origin.read_main()
+    assert before_recent_landings(leader.mirror.objects, main.commit) == host.first
+
+
+async def test_a_base_since_a_commit_selects_what_the_gate_landed_and_not_what_others_pushed(leader, host):
+    host.set_main(host.commit(host.first, FILES))
+    since = (await leader.land(host.commit(host.main, {"earlier": ""}))).commit
+    await leader.land(host.commit(since, {"a/main.py": "2", "a.b": None}), host.commit(since, {"c/new": ""}))
+    host.set_main(host.commit(host.main, {"b/notes.md": "pushed"}))
+    await leader.land(host.commit(host.main, {"b/deep/lib.py": "2"}))
+    host.set_main(host.commit(host.main, {"d/pushed": ""}))
+    main, objects = (await leader.origin.read_main()).commit, leader.mirror.objects
+    made = await write_base_since(objects, main, main, since, 10**9)
+    seen = run_git(leader.mirror.git_dir, "diff", "--name-only", "--no-renames", made, main).split()
+    assert seen == ["a.b", "a/main.py", "b/deep/lib.py", "c/new"]
+    assert await write_base_since(objects, main, main, "0" * 40, 10**9) == main

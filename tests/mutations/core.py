@@ -63,6 +63,7 @@ LISTED = {
         ("failures for several changes are a pause", "return bool(self.failing)", "return False"),
     ],
     "core/apply_doubt.py": [
+        ("an outage keeps the stand-in", " and state.last_pass_index >= state.stand_in_index", ""),
         ("an outage excuses failures", "build.excused = True", "pass"),
         (
             "only the tests that failed end a doubt",
@@ -75,9 +76,18 @@ LISTED = {
         ("a flake excuses nothing", ">= FAILURES_IN_A_ROW", "> 0"),
     ],
     "core/bases.py": [
-        ("a retry keeps the base", "builds if build.failure]", "builds if False]"),
-        ("no newer than a build on top", "candidate.oldest_base or main", "main"),
-        ("a carrier shares the base", "matched.append(nearest)", "pass"),
+        ("a retry keeps the base", "if build.binds)\n    kept", "if False)\n    kept"),
+        ("a void failure keeps its base", "*failed, *kept,", "*failed,"),
+        ("a carrier shares the base", "return min(base, Base.of(nearest))", "pass"),
+    ],
+    "core/apply_bases.py": [
+        ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
+        ("a push keeps the failed tests", "state.base_before_push = oldest.commit", "pass"),
+        ("a second push keeps them too", "elif oldest.depth or not state.base_before_push:", "else:"),
+        ("a failure that did not repeat binds", "_mark(state, [candidate], repeated=False)", "pass"),
+    ],
+    "core/state.py": [
+        ("a void failure bars a newer base", "build.base_depth > kept.depth", "False"),
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),

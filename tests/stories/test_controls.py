@@ -246,20 +246,42 @@ def test_after_an_outage_on_a_red_main_only_the_real_fix_is_shown_and_a_promoted
     gate.play()
 
 
-def test_a_broken_stand_in_is_found_once_for_all_changes_that_share_it(begin):
-    gate = begin(selective=True)
-    gate.approve(*"ABC", effect="breaks")
-    gate.approve("D")
-    state, ids = gate.world.state, gate.ids
+def play_with_a_broken_stand_in(gate):
+    """It fails the controls of all broken changes."""
     for _ in range(100):
         gate.wait(60)
         for run in list(gate.workers.runs):
             if run in gate.workers.runs:
-                build = state.builds[run.build]
-                is_guess = build.subject in (ids["A"], ids["B"], ids["C"]) and not build.stand_in
-                if is_guess or gate.world.culprit(run):
+                build, name = gate.world.state.builds[run.build], gate.name(run.build)
+                is_guess = build.subject and gate.origin.patches[name[1:]].effect == "breaks"
+                if (is_guess and not build.stand_in) or gate.world.culprit(run):
                     gate.shard_ends(run, run.unfinished[0], "failed")
                 else:
                     gate.passes(run)
-    gate.expect(merged="D", failed="ABC")
-    assert [pause.kind for pause in gate.records(r.PauseChanged)].count("red_main") == 1
+
+
+def test_a_broken_stand_in_is_found_once_for_all_changes_and_mains(begin):
+    gate = begin(selective=True)
+    for broken, good in (("ABC", "D"), ("EF", "G")):
+        known = gate.world.state.next_build
+        gate.approve(*broken, effect="breaks")
+        gate.approve(good)
+        play_with_a_broken_stand_in(gate)
+    gate.expect(merged="DG", failed="ABCEF")
+    assert [pause.kind for pause in gate.records(r.PauseChanged)].count("red_main") <= 1
+    assert all(each.stand_in for each in gate.records(r.Planned) if each.subject and each.build >= known)
+
+
+def test_a_lone_change_gets_another_stand_in(begin):
+    gate = begin(selective=True)
+    gate.approve("A", effect="breaks")
+    play_with_a_broken_stand_in(gate)
+    gate.expect(failed="A")
+
+
+def test_an_outage_does_not_try_every_stand_in_until_one_has_no_tests(begin):
+    gate = begin(selective=True)
+    gate.approve(*"AB")
+    gate.play(everything_fails, rounds=20)
+    assert max(each.stand_in for each in gate.records(r.Planned)) <= 2
+    gate.play()

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.stories.test_proposals import land, start, withdraw_the_rest
+from tests.stories.test_proposals import land, passed, start, withdraw_the_rest
+from tollgate.base.config import Job
 from tollgate.core import bases
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
@@ -91,3 +92,121 @@ def test_a_promotion_voids_a_failed_build_but_its_change_keeps_that_base(gate):
     land_a(gate)
     gate.promote("G")
     assert start(gate, "GB").base == first.base != gate.origin.main
+
+
+UPSETS = {
+    "a push": lambda gate: gate.pushes_to_main("X"),
+    "two pushes": lambda gate: [gate.pushes_to_main(name) for name in "XY"],
+    "a promotion": lambda gate: gate.promote("G"),
+    "a withdrawal": lambda gate: gate.withdraw("B"),
+    "other jobs": lambda gate: gate.fail_over(jobs=(Job(command="other", shards=2),)),
+}
+
+
+@pytest.mark.parametrize("upset", UPSETS)
+def test_every_change_that_may_have_failed_a_build_keeps_its_tests_once_that_is_void(gate, upset):
+    start(gate, "ABCD")
+    gate.fails("ABCD")
+    land_a(gate)
+    UPSETS[upset](gate)
+    gate.world.archive_ended(100)
+    assert land(gate, passed(gate, queued(gate)[0]))
+    gate.world.archive_ended(100)
+    for name in queued(gate)[:4]:
+        diff = set(gate.world.diff(gate.workers.history[start(gate, name).id][0]))
+        assert ("A" in diff) == (name <= "D") and not diff & {"X", "Y"}
+
+
+def queued(gate):
+    return [gate.world.change(id).commit for id in gate.world.state.queue]
+
+
+def test_a_change_that_has_passed_keeps_no_base_for_a_void_failure_on_top(gate):
+    passed(gate, "AB")
+    start(gate, "ABC")
+    gate.fails("ABC")
+    land_a(gate)
+    gate.promote("G")
+    assert start(gate, "GB").base == gate.origin.main != start(gate, "GBC").base
+
+
+def test_a_pass_on_a_newer_base_lands_nothing_that_has_failed_in_a_void_build(gate, monkeypatch):
+    start(gate, "AB")
+    gate.fails("AB")
+    land_a(gate)
+    gate.promote("G")
+    monkeypatch.setattr(bases, "of_chain_build", lambda state, *_: bases.of_main(state))
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, passed(gate, "GB"))
+
+
+def test_a_cancelled_build_binds_no_base(gate):
+    gate.planner.cancel(start(gate, "ABC"), "its workers are needed")
+    land_a(gate)
+    assert start(gate, "B").base == start(gate, "BC").base == gate.origin.main
+
+
+@pytest.fixture
+def slow(gate):
+    """Runs take 10 s. A has landed, and the build of the slow change B has run for 100 s."""
+    first = start(gate, "A")
+    gate.wait(10)
+    gate.passes("A")
+    land(gate, first)
+    for _ in range(3):
+        start(gate, "C", "scout")
+        gate.wait(10)
+        gate.passes("AC")
+    build = start(gate, "B")
+    gate.wait(100)
+    return build
+
+
+def land_slow(gate, slow):
+    gate.passes("AB")
+    assert land(gate, slow)
+
+
+def test_once_a_slow_change_has_landed_builds_start_again_without_it(gate, slow):
+    builds = [start(gate, names) for names in ("BC", "BCD")]
+    land_slow(gate, slow)
+    assert [build.state for build in builds] == ["cancelled"] * 2
+    assert start(gate, "CD").base == gate.origin.main
+
+
+def test_a_slow_build_that_is_nearly_done_goes_on(gate, slow):
+    gate.planner.cancel(slow, "it starts again with the next one")
+    slow, on_top = start(gate, "B"), start(gate, "BC")
+    gate.wait(100)
+    land_slow(gate, slow)
+    assert gate.world.state.slow_landing and on_top.live
+
+
+def test_a_straggler_that_lands_restarts_nothing(gate, slow):
+    passed(gate, "BC")
+    late = start(gate, "BCD")
+    land_slow(gate, slow)
+    assert late.live
+
+
+@pytest.mark.parametrize("again", ["fails", "passes"])
+def test_a_failure_binds_a_slow_base_unless_it_repeats_without_the_slow_change(gate, slow, again):
+    first = start(gate, "BCD")
+    gate.fails("ABCD")
+    land_slow(gate, slow)
+    (repeat,) = (build for build in gate.builds("ABCD") if build.live)
+    ahead = start(gate, "C")
+    assert (repeat.base, ahead.base) == (gate.origin.main, first.base)
+    getattr(gate, again)("ABCD")
+    assert ahead.live == (again == "passes")
+    assert start(gate, "C").base == (first if again == "passes" else repeat).base
+
+
+def test_a_failure_that_has_repeated_without_the_slow_change_still_needs_its_tests_to_land(gate, slow):
+    first = start(gate, "BCD")
+    gate.fails("ABCD")
+    land_slow(gate, slow)
+    gate.fails("ABCD")
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, passed(gate, "CD"))
+    assert start(gate, "CD").base == first.base

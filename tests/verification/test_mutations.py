@@ -68,6 +68,10 @@ def one_shard(s: Sample, kind: str, listed: int) -> None:
     s.call(51, "GET", "/v1/builds/60", s.builds[6] | {"kind": kind, "shards": [{"shard": listed}]})
 
 
+def made_base(s: Sample, build: int) -> None:
+    s.edit("job", {"build": build}, base="made", fork="made")
+
+
 def control(s: Sample, kind: str, beside: int = 6) -> None:
     job = s.find("job", build=beside, outcome="pass")[0]
     made = {"build": 60, "run": "60/0", "place": "other", "base": "made", "fork": "made", "build_kind": kind}
@@ -206,7 +210,7 @@ LIES = {
         control(s, "main"),
         s.edit("job", {"build": 60}, date=-(10**9)),
     ),
-    "job_base: a chain build on a base that the gate made": lambda s: control(s, "chain"),
+    "job_base: a chain build on a base that the gate made": lambda s: made_base(s, 6),
     "job_base: a made base before anything has failed": lambda s: control(s, "scout", beside=1),
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
@@ -228,6 +232,7 @@ TRUTHS = {
     "a squash": lambda s: squash(s, sign_offs="ann"),
     "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
     "an outside merge of what has landed": lambda s: s.push.update(merging=["work-1"]),
+    "a made base on an outside push, after a failure": lambda s: made_base(s, 7),
     "a short wait": lambda s: s.stand_still(15),
     "a stall that shows and ends": lambda s: s.stand_still(34, stalled="its builds were lost"),
     "a long pause": lambda s: long_pause(s, cause_ends=240),

@@ -87,7 +87,7 @@ def job_base(run: Run):
     """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD.
 
     A control may get an older base, or one that the gate made, to select the tests of a build that failed.
-    So may a scout after a failure. A chain build never gets a made one.
+    So may a scout after a failure, and then also a chain build whose own base is an outside push.
     """
     failures = (report["at"] for report in run.jobs if report["outcome"] not in ("started", "pass"))
     first_failure = min(failures, default=inf)
@@ -105,7 +105,7 @@ def job_base(run: Run):
                 yield f"build {number} was told that its kind is `{report['build_kind']}`"
             elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
                 yield f"the HEAD of build {number} is dated {report['date']}"
-            elif (kind == "main" or (kind == "scout" and began > first_failure)) and _is_made(report, index):
+            elif _is_made(report, index) and _may_be_made(run, kind, build, began, first_failure):
                 continue
             elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
                 yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
@@ -117,6 +117,15 @@ def job_base(run: Run):
 
 def _is_made(report: dict, index: int | None) -> bool:
     return index is None and bool(report.get("base")) and report["fork"] == report["base"]
+
+
+def _may_be_made(run: Run, kind: str, build: dict | None, began: float, first_failure: float) -> bool:
+    if kind != "chain":
+        return kind == "main" or began > first_failure
+    # To a restored gate, the landings that it has lost are such a push. Not every build was read.
+    is_restored = any(each["replaced"] < began for each in run.outages("store"))
+    pushes = [commit for commit, push in run.outside.items() if push["sent"] < began]
+    return began > first_failure and (is_restored or bool(build["base"] in pushes if build else pushes))
 
 
 def _counts(build: dict) -> range:

@@ -5,11 +5,11 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import apply_doubt
+from tollgate.core import apply_bases, apply_doubt
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
-from tollgate.core.model import Approval, Base, Build, Candidate, Change, ChangeState, Pause, ShardResult
+from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, Pause, ShardResult
 from tollgate.core.state import BUILD_ID_GAP, State
 
 REMEMBERED_TIMEOUTS = 100
@@ -56,6 +56,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Promoted():
             _promote(state, record)
         case r.Withdrawn():
+            apply_bases.keep_failed(state, state.changes[record.change].candidates)
             change = _end_change(state, record.change, "withdrawn", record.at)
             change.note, change.withdrawn_by = record.note, record.by
         case r.Explained():
@@ -167,12 +168,7 @@ def _promote(state: State, record: r.Promoted) -> None:
     if tuple(state.queue[:count]) == record.changes:
         return
     state.progress_at = record.at
-    for candidate in state.subtree(state.root):
-        failed = [Base(each.base_depth, each.base) for each in state.chain_builds(candidate) if each.failure]
-        if failed and candidate.change and candidate is not state.root:
-            state.failed_bases[candidate.change] = min(
-                *failed, state.failed_bases.get(candidate.change, failed[0])
-            )
+    apply_bases.keep_failed(state, [state.root_id])
     first = min(0, state.changes[state.queue[0]].place) - count
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
@@ -288,6 +284,7 @@ def _land(state: State, record: r.Landed) -> None:
                 apply_doubt.tree_passed(state, passed, state.builds[step.build])
         apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
+        apply_bases.landed(state, state.builds[step.build])
         for id in step.changes:
             change = _end_change(state, id, "merged", record.at)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
@@ -297,12 +294,12 @@ def _land(state: State, record: r.Landed) -> None:
 
 def _new_root(state: State, id: int, tree: str | None, why: str) -> None:
     apply_doubt.main_replaced(state, sound_from=state.index)
+    apply_bases.main_replaced(state)
     _void(state, [state.root_id], why)
     _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
     state.root_id, state.next_candidate = id, id + 1
     state.main_passed = False
-    state.failed_bases.clear()
 
 
 def _extend(state: State, record: r.Extended) -> None:
@@ -329,6 +326,7 @@ def _plan(state: State, record: r.Planned) -> None:
         change=None if record.kind == "main" else candidate.change,
         base=record.base,
         base_depth=state.root.depth - record.landed_since,
+        also_since=record.also_since,
         job=record.job,
         shards=record.shards,
         only=record.only,
@@ -339,25 +337,16 @@ def _plan(state: State, record: r.Planned) -> None:
         subject=record.subject,
         with_landed=record.with_landed,
         stand_in=record.stand_in,
+        failed_stand_ins=record.failed_stand_ins,
         planned_at=record.at,
     )
     candidate.builds.append(build.id)
-    note_base(state, build)
+    apply_bases.note_base(state, build)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
     state.live_builds.add(build.id)
     state.next_build = build.id + 1
     _count_attempt(state, build)
-
-
-def note_base(state: State, build: Build) -> None:
-    if build.kind != "chain":
-        return
-    base = Base(build.base_depth, build.base)
-    for each in state.lineage(state.candidates[build.candidate], state.root.depth):
-        if each.oldest_base and each.oldest_base <= base:
-            break
-        each.oldest_base = base
 
 
 def _count_attempt(state: State, build: Build) -> None:
@@ -385,10 +374,13 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.aborted_on, build.witnesses = record.aborted_on, len(losses.witnesses(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
     state.trend.add_build(build, record.at)
+    apply_bases.build_ended(state, build)
     if build.state == "passed":
         state.last_pass_index = state.index
         if not build.only:
             apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
+    if build.subject:
+        apply_doubt.stand_in_tested(state, build)
     if build.kind == "main" and build.candidate == state.root_id:
         apply_doubt.main_tested(state, build)
 
@@ -417,6 +409,7 @@ def _trim_trunk(state: State) -> None:
     bases = [build.base_depth for build in state.builds.values()]
     to_build = (each for each in state.subtree(state.root) if each is not state.root)
     bases += (each.oldest_base.depth for each in to_build if each.oldest_base)
+    bases += (each.depth for each in state.failed_bases.values())
     first, oldest_base = state.root, min(bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]

@@ -60,6 +60,16 @@ def _passed(state: State, build: Build) -> None:
         doubt.failing.pop(MAIN, None)
 
 
+def stand_in_tested(state: State, control: Build) -> None:
+    """New packages share their stand-in, so a broken one would make every new main look red.
+
+    In an outage it moves on only once. Otherwise it would come to a package without tests, which passes.
+    """
+    moves_on = control.state == "failed" and state.last_pass_index >= state.stand_in_index
+    if (moves_on or control.state == "passed") and control.stand_in + moves_on > state.stand_in:
+        state.stand_in, state.stand_in_index = control.stand_in + moves_on, state.index
+
+
 def change_left(state: State, change: int) -> None:
     state.doubt.failing.pop(change, None)
     if not state.doubt.is_grave:

@@ -3,6 +3,9 @@
 A job may test only what differs from that base, so a newer base can mean fewer tests. Say that B breaks a
 test of A's. The build of main+A+B fails. Once A has landed, the same tree on the new main would skip that
 test, and B would land as a flake. So a retry or a carrier gets the base of the build that failed.
+
+An old base also keeps a slow change's tests in the run after it has landed. So it is kept only where a
+failure, or a build that may yet fail, calls for it.
 """
 
 from collections.abc import Iterator
@@ -23,30 +26,38 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     """Main, unless a build that this one may have to stand in for has an older base.
 
     That includes the nearest one that is still running. Main moves every few seconds in a busy queue, so
-    otherwise the next build could hardly ever carry a flake. Nor is its base newer than that of a build on
-    top of it: that one might fail a test which this one skips, and the wrong change would be blamed.
+    otherwise the next build could hardly ever carry a flake.
     """
-    main = of_main(state)
-    carried = list(_carried(state, candidate, max_carry))
-    builds = [build for each in carried for build in state.chain_builds(each)]
-    matched = [build for build in builds if build.failure]
-    nearest = next((build for build in builds if build.live), None)
-    ahead = candidate.depth - main.depth - 1
+    carried = _carried(state, candidate, max_carry)
+    base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base]))
+    nearest = next((build for each in carried for build in state.chain_builds(each) if build.live), None)
+    ahead = candidate.depth - state.root.depth - 1
     if (
         nearest
         and ahead >= SHARED_FROM_AHEAD
-        and main.depth - nearest.base_depth <= MOST_LANDED_PER_AHEAD * ahead
+        and state.root.depth - nearest.base_depth <= MOST_LANDED_PER_AHEAD * ahead
+        and not state.is_slow(Base.of(nearest))
     ):
-        matched.append(nearest)
-    before_promotion = (state.failed_bases.get(each.change or 0, main) for each in carried)
-    own = candidate.oldest_base or main
-    return min(own, *before_promotion, *(Base(build.base_depth, build.base) for build in matched))
+        return min(base, Base.of(nearest))
+    return base
+
+
+def required(state: State, candidate: Candidate, max_carry: int) -> Base:
+    """The newest base on which its pass can land it, and those that it carries.
+
+    Nor is it newer than that of a build on top: that one might fail a test which this one skips, and the
+    wrong change would be blamed.
+    """
+    carried = list(_carried(state, candidate, max_carry))
+    failed = (Base.of(build) for each in carried for build in state.chain_builds(each) if build.binds)
+    kept = filter(None, (state.failed_bases.get(each.change or 0) for each in carried))
+    return min([of_main(state), *failed, *kept, *state.bases_on_top(candidate)])
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:
     """This one or one just ahead, if all the builds that would carry its failure began on too new a base."""
     carried = _carried(state, failed, max_carry)
-    have_failed = (each for each in carried if any(build.failure for build in state.chain_builds(each)))
+    have_failed = (each for each in carried if any(build.binds for build in state.chain_builds(each)))
     return next((each for each in have_failed if _is_stranded(state, each, max_carry)), None)
 
 

@@ -7,10 +7,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tollgate.core import bases, controls
-from tollgate.core.doubt import Doubt
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import FIRST, Base, Build, Candidate, Change
 from tollgate.core.pauses import Pauses
+from tollgate.core.state import State
 
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
 # changes, it gets one more copy.
@@ -28,6 +28,7 @@ class _Selection(NamedTuple):
 
     with_landed: bool = False
     stand_in: int = 0
+    failed_stand_ins: int = 0
 
 
 class ControlPlanner:
@@ -53,12 +54,7 @@ class ControlPlanner:
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
         is_in_doubt = change is state.head and change.id in state.doubt.failing
         holds_up = min(len(state.queue) - state.position(change), self._pauses.workers // self._shards)
-        passed = [
-            each for each in state.builds_of(ahead) if each.subject == change.id and each.state == "passed"
-        ]
-        selection = _Selection(stand_in=self._sound_stand_in)
-        if passed:
-            selection = _Selection(passed[-1].with_landed, passed[-1].stand_in)
+        selection = _next(state, [each for each in state.builds_of(ahead) if each.subject == change.id])
         why = f"runs the tests of change {change.id} without it"
         for _ in range(1 if is_in_doubt else copies or 1 + bisect_left(COPY_AT, holds_up)):
             self._start(ahead, change, priority, why, base, selection)
@@ -72,20 +68,14 @@ class ControlPlanner:
         failing = (each for each in front[1:] if _failed_last(state.builds_of(each)))
         return [*front[:1], *failing][:MOST_OTHERS]
 
-    def test_main(self, change: Change | None, why: str) -> None:
+    def test_main(self, change: Change | None, why: str, *, varied: bool = True) -> None:
         """Has main run the tests of this change, or with None those of what has just landed."""
         state = self._state
         if change is None:
             selection = _Selection(with_landed=state.root.depth > 0)
         else:
-            selection = _varied(state.doubt, state.doubt.failing.get(change.id, 0), self._sound_stand_in)
+            selection = _varied(state, state.doubt.failing.get(change.id, 0) if varied else 0)
         self._start(state.root, change, FIRST, why, bases.of_main(state), selection)
-
-    @property
-    def _sound_stand_in(self) -> int:
-        """New packages share their stand-ins. Going back to a broken one would make main look red again."""
-        passed = (each for each in controls.of_main(self._state) if each.state == "passed")
-        return max((each.stand_in for each in passed), default=0)
 
     def _start(
         self,
@@ -101,14 +91,21 @@ class ControlPlanner:
         self._ledger.begin(replace(planned, purpose="control", subject=subject, **selection._asdict()))
 
 
-def _varied(doubt: Doubt, failures: int, first_stand_in: int) -> _Selection:
+def _next(state: State, earlier: Sequence[Build]) -> _Selection:
+    """What has passed for this suspect. If a round is still running, its stand-in may be a slow package."""
+    if passed := next((each for each in reversed(earlier) if each.state == "passed"), None):
+        return _Selection(passed.with_landed, passed.stand_in, passed.failed_stand_ins)
+    return _Selection(stand_in=state.stand_in + len({each.planned_at for each in earlier if each.live}))
+
+
+def _varied(state: State, failures: int) -> _Selection:
     """Controls may fail for several changes only because of their diffs. So retests try other diffs.
 
     A job may demand something of a diff, such as a news file, which the landed changes had. And a package
     that stands in for a new one may be broken itself.
     """
-    stand_in = first_stand_in + (failures // 2 if doubt.others_pass else 0)
-    return _Selection(with_landed=failures % 2 == 1, stand_in=stand_in)
+    failed_stand_ins = failures // 2 if state.doubt.others_pass else 0
+    return _Selection(failures % 2 == 1, state.stand_in + failed_stand_ins, failed_stand_ins)
 
 
 def _failed_last(builds: Sequence[Build]) -> bool:

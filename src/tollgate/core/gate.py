@@ -23,6 +23,7 @@ from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
+from tollgate.core.slow_bases import leave_slow_bases
 from tollgate.core.state import State
 
 RECORDS_BETWEEN_MEMORIES = 500
@@ -379,6 +380,7 @@ class Gate:
             self._archived = None
         if not self.pauses.may_build:
             return []
+        leave_slow_bases(self._ledger, planner)
         main_health.watch_main(state, planner, self.pauses)
         with self._in_policy():
             wake_at = self.policy.plan(planner)

@@ -97,8 +97,9 @@ def _passes_alone(state: State) -> Iterator[tuple[Change, Build]]:
 
 
 def _since(tests: Sequence[Build], passed: Build) -> list[Build]:
-    """An earlier failure may have been an outage's, which was over when the pass began."""
-    return [build for build in tests if build.id > passed.id and build.state not in ("cancelled", "lost")]
+    """An earlier failure may have been an outage's, and one with a wider diff another change's."""
+    later = (each for each in tests if each.id > passed.id and each.state not in ("cancelled", "lost"))
+    return [build for build in later if not (build.subject and build.with_landed)]
 
 
 def _check_passes(state: State, planner: Planner) -> None:
@@ -107,7 +108,8 @@ def _check_passes(state: State, planner: Planner) -> None:
     room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in tests)
     for change, passed in _passes_alone(state):
         if room >= 0 and not any(build.subject == change.id for build in _since(tests, passed)):
-            planner.controls.test_main(change, f"tells whether change {change.id} is what mends main")
+            why = f"tells whether change {change.id} is what mends main"
+            planner.controls.test_main(change, why, varied=False)
             room -= 1
 
 

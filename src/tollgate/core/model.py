@@ -136,6 +136,18 @@ class Base(Struct, frozen=True, order=True, gc=False):
     depth: int
     commit: str
 
+    @staticmethod
+    def of(build: "Build") -> "Base":
+        return Base(build.base_depth, build.base)
+
+
+class SlowLanding(Struct, frozen=True, gc=False):
+    """A landing whose pass took far longer than most."""
+
+    # The commit that it made. Any older base keeps its changes in the diff.
+    base: Base
+    seconds: float
+
 
 class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     """A possible future of main: its parent plus one change. A root has neither."""
@@ -160,7 +172,7 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     branches: int = 0
     # How many times the learnt limit for hangs its builds get.
     patience: int = 1
-    # The oldest base of any chain build of it, or on top of it.
+    # The oldest base of the chain builds of it, or on top of it, that have failed or still may.
     oldest_base: Base | None = None
     builds: list[int] = field(default_factory=list)
 
@@ -205,6 +217,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # The commit of main that its job compares the tree with, and that commit's depth. See `bases`.
     base: str
     base_depth: int
+    # If set, its job's diff also shows what the gate landed between this commit of main and `base`.
+    also_since: str = ""
     job: str
     # How many the job definitions have.
     shards: int
@@ -221,8 +235,12 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     with_landed: bool = False
     # Which of the existing packages stands in for one that its subject adds. 0 is the nearest.
     stand_in: int = 0
+    # How many of them have failed for it while other tests passed. Once all have, it does without.
+    failed_stand_ins: int = 0
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
+    # It failed with a slow landing in its diff, and the same changes have failed again without. See `bases`.
+    repeated: bool = False
     planned_at: float
     state: BuildState = "waiting"
     # Which try at its tree this is, from 1. Set once the tree is known.
@@ -249,6 +267,16 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def live(self) -> bool:
         return self.state in ("waiting", "running")
+
+    @property
+    def binds(self) -> bool:
+        """Whether it has failed, and other builds must take its base for that."""
+        return not self.repeated and self.failure is not None
+
+    @property
+    def seconds(self) -> float:
+        """How long the slowest of its shards that have ended took."""
+        return max((result.seconds for result in self.results), default=0.0)
 
     @property
     def shard_numbers(self) -> Sequence[int]:

@@ -31,8 +31,7 @@ def _failed_alike(state: State, flake: Build, ids: Iterable[int]) -> list[Build]
         if build.failure and build.failure.test == flake.failure.test:
             found.append(build)
             continue
-        reached = max((each.seconds for each in build.results), default=0.0)
         # A pass that was much quicker had other tests to run.
-        if reached > (seconds / 2 if build.state == "passed" else FURTHER_FACTOR * seconds):
+        if build.seconds > (seconds / 2 if build.state == "passed" else FURTHER_FACTOR * seconds):
             break
     return found

@@ -146,7 +146,8 @@ class Planner:
         failed = self.failures(candidate)
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
-        own = [*failed, *(build for build in state.chain_builds(candidate) if build.live)]
+        own = [each for each in failed if not each.repeated]
+        own += (each for each in state.chain_builds(candidate) if each.live)
         # No control helps to judge a tree that has yet to run, and each would bring one more build.
         if own and not failed and lost_builds.aborts(state, candidate, "chain"):
             return None

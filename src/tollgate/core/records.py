@@ -187,9 +187,11 @@ class Planned(Fact, frozen=True):
     purpose: Purpose = "queue"
     # How many changes have landed since `base`.
     landed_since: int = 0
+    also_since: str = ""
     subject: int | None = None
     with_landed: bool = False
     stand_in: int = 0
+    failed_stand_ins: int = 0
 
 
 class Prioritized(Fact, frozen=True):

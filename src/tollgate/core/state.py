@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from tollgate.core.doubt import Doubt
 from tollgate.core.hangs import Passes
-from tollgate.core.model import Base, Build, Candidate, Change, Health, Landing, Pause, PauseKind
+from tollgate.core.model import Base, Build, Candidate, Change, Health, Landing, Pause, PauseKind, SlowLanding
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
 
@@ -57,14 +57,22 @@ class State(Struct, kw_only=True):
     # For the last commits that were failed by a timeout: the patience that they get if approved again.
     patience: dict[str, int] = field(default_factory=dict)
 
-    # For queued changes whose failed builds a promotion made void: the oldest of their bases.
+    # For queued changes whose failed builds have become void: the oldest of those builds' bases.
     failed_bases: dict[int, Base] = field(default_factory=dict)
+    # The oldest of those when main last moved from outside. A base of depth 0 stands for it from then on.
+    base_before_push: str = ""
+    # How long the pass took that landed last, and the last such pass that was slow.
+    landed_seconds: float = 0.0
+    slow_landing: SlowLanding | None = None
 
     # Whether main's tree has passed.
     main_passed: bool = False
     doubt: Doubt = field(default_factory=Doubt)
     # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
     blame_from: int = 0
+    # The package that stands in for new ones in the next control, and the record that last changed it.
+    stand_in: int = 0
+    stand_in_index: int = 0
     # How many builds have ever been excused.
     excused: int = 0
     # The end of the last pass.
@@ -163,10 +171,18 @@ class State(Struct, kw_only=True):
                 return build
         return None
 
+    def is_slow(self, base: Base | None) -> bool:
+        """Whether a diff from this base holds the slow landing."""
+        return bool(base and self.slow_landing and base.depth < self.slow_landing.base.depth)
+
+    def bases_on_top(self, candidate: Candidate) -> Iterator[Base]:
+        """The `oldest_base` of each of its children."""
+        return filter(None, (self.candidates[child].oldest_base for child in candidate.children.values()))
+
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
-        if candidate.oldest_base and build.base_depth <= candidate.oldest_base.depth:
-            return True
+        if (kept := self.failed_bases.get(candidate.change or 0)) and build.base_depth > kept.depth:
+            return False
         failed = (each for each in self.chain_builds(candidate) if each.failure)
         return all(build.base_depth <= each.base_depth for each in failed)
 

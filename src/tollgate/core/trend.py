@@ -68,6 +68,10 @@ class Trend(Struct):
         return (runs := self.sorted_runs)[int(SHORT_RUN_SHARE * len(runs))]
 
     @property
+    def median_run_seconds(self) -> float:
+        return (runs := self.sorted_runs)[len(runs) // 2]
+
+    @property
     def long_run_seconds(self) -> float:
         return (runs := self.sorted_runs)[int(LONG_RUN_SHARE * len(runs))]
 

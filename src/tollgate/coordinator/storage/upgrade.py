@@ -3,7 +3,7 @@
 import msgspec
 from msgspec import Struct
 
-from tollgate.core.apply import note_base
+from tollgate.core.apply_bases import note_base
 from tollgate.core.model import Pause
 from tollgate.core.state import State
 

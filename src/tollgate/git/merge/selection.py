@@ -1,8 +1,8 @@
-"""Makes the base on which a control, whose tree lacks a change, still selects that change's tests.
+"""Makes the bases on which a build selects other tests than its own, as a control does its suspect's.
 
-A job may test only what `git diff $TOLLGATE_BASE HEAD` shows. So the base differs from the tree in each path
-of the change. A file that the change adds is not in the tree, and a job may choke on a path that is missing.
-Its nearest neighbours in the tree stand in for it.
+A job may test only what `git diff $TOLLGATE_BASE HEAD` shows. So a control's base differs from its tree in
+each path of the suspect. A file that the suspect adds is not in the tree, and a job may choke on a path that
+is missing. Its nearest neighbours in the tree stand in for it.
 """
 
 import asyncio
@@ -10,45 +10,100 @@ import functools
 import posixpath
 import stat
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 from itertools import islice
+from typing import NamedTuple
 
 from tollgate.git.commits import parse_landed
 from tollgate.git.objects import CACHED_OBJECTS, Objects
-from tollgate.git.trees import ABSENT, Entry, by_name, differences, join_tree
+from tollgate.git.trees import ABSENT, Difference, Entry, by_name, differences, join_tree
 
 RECENT_LANDINGS = 8
 # A stand-in is looked for among this many files.
 NEAREST_FILES = 2000
 PATHS_PER_TURN = 200
+MOST_COMMITS_SINCE = 10_000
+
+
+class StandIn(NamedTuple):
+    """Where the neighbours of an added file are a guess, each number takes them from another folder."""
+
+    number: int = 0
+    # If as many have failed as there are such folders, it takes none.
+    failed: int = 0
+
+
+NEAREST = StandIn()
 
 
 def before_recent_landings(objects: Objects, commit: str) -> str:
-    """The commit of main from which the gate's last few landings led to this one."""
+    """The commit of main from which the gate's last few landings led to this one.
+
+    If someone else made this one, as for a new gate, then anybody's commits count.
+    """
+    only_landings = _is_landing(objects, commit)
     for _ in range(RECENT_LANDINGS):
-        if not parse_landed(commit, "", objects.message_of(commit)):
+        parents = objects.parents_of(commit)
+        if not parents or (only_landings and not _is_landing(objects, commit)):
             break
-        commit = objects.parents_of(commit)[0]
+        commit = parents[0]
     return commit
 
 
+async def write_base_since(objects: Objects, base: str, main: str, since: str, at: float) -> str:
+    """A child of `base` that also differs from `main` where the gate's landings after `since` edit.
+
+    What others pushed meanwhile is left out, since it may fail tests that no queued change selects.
+    If main was rewritten, and no longer comes from `since`, this is `base` itself.
+    """
+    landings, commit = list[list[str]](), main
+    for _ in range(MOST_COMMITS_SINCE):
+        if commit == since or not (parents := objects.parents_of(commit)):
+            break
+        if _is_landing(objects, commit):
+            if not landings or landings[-1][0] != commit:
+                landings.append([commit, commit])
+            landings[-1][0] = parents[0]
+        commit = parents[0]
+        await asyncio.sleep(0)
+    if commit != since or not landings:
+        return base
+    edits = dict[bytes, Entry]()
+    for before, after in landings:
+        async for changed in _changed_files(objects, before, after):
+            edits[changed.path] = ABSENT if _is_folder(changed.old) else changed.old
+    return _write_child(objects, base, edits, f"what landed since {since}", at)
+
+
 async def write_base(
-    objects: Objects, base: str, tree: str, change: str, fork: str, at: float, stand_in: int = 0
+    objects: Objects, base: str, tree: str, change: str, fork: str, at: float, stand_in: StandIn = NEAREST
 ) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
     `fork` is from `Merger.fork_of`.
-    Each `stand_in` takes neighbours from another folder, where that is a guess.
     """
     tested, edits = _Tree(objects, bytes.fromhex(tree), stand_in), dict[bytes, Entry]()
-    sides = [bytes.fromhex(objects.tree_of(commit)) for commit in (fork, change)]
+    async for changed in _changed_files(objects, fork, change):
+        edits |= _selecting(tested, changed.path, ABSENT if _is_folder(changed.new) else changed.new)
+    return _write_child(objects, base, edits, change, at)
+
+
+def _is_landing(objects: Objects, commit: str) -> bool:
+    return parse_landed(commit, "", objects.message_of(commit)) is not None
+
+
+async def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]:
+    sides = [bytes.fromhex(objects.tree_of(commit)) for commit in commits]
     for count, changed in enumerate(differences(objects.entries_of, *sides), start=1):
         if not changed.is_directory:
-            edits |= _selecting(tested, changed.path, ABSENT if _is_folder(changed.new) else changed.new)
+            yield changed
         if count % PATHS_PER_TURN == 0:
             await asyncio.sleep(0)
+
+
+def _write_child(objects: Objects, base: str, edits: Mapping[bytes, Entry], whose: str, at: float) -> str:
     edited = _Tree(objects, bytes.fromhex(objects.tree_of(base))).write_edited(edits)
-    return objects.write_commit(edited, [base], f"A base that selects the tests of {change}\n", at=int(at))
+    return objects.write_commit(edited, [base], f"A base that selects the tests of {whose}\n", at=int(at))
 
 
 def _selecting(tested: "_Tree", path: bytes, changed: Entry) -> dict[bytes, Entry]:
@@ -65,7 +120,7 @@ def _selecting(tested: "_Tree", path: bytes, changed: Entry) -> dict[bytes, Entr
 
 
 class _Tree:
-    def __init__(self, objects: Objects, id: bytes, stand_in: int = 0) -> None:
+    def __init__(self, objects: Objects, id: bytes, stand_in: StandIn = NEAREST) -> None:
         self._objects, self._id, self._stand_in = objects, id, stand_in
         self._entries = functools.cache(lambda id: by_name(objects.entries_of(id)))
         self.nearest_files = functools.cache(self._nearest_files)
@@ -86,12 +141,12 @@ class _Tree:
         return found
 
     def _choose(self, folder: bytes, files: list[bytes]) -> list[bytes]:
-        """The first of these files in one of that folder's entries. The last choice of all is none."""
+        """The first of these files in one of that folder's entries."""
         firsts: dict[bytes, list[bytes]] = {}
         for path in files:
             firsts.setdefault(path.removeprefix(folder).lstrip(b"/").partition(b"/")[0], [path])
-        choices = [*firsts.values(), []]
-        return choices[self._stand_in % len(choices)]
+        number, failed = self._stand_in
+        return list(firsts.values())[number % len(firsts)] if failed < len(firsts) else []
 
     def _folders_to(self, folder: bytes) -> list[tuple[bytes, bytes]]:
         """The path and id of each folder on the way to this one that the tree has, deepest first."""

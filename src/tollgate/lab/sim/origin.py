@@ -9,6 +9,8 @@ from typing import Generic, TypeVar
 
 from tollgate.core.model import Landing
 
+RECENT_LANDINGS = 8
+
 
 @dataclass
 class Patch:
@@ -106,6 +108,7 @@ class Origin(ABC, Generic[AnyPatch]):
         self.line: list[str] = []
         # For each commit that the gate made, the one before it.
         self.landed_on: dict[str, str] = {}
+        self._parents: dict[str, str] = {}
         self.changes_of: dict[str, tuple[int, ...]] = {}
         self.fence = Fence()
         self.down = False
@@ -136,9 +139,28 @@ class Origin(ABC, Generic[AnyPatch]):
         return tree
 
     def commit(self, tree: str) -> str:
-        self.line.append(f"main-{len(self.commits)}")
+        commit = f"main-{len(self.commits)}"
+        if self.line:
+            self._parents[commit] = self.main
+        self.line.append(commit)
         self.commits[self.main] = tree
         return self.main
+
+    def before_recent_landings(self, commit: str) -> str:
+        before = self.landed_on if commit in self.landed_on else self._parents
+        for _ in range(RECENT_LANDINGS):
+            commit = before.get(commit, commit)
+        return commit
+
+    def landed_between(self, old: str, new: str) -> list[str]:
+        """The patches that the gate brought in between these commits. None if main was rewound past `old`."""
+        landed = list[str]()
+        while new != old:
+            if new not in self._parents:
+                return []
+            landed += self.content(new).minus(self.content(self.landed_on.get(new, new)))
+            new = self._parents[new]
+        return landed
 
     def ancestry(self, name: str | None) -> list[str]:
         """The commit, and those that it was made on."""

@@ -15,7 +15,6 @@ from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
 
 Json = dict[str, Any]
-RECENT_LANDINGS = 8
 
 
 class Breach(AssertionError):
@@ -74,6 +73,7 @@ class Attempt:
     path: Path
     candidate: int
     base: str
+    also_since: str
     # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
     subject: int | None
     with_landed: bool
@@ -144,10 +144,10 @@ class Referee:
     def diff(self, id: int, tree: str) -> Content:
         """The patches whose paths differ between a build's tree and the base that its job is given."""
         origin, build = self._origin, self.builds[id]
-        base = build.base
-        for _ in range(RECENT_LANDINGS * build.with_landed):
-            base = origin.landed_on.get(base, base)
+        base = origin.before_recent_landings(build.base) if build.with_landed else build.base
         diff = origin.trees[tree].minus(origin.content(base))
+        if build.also_since:
+            diff = diff.plus(origin.landed_between(build.also_since, build.base))
         selected = self._probes.get(build.candidate, {}).get("also_selects")
         return diff.plus(origin.ancestry(self._commit(build.subject) if build.subject else selected))
 
@@ -285,7 +285,7 @@ class Referee:
         shards = record.get("only") or list(range(record["shards"]))
         build = self.builds[id] = Attempt(
             *(id, record["kind"], record["job"], shards, path, record["candidate"]),
-            *(record["base"], record["subject"], record["with_landed"]),
+            *(record["base"], record["also_since"], record["subject"], record["with_landed"]),
         )
         build.displaced = bool(probe)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")

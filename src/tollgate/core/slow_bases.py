@@ -1,0 +1,66 @@
+"""Gets the queue off the bases from before a slow change, once that has landed.
+
+A job that tests what changed runs the slow change's tests for as long as its diff holds it. A build that is
+on such a base for no good reason starts again on main. A failure is a good reason, so its tree is tried once
+on the slow landing's own commit. If it fails there too, the search for the culprit goes on from there.
+"""
+
+import math
+
+from tollgate.core import bases
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import FIRST, Base, Candidate, SlowLanding
+from tollgate.core.planner import Planner
+from tollgate.core.state import State
+
+# A slow build starts again if it has more than so many usual runs to go.
+WORTH_RESTARTING_RUNS = 2
+
+
+def leave_slow_bases(ledger: Ledger, planner: Planner) -> None:
+    state = ledger.state
+    if (slow := state.slow_landing) and (candidates := _on_slow_bases(state)):
+        _repeat_failures(ledger, planner, slow, candidates)
+        _cancel_needless(ledger, planner, slow, candidates)
+
+
+def _on_slow_bases(state: State) -> list[Candidate]:
+    """Parents first."""
+    found = [state.root]
+    for candidate in found:
+        children = (state.candidates[id] for id in candidate.children.values())
+        found += (each for each in children if not each.void and state.is_slow(each.oldest_base))
+    return found[1:]
+
+
+def _repeat_failures(
+    ledger: Ledger, planner: Planner, slow: SlowLanding, candidates: list[Candidate]
+) -> None:
+    state, waiting = ledger.state, set[int | None]()
+    for candidate in candidates:
+        builds = state.chain_builds(candidate)
+        quick = [each for each in builds if not state.is_slow(Base.of(each))]
+        has_failed = any(each.binds and each.reason == "tests" and not each.excused for each in builds)
+        # A failure further ahead may stand in for this one too.
+        if candidate.parent in waiting or any(each.live for each in quick):
+            waiting.add(candidate.id)
+        elif has_failed and not quick and not state.passed(candidate):
+            why = "tells whether it also fails without the tests of a slow change that has landed"
+            ledger.begin(ledger.planned(candidate, "chain", planner.shards, FIRST, why, slow.base))
+            waiting.add(candidate.id)
+
+
+def _cancel_needless(
+    ledger: Ledger, planner: Planner, slow: SlowLanding, candidates: list[Candidate]
+) -> None:
+    state = ledger.state
+    nearly_done = ledger.now - slow.seconds + WORTH_RESTARTING_RUNS * state.trend.median_run_seconds
+    # From the top, since a build holds all those below it to its base.
+    for candidate in reversed(candidates):
+        live = [each for each in state.chain_builds(candidate) if each.live and state.is_slow(Base.of(each))]
+        if not live or any(each.symptoms or (each.started_at or math.inf) < nearly_done for each in live):
+            continue
+        if not state.is_slow(bases.required(state, candidate, planner.max_carry)):
+            for build in live:
+                ledger.cancel(build, "it still ran the tests of a slow change that has landed")
+    ledger.cancel_needless_controls()
