@@ -198,3 +198,15 @@ async def test_a_job_user_reaches_its_checkout_and_the_cache_by_their_full_paths
         command = f'ls "$PWD" {gate}/nodes/worker/cache'
         job, output = start(gate / "nodes", command, Isolation(user="nobody", hide=(gate,)))
         assert await job == Verdict(True), output
+
+
+async def test_a_slow_pattern_neither_blocks_the_worker_nor_misses_the_last_line(tmp_path):
+    command = f"yes {'a' * 40}b | head -4500; echo aa"
+    job, output = start(tmp_path, command, failure_pattern=r"^(?P<test>(a|aa)+)$")
+    longest = 0.0
+    while not job.done():
+        began = time.thread_time()
+        await asyncio.wait([job], timeout=0.01)
+        longest = max(longest, time.thread_time() - began)
+    assert job.result() == Verdict(False, "aa") and b"\naa\n" in output
+    assert longest < 2

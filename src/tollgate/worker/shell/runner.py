@@ -24,9 +24,13 @@ from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
 from tollgate.worker.shell.process import JobProcess
 
 READ_BYTES = 64 * 1024
+# Patterns get this much output between turns of the event loop.
+MATCH_BYTES = 4096
 # How long output is still read once the reaper has gone, and how long the reaper gets to kill the job.
 DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
+# How much longer a slow pattern gets to reach the end of the output.
+MATCH_SECONDS = 60.0
 PORT_POLL_SECONDS = 0.05
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
@@ -138,6 +142,8 @@ class ShellRunner(Runner):
                     await asyncio.to_thread(kill_strays, self.workspace.folder)
                 self._running_flag.unlink(missing_ok=True)
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
+            if watch.gave_up:
+                await race(asyncio.wait([reading], timeout=MATCH_SECONDS), stop.wait())
             if reading.done():
                 reading.result()
         if ending and ending.startswith(reaper.PORT_TAKEN):
@@ -154,13 +160,14 @@ class ShellRunner(Runner):
         while True:
             data = await output.read(READ_BYTES)
             log(data)
-            watch.feed(data)
-            if watch.failed:
-                stop.set()
+            for start in range(0, len(data) or 1, MATCH_BYTES):
+                watch.feed(data[start : start + MATCH_BYTES])
+                if watch.failed:
+                    stop.set()
+                # A job that floods its output must not hold up the heartbeats.
+                await asyncio.sleep(0)
             if not data:
                 break
-            # A job that floods its output must not hold up the heartbeats.
-            await asyncio.sleep(0)
 
     def _variables(self, checkout: Path) -> dict[str, str]:
         given = self.assignment
