@@ -47,6 +47,7 @@ class ContentServer(ThreadingHTTPServer):
         # The status for a wrong login.
         self.denial = 401
         self.storage_url = self.url
+        self.actions_key = "actions"
         # The headers that it names for each download.
         self.link_headers: dict[str, str] = {}
 
@@ -99,7 +100,9 @@ class _Handler(BaseHTTPRequestHandler):
         if (repository, asked["oid"]) not in self.server.objects:
             return asked | {"error": {"code": 404, "message": "Object does not exist"}}
         href = f"{self.server.storage_url}/{repository}/content/{asked['oid']}"
-        return asked | {"actions": {"download": {"href": href, "header": self.server.link_headers}}}
+        return asked | {
+            self.server.actions_key: {"download": {"href": href, "header": self.server.link_headers}}
+        }
 
     def _serve_git(self, body: bytes) -> None:
         path, _, query = self.path.partition("?")

@@ -191,3 +191,16 @@ async def test_the_origin_is_found_and_signed_in_to_as_git_is_told(
     await machine.network.elect(url=origin.replace("HOST", host))
     commit = with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")})
     assert await content_of(machine, commit) == b"a"
+
+
+async def test_links_are_found_under_their_old_name(machine, server):
+    server.actions_key = "_links"
+    assert await content_of(machine, served_by(server, machine)) == b"a"
+
+
+async def test_a_url_that_a_comment_cuts_short_is_not_quoted(machine, server):
+    url = server.url.replace("://", "://ci:made-up#2027@")
+    files = {"a.bin": server.upload("origin.git", b"a"), ".lfsconfig": f"[lfs]\nurl = {url}\n"}
+    with pytest.raises(Unbuildable, match="not a valid URL") as raised:
+        await machine.build(with_lfs(machine.host, files))
+    assert "made-up" not in str(raised.value)

@@ -72,6 +72,7 @@ def test_a_worker_knows_new_tokens_and_each_form_of_a_login(tmp_path, monkeypatc
         "https://ci:pass%23word@a\nhttp://ci:mal#formed@b\nssh://git@c\n"
     )
     header = base64.b64encode(b"ci:pass#word")
-    printed = b"of-the-forge of-a-mirror new-token pass%23word pass#word mal#formed " + header
-    assert set(masked([printed], sandbox.secrets()).split()) == {b"***"}
-    assert masked([b"ssh://git@c"], sandbox.secrets()) == b"ssh://git@c"
+    printed = b"of-the-job of-the-forge of-a-mirror new-token pass%23word pass#word mal#formed " + header
+    secrets = sandbox.secrets("curl http://job:of-the-job@127.0.0.1 --user ann@corp")
+    assert set(masked([printed], secrets).split()) == {b"***"}
+    assert masked([b"ssh://git@c"], secrets) == b"ssh://git@c"

@@ -59,7 +59,7 @@ class Shard:
         uplink: Uplink,
         report: Callable[[tuple[Symptom, ...]], None],
     ) -> None:
-        self._mask = Mask(host.sandbox.secrets())
+        self._mask = Mask(host.sandbox.secrets(order.job.command))
         self.log = JobLog(order.log_bytes, self._mask)
         self.watchdog = Watchdog(order)
         self._order = order

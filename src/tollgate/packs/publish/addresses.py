@@ -26,6 +26,8 @@ REMOTE = "tollgate-source"
 # One pack a fetch, which appears whole or not at all.
 _SETTINGS = {"fetch.unpackLimit": "1", "fetch.recurseSubmodules": "no", "protocol.version": "2"}
 _IDENTITY = ("GIT_ASKPASS", "SSH_ASKPASS", "GIT_SSL_CERT", "GIT_SSL_KEY", "XDG_CONFIG_HOME", "NETRC")
+# It is not quoted, since a password in it may not look like one.
+_INVALID = "its address is not a valid URL"
 
 
 class Address(Struct, frozen=True):
@@ -103,7 +105,7 @@ class Addresses:
     def at(self, text: str) -> Address:
         # The last form has git run a program.
         if re.search(r"[\x00-\x1f\x7f\\]|%0[0ad]|^[\w+.-]*::", text, re.IGNORECASE):
-            raise Unbuildable(f"{redact(text)!r} is not a valid URL")
+            raise Unbuildable(_INVALID)
         if not (url := _parse(text)):
             return Address(str(self._allowed(text)), None, trusted=False)
         if url.scheme not in SCHEMES or not HOST.fullmatch(url.raw_host or "") or text.startswith("-"):
@@ -147,7 +149,7 @@ def _parse(text: str) -> URL | None:
     try:
         return parse_url(text)
     except ValueError:
-        raise Unbuildable(f"{redact(text)!r} is not a valid URL") from None
+        raise Unbuildable(_INVALID) from None
 
 
 def _path(text: str) -> Path:

@@ -57,7 +57,12 @@ class _Object(Struct):
     # Whether its link needs no further login.
     authenticated: bool | None = None
     actions: dict[str, _Link] | None = None
+    # The old name of `actions`, which git-lfs still reads.
+    links: dict[str, _Link] | None = field(default=None, name="_links")
     error: _Error | None = None
+
+    def action(self, name: str) -> _Link | None:
+        return (self.actions or self.links or {}).get(name)
 
 
 class _Batch(Struct):
@@ -152,7 +157,7 @@ class LfsServer:
             ("upload", "PUT", None, file),
             ("verify", "POST", verification, None),
         ):
-            if action in (answer.actions or {}):
+            if answer.action(action):
                 link = self._link(pointer, answer, asked, action)
                 async with self._request(session, method, link, question, content) as (response, _):
                     if response.status >= 300:
@@ -231,7 +236,7 @@ class LfsServer:
     ) -> _Link:
         if answer and answer.error:
             self._check_status(answer.error.code, pointer)
-        if not answer or not (link := (answer.actions or {}).get(action)):
+        if not answer or not (link := answer.action(action)):
             raise Damaged(f"it gave no link for {pointer.oid}")
         same_site = site_of(URL(link.href)) == site_of(URL(asked.href))
         login = asked.header if same_site and not answer.authenticated else None

@@ -117,10 +117,10 @@ class Sandbox:
             f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
         )
 
-    def secrets(self) -> set[str]:
-        """Every credential that this worker knows of now, for masking in a job's output."""
+    def secrets(self, command: str = "") -> set[str]:
+        """Every credential that this worker knows of now, for masking in the output of `command`."""
         tokens = Tokens(self._tokens_dir)
-        urls = [self._origin or "", *os.environ.values()]
+        urls = [self._origin or "", *" ".join([command, *os.environ.values()]).split()]
         with contextlib.suppress(OSError):
             urls += tokens.text(CREDENTIALS_FILE).split()
         variables = (name for name in os.environ if name.startswith(WITHHELD_VARIABLES))
