@@ -43,6 +43,11 @@ fails closed.
   damaged disk never counts as an empty one.
 - **A lost barrier.** Sent just as etcd's leader died, it hung for its whole 5 s. It now goes through the same hedged
   client as every other request.
+- **Hedging that fed on itself.** A snapshot failed once on a crowded machine, with "no answer" from all three members.
+  Each 512 KiB chunk was sent again every half second, and the copies slowed the first. With 32 busy loops on the
+  store's 4 cores, 20 such writes took 132 requests and a median of 3.1-4.1 s, and 7 failed. Large parts of snapshots
+  and of the archive now get 20 s, and are sent again after 2.5 s. In alternate runs, 50 took 51 requests and 1.0-1.2 s,
+  and none failed. Appends keep their 4 s, since their failure is what shows a lost quorum.
 - **A lost greeting.** Some members served only 6.4 s after they were let in. etcd's first proposal had been dropped,
   probably because the others did not yet carry the new member's traffic, and etcd retries it slowly. A member now
   waits until both others report its nonce.

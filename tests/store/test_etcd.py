@@ -8,14 +8,15 @@ import shlex
 import pytest
 
 from tests.store.rig import NAMES, Writer, lead
-from tollgate.store.backend import Write
+from tollgate.store.backend import BATCH_BYTES, Write
 from tollgate.store.backup import back_up
 from tollgate.store.connect import open_backend
-from tollgate.store.etcd import EtcdBackend, Header, Pair, RangeReply
+from tollgate.store.etcd import HEDGE_SECONDS, EtcdBackend, Header, Pair, RangeReply, Step, TxnReply
+from tollgate.store.fenced import FencedStore
 from tollgate.store.guard.gateway import OWN, Gateway
 from tollgate.store.guard.peers import Status
 from tollgate.store.guard.process import find_etcd
-from tollgate.store.interface import StoreUnavailable
+from tollgate.store.interface import StoreUnavailable, Term
 
 
 @pytest.fixture
@@ -58,6 +59,20 @@ async def test_a_check_of_the_fence_goes_through_the_log(trio, connect):
     before = await log_end()
     await store.append(term, 1, [])
     assert await log_end() > before
+
+
+async def test_a_slow_part_of_a_snapshot_is_not_slowed_further_by_copies():
+    large = []
+
+    class Slow:
+        async def ask(self, name, path, body, reply, seconds):
+            if len(str(body)) > BATCH_BYTES:
+                large.append(name)
+                await asyncio.sleep(2 * HEDGE_SECONDS)
+            return TxnReply(succeeded=True, responses=[Step()])
+
+    await FencedStore(EtcdBackend(Slow(), NAMES), 1).save_snapshot(Term(1, "a", "url"), bytes(BATCH_BYTES))
+    assert large == ["a"]
 
 
 async def test_a_dump_has_no_huge_page(trio, backend, connect):

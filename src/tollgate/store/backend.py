@@ -27,6 +27,8 @@ class Write(msgspec.Struct, frozen=True, kw_only=True):
     expect: Sequence[tuple[bytes, bytes | None]] = ()
     put: Sequence[Row] = ()
     delete: Sequence[tuple[bytes, bytes]] = ()
+    # A large part of a snapshot or of the archive. It takes longer than others, and no answer waits for it.
+    is_bulk: bool = False
 
 
 class Backend(Protocol):

@@ -21,6 +21,8 @@ T = TypeVar("T")
 HEDGE_SECONDS = 0.5
 RETRY_SECONDS = 0.03
 CALL_SECONDS = 4.0
+# These are also sent again later, in proportion. On a slow store, copies would only slow the first down.
+BULK_WRITE_SECONDS = 20.0
 DUMP_PAGE_SECONDS = 60.0
 COMPACTED = "required revision has been compacted"
 
@@ -155,7 +157,9 @@ class EtcdBackend:
         spans = write.delete if write.put or write.delete else [(BARRIER, just_after(BARRIER))]
         deletes = [{"request_delete_range": {"key": start, "range_end": end}} for start, end in spans]
         puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
-        reply = await self.call("/v3/kv/txn", {"compare": compare, "success": deletes + puts}, TxnReply)
+        body = {"compare": compare, "success": deletes + puts}
+        seconds = BULK_WRITE_SECONDS if write.is_bulk else CALL_SECONDS
+        reply = await self.call("/v3/kv/txn", body, TxnReply, seconds)
         return reply.succeeded
 
     async def dump(self) -> AsyncIterator[list[Row]]:

@@ -9,6 +9,8 @@ import hashlib
 import time
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from tollgate.store import layout
 from tollgate.store.backend import (
     BATCH_BYTES,
@@ -165,7 +167,7 @@ class FencedStore:
         # A restored store may come to use an epoch again, but never an identity.
         same_store = [(IDENTITY, self._identity)] if self._identity else []
         expect = [_fence(term), *same_store, *write.expect]
-        return await self._backend.commit(Write(expect=expect, put=write.put, delete=write.delete))
+        return await self._backend.commit(replace(write, expect=expect))
 
     async def _write(self, term: Term, write: Write) -> None:
         """For a write that depends on nothing but the term, and that a copy does not harm."""
@@ -183,10 +185,11 @@ class FencedStore:
     ) -> None:
         """Once this returns, no copy of this write or of an earlier one can take effect."""
         serial = layout.nonce().encode()
+        is_bulk = sum(len(value) for _, value in put) > BATCH_BYTES // 4
+        write = Write(put=[*put, (SERIAL, serial)], delete=delete, is_bulk=is_bulk)
         async with self._in_order:
             for _ in range(ATTEMPTS):
-                write = Write(expect=[(SERIAL, self._serial)], put=[*put, (SERIAL, serial)], delete=delete)
-                done = await self._commit(term, write)
+                done = await self._commit(term, replace(write, expect=[(SERIAL, self._serial)]))
                 self._serial = serial if done else await self._get_as_leader(term, SERIAL)
                 if self._serial == serial:
                     return
