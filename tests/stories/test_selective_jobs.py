@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.stories.test_proposals import land, passed, start, withdraw_the_rest
+from tests.stories.test_proposals import candidate, land, passed, start, withdraw_the_rest
 from tollgate.base.config import Job
 from tollgate.core import bases
 from tollgate.core.policy import Idle
@@ -210,3 +210,14 @@ def test_a_failure_that_has_repeated_without_the_slow_change_still_needs_its_tes
     with pytest.raises(RuleViolation, match="ran more tests"):
         land(gate, passed(gate, "CD"))
     assert start(gate, "CD").base == first.base
+
+
+def test_a_suspect_whose_failure_has_repeated_gets_a_control_without_the_slow_change(gate, slow):
+    start(gate, "BC")
+    gate.fails("ABC")
+    gate.planner.suspect(candidate(gate, "BC"), 0)
+    gate.settle()
+    land_slow(gate, slow)
+    repeat = gate.builds("ABC")[-1]
+    gate.shard_ends(gate.workers.history[repeat.id][0], 0, "failed")
+    assert [build.base for build in gate.builds("-C") if build.live] == [gate.origin.main]

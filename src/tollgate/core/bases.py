@@ -57,8 +57,13 @@ def required(state: State, candidate: Candidate, max_carry: int) -> Base:
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:
     """This one or one just ahead, if all the builds that would carry its failure began on too new a base."""
     carried = _carried(state, failed, max_carry)
-    have_failed = (each for each in carried if any(build.binds for build in state.chain_builds(each)))
+    have_failed = (each for each in carried if _needs_a_carrier(state.chain_builds(each)))
     return next((each for each in have_failed if _is_stranded(state, each, max_carry)), None)
+
+
+def _needs_a_carrier(builds: list[Build]) -> bool:
+    """Not while a slow failure is followed up on a quicker base, where no pass could land it."""
+    return any(build.failure for build in builds) and not any(build.repeated for build in builds)
 
 
 def _is_stranded(state: State, candidate: Candidate, max_carry: int) -> bool:

@@ -7,7 +7,7 @@ on the slow landing's own commit. If it fails there too, the search for the culp
 
 import math
 
-from tollgate.core import bases
+from tollgate.core import bases, controls
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import FIRST, Base, Candidate, SlowLanding
 from tollgate.core.planner import Planner
@@ -57,10 +57,10 @@ def _cancel_needless(
     nearly_done = ledger.now - slow.seconds + WORTH_RESTARTING_RUNS * state.trend.median_run_seconds
     # From the top, since a build holds all those below it to its base.
     for candidate in reversed(candidates):
-        live = [each for each in state.chain_builds(candidate) if each.live and state.is_slow(Base.of(each))]
+        builds = (*state.chain_builds(candidate), *controls.of(state, candidate))
+        live = [each for each in builds if each.live and state.is_slow(Base.of(each))]
         if not live or any(each.symptoms or (each.started_at or math.inf) < nearly_done for each in live):
             continue
         if not state.is_slow(bases.required(state, candidate, planner.max_carry)):
             for build in live:
                 ledger.cancel(build, "it still ran the tests of a slow change that has landed")
-    ledger.cancel_needless_controls()
