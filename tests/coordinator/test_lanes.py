@@ -1,7 +1,8 @@
 import asyncio
 
 from tests.coordinator.rig import until
-from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.coordinator.merging import lanes as module
+from tollgate.coordinator.merging.lanes import Lanes, Turns
 
 
 async def test_an_urgent_job_waits_neither_for_earlier_ones_nor_for_one_that_is_stuck():
@@ -24,3 +25,16 @@ async def test_an_urgent_job_waits_neither_for_earlier_ones_nor_for_one_that_is_
     await until(lambda: len(served) == 5)
     assert served[3:] == [60, 70]
     running.cancel()
+
+
+async def test_any_amount_of_background_work_gets_fewer_turns_than_one_urgent_job(monkeypatch):
+    monkeypatch.setattr(module, "TURN_SECONDS", -1)
+    turns, taken = Turns(), []
+
+    async def work(in_background: bool) -> None:
+        while len(taken) < 100:
+            await turns.take(in_background=in_background)
+            taken.append(in_background)
+
+    await asyncio.gather(work(False), *(work(True) for _ in range(6)))
+    assert 10 < taken.count(True) < 50

@@ -5,13 +5,16 @@ import random
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.rig import Site, until
 from tests.git.rig import LINES, run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.core import bases, controls
 from tollgate.git.mirror import maintenance
+from tollgate.packs.publish.packer import Packer
 
 APPROVALS = 24
 
@@ -118,3 +121,35 @@ async def test_a_change_undoes_a_commit_that_it_shares_with_one_ahead(site, comp
     site.farm.held = False
     await site.check()
     assert site.host.git("ls-tree", "--name-only", "main:src").split() == ["A.txt", "lines.txt"]
+
+
+async def test_scouts_on_one_base_share_its_merges_and_a_batch_of_controls_shares_a_pack(site, monkeypatch):
+    site.configure("queue", window_floor=1, window_start=1, window_ceiling=1)
+    leader, site.farm.held = (await site.elect()).leader, True
+    ids = [(await site.approve(site.host.change(f"c{number}"))).id for number in range(14)]
+    engine, state = leader.engine, leader.engine.state
+
+    def scout(gate, _, id):
+        tip = state.root
+        for each in (*ids[:8], id):
+            tip = gate.planner.extend(tip, state.changes[each])
+        return gate.planner.start(tip, "scout", 1, "")
+
+    builds = []
+    for id in ids[8:]:
+        builds.append(engine.submit(scout, id))
+        await until(lambda: builds[-1].state == "running")
+    # The base is merged for the first scout, and again once a second one branches from it.
+    assert leader._assembler.merges <= len(ids) + 8
+
+    packs, listed = [], Packer.listed
+    monkeypatch.setattr(Packer, "listed", lambda *arguments: packs.append(None) or listed(*arguments))
+
+    def control(gate, _, id):
+        planned = gate._ledger.planned(state.root, "main", 1, 1, "", bases.of_main(state))
+        return gate._ledger.begin(replace(planned, purpose="control", subject=id))
+
+    monkeypatch.setattr(controls, "is_needed", lambda *_: True)
+    builds = [engine.submit(control, id) for id in ids[8:]]
+    await until(lambda: all(build.state == "running" for build in builds))
+    assert 0 < len(packs) <= 2

@@ -106,6 +106,16 @@ async def test_a_lost_tree_is_not_merged_as_an_empty_one(host, leader, path):
         await leader.merger.merge(onto, host.commit(host.first, {path: "text"}))
 
 
+async def test_a_loose_tree_with_other_content_is_not_read(leader):
+    folder = leader.mirror.git_dir / "objects"
+    asked, other = (
+        leader.mirror.objects.write_tree(b"100644 %s\0" % name + bytes(20)) for name in (b"a", b"b")
+    )
+    (folder / other[:2] / other[2:]).replace(folder / asked[:2] / asked[2:])
+    with pytest.raises(GitFailed):
+        leader.mirror.objects.read_tree(bytes.fromhex(asked))
+
+
 @pytest.mark.parametrize("method", ["merge", "squash"])
 async def test_a_change_written_on_a_landing_merges_behind_the_old_chain(host, leaders, method):
     leader = await leaders.next(merge_method=method)

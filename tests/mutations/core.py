@@ -194,6 +194,9 @@ LISTED = {
         ("a sweep forgets which trees are written", "self._written.clear()", "pass"),
         ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
     ],
+    "git/command.py": [
+        ("a loose object must match its id", " and hashlib.sha1(content).digest() == oid", ""),
+    ],
     "git/merge/merge_tree.py": [
         ("a git process serves one set of attributes", " if each.work_tree is work_tree", ""),
         ("a lost commit is no conflict", " and _UNREADABLE not in said", ""),

@@ -177,6 +177,18 @@ def write_loose(git_dir: Path, kind: str, text: str | bytes) -> str:
     return oid
 
 
+def read_loose(git_dir: Path, kind: str, oid: bytes) -> bytes | None:
+    """None unless the object has a file of its own, with the content that its id names."""
+    name = oid.hex()
+    try:
+        with open(f"{git_dir}/objects/{name[:2]}/{name[2:]}", "rb") as file:  # noqa: PTH123
+            content = zlib.decompress(file.read())
+    except (OSError, zlib.error):
+        return None
+    header, _, body = content.partition(b"\0")
+    return body if header.startswith(kind.encode()) and hashlib.sha1(content).digest() == oid else None
+
+
 def lock_files(git_dir: Path) -> list[Path]:
     """The files that a killed git may leave behind, and that a later one refuses to overwrite."""
     places = ("", "refs/**/", "logs/**/", "reftable/", "objects/", "objects/pack/", "objects/info/**/")

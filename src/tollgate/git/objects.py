@@ -4,6 +4,7 @@ import contextlib
 import functools
 import re
 import time
+from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -12,13 +13,14 @@ import pygit2
 from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.base.config import Repo
-from tollgate.git.command import GitFailed, write_loose
+from tollgate.git.command import GitFailed, read_loose, write_loose
 from tollgate.git.reader import ObjectReader, WrongContent
 from tollgate.git.trees import split_tree
 
 MOST_TEXT = 200
-# A new change's trees and commits are read when it is approved, and again when it is first merged.
 CACHED_OBJECTS = 1000
+# A change's trees are read when it is approved, and again when it is first merged, which may be hours later.
+CACHED_TREE_BYTES = 64 * 2**20
 _HEADER = re.compile(rb"^(tree|parent|author|committer|encoding) (.*)", re.M)
 
 
@@ -68,7 +70,7 @@ class Objects:
         # The last error that damage may explain.
         self.suspect = ""
         self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
-        self.read_tree = functools.lru_cache(CACHED_OBJECTS)(self.read)
+        self._trees, self._tree_bytes = OrderedDict[bytes, bytes](), 0
         self.entries_of = functools.lru_cache(CACHED_OBJECTS)(lambda oid: split_tree(self.read_tree(oid)))
 
     def close(self) -> None:
@@ -123,6 +125,17 @@ class Objects:
     def read(self, oid: bytes) -> bytes:
         with self._noting_damage():
             return self._reader.read([oid])[0]
+
+    def read_tree(self, oid: bytes) -> bytes:
+        """Git is asked last, since the event loop stands still until it answers."""
+        if oid not in self._trees:
+            self._trees[oid] = read_loose(self._git_dir, "tree", oid) or self.read(oid)
+            self._tree_bytes += len(self._trees[oid])
+        self._trees.move_to_end(oid)
+        content = self._trees[oid]
+        while self._tree_bytes > CACHED_TREE_BYTES:
+            self._tree_bytes -= len(self._trees.popitem(last=False)[1])
+        return content
 
     def write_tree(self, content: bytes) -> str:
         return write_loose(self._git_dir, "tree", content)

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import time
 from collections.abc import Iterator
 from weakref import WeakValueDictionary
 
@@ -10,7 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.coordinator.merging.lanes import Lanes, Turns
 from tollgate.coordinator.merging.probes import Probes
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
@@ -30,8 +29,8 @@ log = structlog.get_logger()
 
 RETRY_SECONDS = 1.0
 # The chain can only be merged in order. Scouts don't depend on each other, and must not hold it up.
-SCOUT_LANES = 3
-TURN_SECONDS = 0.01
+# They have many lanes, so that some merge in memory while the others wait for git.
+SCOUT_LANES = 6
 # A merge that nothing builds or branches from is not saved, but for one in so many, from which the others
 # are made again.
 SAVED_EVERY = 64
@@ -57,9 +56,10 @@ class Assembler:
         self._merged: dict[int, Merged] = {}
         # Where each lane has got to. These may not be saved.
         self._in_hand: WeakValueDictionary[int, Merged] = WeakValueDictionary()
-        self._last_kept, self._turn_ends = FEW_MERGES, 0.0
-        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
-        self._chain_lane, self._scout_lane = Lanes(1, self._serve), Lanes(SCOUT_LANES, self._serve)
+        self._last_kept, self._turns = FEW_MERGES, Turns()
+        self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._chain_lane = Lanes(1, self._serve)
+        self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self._rivals, self.probes = ConflictFinder(mirror, merger), Probes(engine, mirror, merger)
         # Of the live controls, by build.
         self._made_bases: dict[int, str] = {}
@@ -113,7 +113,7 @@ class Assembler:
         self._to_dispatch.append(dispatch)
         self._dispatches_due.set()
 
-    async def tree_of(self, candidate_id: int) -> str | None:
+    async def tree_of(self, candidate_id: int, *, in_background: bool = False) -> str | None:
         """Merges what is missing above the candidate, then itself. None if it conflicts or is not wanted."""
         self.require_main()
         candidate = self._state.candidates.get(candidate_id)
@@ -125,10 +125,10 @@ class Assembler:
         merged, steps = self._path_to(candidate)
         while merged and steps:
             step = steps.pop()
-            turn = self._turns.setdefault(step.id, asyncio.Lock())
+            lock = self._locks.setdefault(step.id, asyncio.Lock())
             # While this lane waits, another may get further along the same path.
-            waits = turn.locked()
-            async with turn:
+            waits = lock.locked()
+            async with lock:
                 # In a storm, a second failure makes the rest of the first one's merges pointless.
                 if self._abandoned(candidate):
                     return None
@@ -138,7 +138,7 @@ class Assembler:
                     self._in_hand[step.id] = merged
                     if step.depth % SAVED_EVERY == 0 or step.branches > 1 or self._is_awaited(step):
                         self._save(step, merged)
-            if await self._take_turns() or waits:
+            if await self._turns.take(in_background=in_background) or waits:
                 merged, steps = self._path_to(candidate)
         if merged and candidate.id not in self._merged:
             self._save(candidate, merged)
@@ -170,13 +170,6 @@ class Assembler:
 
     def _is_awaited(self, candidate: Candidate) -> bool:
         return any(build.state == "waiting" for build in self._state.builds_of(candidate))
-
-    async def _take_turns(self) -> bool:
-        """A trivial merge never waits. Yielding after each would put a planning pass between any two."""
-        if is_over := time.monotonic() > self._turn_ends:
-            await asyncio.sleep(0)
-            self._turn_ends = time.monotonic() + TURN_SECONDS
-        return is_over
 
     async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
         main, change = self.require_main(), self._state.changes.get(candidate.change or 0)
@@ -220,9 +213,9 @@ class Assembler:
         await self._main_known.wait()
         await race(self._chain_lane.run(), self._scout_lane.run(), self.probes.keep_listing())
 
-    async def _serve(self, candidate_id: int) -> None:
+    async def _serve(self, candidate_id: int, *, in_background: bool = False) -> None:
         try:
-            if not await self.tree_of(candidate_id):
+            if not await self.tree_of(candidate_id, in_background=in_background):
                 self._give_up(candidate_id)
             self.trouble = None
         except Unavailable as error:
@@ -269,7 +262,7 @@ class Assembler:
             elif build.live:
                 pairs += self._differences_to(candidate, dispatch.tree, seen)
                 ready.append((dispatch, build, await self._base_for_job(build, dispatch.tree)))
-            await self._take_turns()
+            await self._turns.take()
         main, publish = self.require_main(), self._publisher.publish
         bases = (publish(main, [(main.tree, dispatch.tree)], base) for dispatch, _, base in ready)
         await all_of([publish(main, [pair[1:] for pair in sorted(pairs)]), *bases])

@@ -1,10 +1,32 @@
-"""Serves numbered jobs a few at a time, the most urgent first."""
+"""Serves numbered jobs a few at a time, the most urgent first, and shares the event loop among them."""
 
+import asyncio
+import contextlib
 import heapq
+import time
 from collections.abc import Awaitable, Callable
 
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
+
+TURN_SECONDS = 0.01
+
+
+class Turns:
+    """Work that never waits gives up the loop in turns. After each merge, a planning pass would follow."""
+
+    def __init__(self) -> None:
+        self._ends_at = 0.0
+        self._background = asyncio.Lock()
+
+    async def take(self, *, in_background: bool = False) -> bool:
+        """Returns whether it gave way. Of all the work in the background, only one has a turn at a time."""
+        if time.monotonic() <= self._ends_at:
+            return False
+        async with self._background if in_background else contextlib.nullcontext():
+            await asyncio.sleep(0)
+        self._ends_at = time.monotonic() + TURN_SECONDS
+        return True
 
 
 class Lanes:

@@ -20,9 +20,9 @@ MOST_CONFLICTS = 100
 MERGE_SECONDS = 300.0
 # Git keeps every object that it has parsed.
 MERGES_PER_PROCESS = 5000
-LANES = 4
+LANES = 8
 # Git reads the attribute files once, so a process serves one set of them.
-MOST_IDLE = 8
+MOST_IDLE = 12
 # Git aborts on some tangles of renames, and would again at every retry.
 _NEVER_MERGES = re.compile(r"unrelated histories|merge-ort\.c:\d+: ")
 # Git also calls histories unrelated when a commit between them is missing.

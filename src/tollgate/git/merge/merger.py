@@ -65,8 +65,7 @@ class Merger:
         `shared`: the commits of `commit` that `onto` holds and `main` does not. None if that is unknown.
         """
         self._check(onto)
-        if commit not in self._trees:
-            await self._mirror.require([commit])
+        await self._require(commit)
         if main:
             await self._forks.follow(main)
         base = await self._forks.base(commit, main or onto.main, shared if main else None)
@@ -80,7 +79,7 @@ class Merger:
 
     async def fork_of(self, commit: str, main: str) -> str:
         """The merge base of an approved commit and a `Main.history`, which may be an earlier one."""
-        await self._mirror.require([commit])
+        await self._require(commit)
         try:
             known = await self._forks.base(commit, main, shared=set())
             return known or (await self._mirror.git("merge-base", main, commit)).decode().strip()
@@ -121,15 +120,18 @@ class Merger:
         if merged.generation != self._generation:
             raise GitFailed("the mirror has dropped its merges")
 
+    async def _require(self, commit: str) -> None:
+        if commit not in self._trees:
+            await self._mirror.require([commit])
+
     def _tree_of(self, commit: str) -> bytes:
         if commit not in self._trees:
             self._trees[commit] = bytes.fromhex(self._objects.tree_of(commit))
         return self._trees[commit]
 
-    async def _require_trees(self, *sides: str) -> None:
+    async def _require_tree(self, side: str) -> None:
         """Git 2.39 takes a missing root tree for an empty one, and the merge would delete every file."""
-        for side in sides:
-            await self._mirror.require_tree(side)
+        await self._mirror.require_tree(side)
 
     async def _merge_trees(
         self, onto: Merged, commit: str, base: str | None, heads: tuple[str, ...]
@@ -149,9 +151,12 @@ class Merger:
         self.by_git += 1
         # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
         stand_in = self._objects.write_speculative(onto.tree, [base] if base else heads)
-        await self._require_trees(onto.tree, theirs.hex())
+        await self._require_tree(onto.tree)
         result = await self.by_attributes_of(onto, stand_in, commit)
-        await self._require_trees(onto.tree, theirs.hex())
+        await self._require_tree(onto.tree)
+        # Asking about theirs is slow. If it were empty, a file that both sides edited would have conflicted.
+        if isinstance(result, Conflicted) or not files:
+            await self._require_tree(theirs.hex())
         self._check(onto)
         if isinstance(result, Conflicted):
             return result
