@@ -1,6 +1,7 @@
 # What real machines showed
 
-This page has two parts: [the first `scouted`](#the-first-scouted), and [the redesigned one](#the-redesigned-scouted) on untidy days.
+This page has three parts: [the first `scouted`](#the-first-scouted), [the redesigned one](#the-redesigned-scouted) on untidy days, and
+[the rebuilt one](#the-rebuilt-scouted-with-real-jobs-and-faults) with real jobs and faults.
 
 ## The first `scouted`
 
@@ -179,3 +180,69 @@ them and the policy's evidence found 32 MB, libgit2's cache held 21 MB, and a fu
 assumption that the kernel's range for outgoing connections begins at 32,768. There it began at 16,384, and the workers dial while the cells are still starting.
 In a private network with such a range it took a narrow one, of 400 ports, to fail on a faster machine: twice in two starts. Ports outside the kernel's range
 are now taken first, and both starts succeeded.
+
+## The rebuilt `scouted`, with real jobs and faults
+
+These were the first runs of 0.3.0 on separate machines, at a39660f, with etcd and TLS. One machine of 8 cores held the origin and the load. Three of 4 cores each had a
+coordinator, a store member and two cells, and four of 8 cores had the workers. They were virtual, on a tunnelled network, with processors that differ by up to a factor of 2.
+Each run was made once.
+
+### The independent check: no wrong verdict, but the queue crawled
+
+[The recorder](../verification/README.md) sent 1,350 changes in 420 s (seed 3101, 3 a second) to 1,502 workers, with isolated shell jobs of 4 shards and 30 s. It then
+waited for 720 s. Twelve faults struck, each with 110 to 1,094 changes queued, and there were five leaders' terms.
+
+| fault | longest time in which no request about a change succeeded |
+| --- | --- |
+| A killed leader, with three replies of the origin lost | 2.6 s |
+| A leader frozen for 10 s | 2.7 s |
+| The leader's machine unable to send for 15 s | 2.9 s |
+| No quorum for 22 s | 22.6 s |
+| Power lost on all three gate machines, which were started 5 s later | 9.8 s |
+| A standby's machine cut off, frozen or emptied. Workers without power, frozen, or too few. Damaged caches. | Under 1.5 s |
+
+Of the 48 checks, 44 held, among them all those of trees, order, verdicts, void builds, isolation and pauses.
+
+| check that failed | what it found |
+| --- | --- |
+| `no_crawl` | **In the slowest six calm runs 12 changes ended, where the limit is 281.** |
+| `never_lost`, `pins` | 675 changes were still queued at the end, and so still pinned. None was missing. |
+| `stalls_show` | The checker's error. It gave a change 137 s at the front, but had read it 66 times in second place during 38 s of those, behind a promoted change. |
+
+The gate planned 31,002 builds. Of its chain builds it cancelled 19,682, and 212 passed. The worst stretch came four minutes after the last fault. Change 356 was broken, and its
+test named itself in about a hundred builds. A build up to 348 had passed, and one up to 356 had failed that test. Still the policy left out 365, 366, 367 and 374 in turn,
+which were good. Each move cut 100 to 270 builds, and the changes ahead of 356 landed one in each run.
+
+The likely cause is that the policy takes a checkout for a silent test. It counts a shard's silence from the build's start, but a failure's time from the job's start.
+The jobs' own reports show how far apart those were:
+
+| seconds from a build's start to its job's | median | 90th percentile | longest |
+| --- | --- | --- | --- |
+| First minute | 0.7 | 2.0 | 4 |
+| Each minute after the last fault | 4.2 to 5.6 | 11 to 19 | 69 |
+
+So builds that held change 356 ran for 43 s without its failure, which shows at about 26 s, and looked like its alibis. In one batch of 37 scouts, that shard of 12 never began.
+Each wrong move then asked for hundreds of checkouts, which made the next ones slower: the worker machines had loads of 160 to 255, while the leader used 0.4 core.
+The simulator can't show this, since its checkouts are free. The run is harsher than a real day, as 5 s of a 30 s job would be 6 minutes of a 35-minute one. The cause was read
+from the record and the code, and not proven by a second run.
+
+The record showed three more losses of time:
+
+- A broken change was a suspect when a push turned main red. After the fix it was back in the chain for three runs, though its own builds kept failing one named test.
+- One change with a missing submodule cost 1,260 lost builds in about two minutes. All but 28 were scouts.
+- Those losses made the gate avoid a healthy machine, with 31% of the workers, although every machine had them.
+
+### `hard`, seed 1: the verdicts were the bottleneck
+
+This day has many breaks, a flake storm, and 45 minutes without any worker, for which the worker machines lost power. It was played at 60 times its speed on 3,000 workers with fake jobs.
+
+| | merged, failed, withdrawn | wait p50, minutes | p99 |
+| --- | --- | --- | --- |
+| Simulated | 1,789, 253, 58 | 127.5 | 197.3 |
+| Real | 1,789, 253, 58 | **226** | **284** |
+
+The real figures are worked out from the gate's own record. The machines were given back while `bench` still waited for the last searches for partners, so **the run was not audited**.
+
+From minute 240 on, no verdict waited for a build. While over 1,000 changes were queued and planning went on, a landing or a rejection took about 2.5 s, of which a push was about 1 s.
+The leader's machine then had a load of 7 on its 4 cores. Near the end each took 0.35 s. They come one after another, and at this speed each second counts as a minute, where the
+simulator charges nothing. At a day's true speed the same steps would cost seconds. Where the rest of the 2.5 s goes was not traced.
