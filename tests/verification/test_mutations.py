@@ -254,6 +254,7 @@ NEAR_MISSES = {
         s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "own_fault: three runs, and it says so": lambda s: s.blame_main(3, "its tests fail without it too"),
+    "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
     "pauses_end: nobody promotes the fix": lambda s: red_main(s, fix=None),
     "no_crawl: behind missing LFS content": lambda s: crawl_behind(s, "p/missing-x.lfs"),
     "no_crawl: one change in 2 s": lambda s: s.back_up(20, seconds_each=2),

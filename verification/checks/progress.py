@@ -40,14 +40,18 @@ def waits(run: Run, *excuses: str):
     statuses = run.calls("GET", "/v1/status", 200)
     times = [call["sent"] for call in statuses]
     promotes = [call["sent"] for call in run.calls("POST", "/v1/changes/ID/promote")]
-    shown = [call for call in run.calls("GET", "/v1/changes/ID", 200) if call["reply"].get("position") == 1]
+    reads = run.calls("GET", "/v1/changes/ID", 200)
+    shown = [call for call in reads if call["reply"].get("position") == 1]
+    behind = grouped((call for call in reads if (call["reply"].get("position") or 0) > 1), target)
     # A promote can put another change in front for a while, so one change may be first more than once.
     for change, calls in groupby(shown, target):
         first, wait, last = list(calls), None, 0.0
+        # The change that went ahead of it may never have been read there.
+        overtaken = promotes + [call["sent"] for call in behind.get(change, ())]
         for call in statuses[bisect(times, first[0]["at"]) : bisect(times, first[-1]["sent"])]:
             status, sent = call["reply"], call["sent"]
             excused = any(status.get(field) for field in ("paused", *excuses))
-            promoted = any(last < at <= sent for at in promotes)
+            promoted = any(last < at <= sent for at in overtaken)
             if wait and (excused or promoted or sent - last > UNSEEN_SECONDS):
                 yield wait
                 wait = None
