@@ -221,7 +221,7 @@ The jobs' own reports show how far apart those were:
 | First minute | 0.7 | 2.0 | 4 |
 | Each minute after the last fault | 4.2 to 5.6 | 11 to 19 | 69 |
 
-So builds that held change 356 ran for 43 s without its failure, which shows at about 26 s, and looked like its alibis. In one batch of 37 scouts, that shard of 12 never began.
+So builds that held change 356 ran for 43 s without its failure, which shows at about 26 s, and looked like its alibis. In 14 of one batch of 37 scouts, that shard's job never began.
 Each wrong move then asked for hundreds of checkouts, which made the next ones slower: the worker machines had loads of 160 to 255, while the leader used 0.4 core.
 The simulator can't show this, since its checkouts are free. The run is harsher than a real day, as 5 s of a 30 s job would be 6 minutes of a 35-minute one. The cause was read
 from the record and the code, and not proven by a second run.
