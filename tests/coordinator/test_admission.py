@@ -216,6 +216,10 @@ async def test_only_approvals_that_overlap_wait_for_company(site, monkeypatch):
     site.farm.held = True
     await at_once(site, *(request(site.host.change(name)) for name in "AB"))
     monkeypatch.setattr(admission, "BATCH_SECONDS", 3600)
+    await at_once(site, *(request(site.host.change(name)) for name in "YZ"))
+    # Their fetch was quick, so the gap after it is short.
+    await site.approve(site.host.change("X"))
+    monkeypatch.setattr(admission, "GAP_PER_FETCH_SECOND", 10**6)
     for name in "CDE":
         await site.approve(site.host.change(name))
     await at_once(site, *(request(site.host.change(name)) for name in "FG"))

@@ -24,8 +24,10 @@ from tollgate.git.mirror.path_check import survey_whole
 from tollgate.runtime.tasks import Background, race
 
 BATCH = 500
-# A batch costs about as much as one approval. So while several are in hand, batches begin this far apart.
+# A batch costs about as much as one approval. So while several are in hand, batches begin up to this far
+# apart: less if the origin is quick, since each then costs little.
 BATCH_SECONDS = 0.45
+GAP_PER_FETCH_SECOND = 2
 # With this many in hand, they are large enough without that.
 CROWD = 50
 MOST_WAITING = 20_000
@@ -122,7 +124,8 @@ class Admission:
             timeout_seconds = BATCH_SECONDS + SECONDS_A_COMMIT * len(batch)
             await asyncio.wait([self._aside.start(self._fetch(batch))], timeout=timeout_seconds)
             if 1 < len(self._unanswered.difference(self._fetching)) < CROWD:
-                await asyncio.sleep(began + BATCH_SECONDS - time.monotonic())
+                took = time.monotonic() - began
+                await asyncio.sleep(min(BATCH_SECONDS, GAP_PER_FETCH_SECOND * took) - took)
 
     async def _fetch(self, batch: list[_Applicant]) -> None:
         """Makes sure of main too. Each goes on as soon as its own commit is here."""
