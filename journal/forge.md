@@ -60,6 +60,11 @@ All were seen on a real server, unless they cite its source.
 
 One run of each, on 32 shared cores: at a load of about 45 on the left and 70 on the right, so the columns compare
 only roughly.
+- **Retries waited for a sync.** On a crowded machine, an approved pull request was once never queued, in a test that sets
+  `sync_seconds` to an hour. At the default, a lost webhook costs 5 s. Twenty more approvals beside 20 busy loops on four cores
+  were all queued, so the cause is not known. There were two candidates, and both are closed. One failed call, at the start or in a
+  look at a pull request, was tried again only at the next sync: now it is within 15 s. And Gitea gives a webhook one try of 5 s:
+  the tests' Gitea now waits longer.
 
 ## Merged, with no changed files
 

@@ -36,6 +36,8 @@ INSTALL_LOCK = true
 PASSWORD_HASH_ALGO = pbkdf2$1000$50
 [webhook]
 ALLOWED_HOST_LIST = loopback
+; Gitea delivers once, and some tests have only its webhooks to go by.
+DELIVER_TIMEOUT = 120
 [api]
 ; Small pages, so that every list is paged.
 MAX_RESPONSE_ITEMS = 5

@@ -1,5 +1,6 @@
 """A repository with a protected main, its team, and a real gate: what a story needs of any forge."""
 
+import asyncio
 from abc import ABC, abstractmethod
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -155,7 +156,8 @@ class Team(ABC):
             self.connect()
             # Unless it is started again, a gate that seldom syncs would not notice.
             if sync_seconds > 5:
-                self.gate.kill("coordinator-1")
+                cluster = self.gate.cluster
+                asyncio.run(cluster.stop(cluster.nodes("coordinator")))
                 self.gate.cli("up")
 
     def connect(self, *options: object, status: int = 0) -> str:

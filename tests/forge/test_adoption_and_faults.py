@@ -63,6 +63,19 @@ def test_webhooks_alone_are_enough_and_must_be_signed(new_team):
     assert [each["state"] for each in pull.changes()] == ["withdrawn", "merged"]
 
 
+def test_a_webhook_that_finds_the_forge_in_trouble_does_not_wait_for_a_distant_sync(gitea_team):
+    team = gitea_team
+    team.start(sync_seconds=3600, connected=True)
+    team.gate.hold()
+    team.open("first").review()
+    until(lambda: team.api.status()["queued"])
+    with team.api_refusing():
+        pull = team.open("unlucky")
+        pull.review()
+        until(lambda: f"/{pull.number} with 401" in team.notices())
+    pull.queued()
+
+
 def test_a_squashed_stack_lands_in_order_with_every_webhook_lost(new_team):
     team = new_team
     team.start(method="squash")

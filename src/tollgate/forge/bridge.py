@@ -32,6 +32,8 @@ log = structlog.get_logger()
 TICK_SECONDS = 0.5
 # A longer queue is read less often.
 TICK_SECONDS_PER_CHANGE = 0.001
+# What failed is tried again this soon, even if syncs are set far apart.
+LONGEST_RETRY_SECONDS = 15.0
 SYNCS_PER_RETRY = 6
 # Edits of comments and changes of people's rights leave no trace in the list of updated pull requests.
 SYNCS_PER_SWEEP = 720
@@ -54,6 +56,7 @@ class Bridge:
     ) -> None:
         self._forge, settings = open_forge(config, tokens, session), settings_of(config)
         self._service, self._sync_seconds = service, settings.sync_seconds
+        self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(self._forge.name, settings, config.repo.branch)
         self.clearance = Clearance(self._forge, service, terms, settings)
         messages = Messages(config.dashboard_url, settings)
@@ -66,7 +69,7 @@ class Bridge:
         self._due: dict[int, None] = {}
         self._news: dict[int, None] = {}
         self._backlog: dict[int, None] = {}
-        # Those to look at again: at the next sync, and after a few.
+        # Those to look at again: soon, and after a few syncs.
         self._failed: set[int] = set()
         self._unsettled: set[int] = set()
         self._in_hand: set[int] = set()
@@ -116,9 +119,10 @@ class Bridge:
             with self._noting("sync"):
                 await self._start()
             if self._since is None:
-                await asyncio.sleep(self._sync_seconds)
+                await asyncio.sleep(self._retry_seconds)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat("sync", self._sync))
+            tasks.create_task(self._retry_failed())
             tasks.create_task(self._repeat("status", self._tick))
             for _ in range(self._forge.at_once):
                 tasks.create_task(self._serve())
@@ -141,7 +145,7 @@ class Bridge:
     async def _sync(self) -> float:
         self._syncs += 1
         await self._catch_up()
-        self._add(self._backlog, [*sorted(self._failed), *await self._ticker.late_news()])
+        self._add(self._backlog, await self._ticker.late_news())
         self._sweep_due |= self._syncs % SYNCS_PER_SWEEP == 0
         if self._syncs % SYNCS_PER_RETRY == 0 or (self._problems and self._forge.has_spare_quota):
             before = self._problems
@@ -154,6 +158,13 @@ class Bridge:
                     self._add(self._backlog, (await self._forge.updated(None))[0])
                     self._sweep_due = False
         return self._sync_seconds
+
+    async def _retry_failed(self) -> None:
+        while True:
+            await asyncio.sleep(self._retry_seconds)
+            # While the forge is down, each sync fails first, and these would only add to its load.
+            if "sync" not in self._errors:
+                self._add(self._backlog, sorted(self._failed))
 
     async def _tick(self) -> float:
         queue = await self._ticker.read_queue()
@@ -198,7 +209,7 @@ class Bridge:
 
     async def _repeat(self, activity: str, step: Callable[[], Awaitable[float]]) -> None:
         while True:
-            seconds = self._sync_seconds
+            seconds = self._retry_seconds
             with self._noting(activity):
                 seconds = await step()
             await asyncio.sleep(seconds)
