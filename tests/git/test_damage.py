@@ -1,6 +1,8 @@
 """Whatever happens to the files of a mirror in use, its coordinator lives and lands the right tree."""
 
 import contextlib
+import os
+import re
 
 import psutil
 import pytest
@@ -9,6 +11,7 @@ from tests.git.harm import HARMS, SEEDS, damage_all
 from tests.git.rig import LINES
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import git
+from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
 
 TRIES = 4
 FILES = {
@@ -66,5 +69,24 @@ async def test_a_hole_in_mains_history_refuses_no_approval(host, leader):
         path.unlink()
     with pytest.raises(Unavailable):
         await leader.mirror.inspect([commit], main)
+    [found] = await leader.mirror.inspect([commit], await leader.origin.read_main())
+    assert found.covers == (commit,)
+
+
+async def test_damage_that_only_a_new_commit_meets_is_found(host, leader):
+    host.set_main(host.commit(host.first, {"old": "older"}))
+    main = await leader.origin.read_main()
+    blob = host.git("rev-parse", "main:old")
+    for index in leader.folder.glob("fetched.git/objects/pack/*.idx"):
+        listing = (await git(leader.mirror.git_dir, "verify-pack", "-v", str(index))).decode()
+        for offset in re.findall(rf"^{blob} blob +\d+ \d+ (\d+)", listing, re.MULTILINE):
+            (pack := index.with_suffix(".pack")).chmod(0o644)
+            with pack.open("r+b") as file:
+                # The header of a tag.
+                os.pwrite(file.fileno(), b"\x45", int(offset))
+    commit = host.change("a", host.main)
+    for _ in range(FAILURES_TO_CHECK):
+        with pytest.raises(Unavailable):
+            await leader.mirror.inspect([commit], main)
     [found] = await leader.mirror.inspect([commit], await leader.origin.read_main())
     assert found.covers == (commit,)

@@ -5,7 +5,7 @@ import re
 import tempfile
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from statistics import median
 
@@ -34,7 +34,11 @@ Problems = dict[str, TollgateError]
 class Fetcher:
     """Commits that are asked for at the same moment share a fetch, and no commit is in two at once."""
 
-    def __init__(self, remote: Remote, maintenance: Maintenance) -> None:
+    def __init__(
+        self, remote: Remote, maintenance: Maintenance, on_failure: Callable[[int], Awaitable[None]]
+    ) -> None:
+        """`on_failure` is told how many fetches have failed in a row, since damage here may be the cause."""
+        self._on_failure, self._failures = on_failure, 0
         self._remote, self._maintenance, self._from_origin = remote, maintenance, maintenance.from_origin
         # Each gives what is wrong with the commit, or raises if the fetch failed.
         self._arrivals: dict[str, asyncio.Future[TollgateError | None]] = {}
@@ -117,13 +121,15 @@ class Fetcher:
         except OriginDown as error:
             absent = _REFUSED_COMMIT.search(str(error))
             if not (absent or _MALFORMED.search(str(error))):
+                self._failures += 1
+                await self._on_failure(self._failures)
                 raise
             if len(commits) > 1:
                 return 2
             detail = str(error).partition(": ")[2]
             why = "is not on the origin: push it first" if absent else f"is refused by git: {detail}"
             return {commits[0]: TollgateError(f"commit {commits[0]} {why}")}
-        self._last_fetched_at = time.monotonic()
+        self._last_fetched_at, self._failures = time.monotonic(), 0
         self._seconds.append(self._last_fetched_at - began)
         return {}
 

@@ -53,7 +53,7 @@ class Mirror:
         self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
         self._remote = Remote(repo, maintenance, credentials)
         self.pace = self._remote.pace
-        self._fetcher = Fetcher(self._remote, maintenance)
+        self._fetcher = Fetcher(self._remote, maintenance, self._check_after)
         self._refs_lock = asyncio.Lock()
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
@@ -220,7 +220,8 @@ class Mirror:
             if "mismatched algorithms" in str(error):
                 raise OriginDown("the origin is a SHA-256 repository, and the gate needs SHA-1 ids") from None
             if not is_local_fault(error, self._fetched):
-                await self._check_after_failures()
+                self._failures += 1
+                await self._check_after(self._failures)
                 raise
             self._local_faults[refspecs] += 1
             # Only once: if a new mirror fails too, the leader makes way.
@@ -233,10 +234,9 @@ class Mirror:
         if generation == self.generation and not self.ref(self.branch):
             raise OriginDown("the origin is a shallow clone: run `git fetch --unshallow` in it")
 
-    async def _check_after_failures(self) -> None:
+    async def _check_after(self, failures: int) -> None:
         """Git's words may not show whose fault it is. A check is slow, so the origin must answer first."""
-        self._failures += 1
-        if self._failures % FAILURES_TO_CHECK == 0:
+        if failures % FAILURES_TO_CHECK == 0:
             with contextlib.suppress(OriginDown):
                 await self.peek_main()
                 await self.maintenance.repair()
