@@ -89,6 +89,10 @@ def test_real_suite():
     assert (figures["changes"], figures["unfinished"], figures["audit_passed"]) == (20, 0, True)
 
 
+def test_selective():
+    assert "slow runs lost" in run("benchmarks.selective", "--seeds=1", "--jobs=1", "--policy=wide")
+
+
 def test_store_busy():
     assert "records a second" in run("store_busy", "--store=sqlite", "--seconds=1")
 

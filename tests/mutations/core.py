@@ -57,6 +57,7 @@ LISTED = {
         ("an old control needs an earlier failure", "> build.started_index or follows_a", "> 0 or follows_a"),
         ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
         ("bare main shows nothing", 'each.state == "passed" and runs_tests(each)', 'each.state == "passed"'),
+        ("a control's copy may yet pass", "each.live and each.planned_at <= control.planned_at", "False"),
         ("a build waits for its control", 'if build.kind != "chain":', "if True:"),
     ],
     "core/doubt.py": [

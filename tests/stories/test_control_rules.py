@@ -95,3 +95,30 @@ def test_a_short_pool_spends_no_control_on_a_suspect_whose_build_may_yet_pass(ga
     assert suspect(gate, "A") is running and gate.running == ["A"]
     fail(gate, running)
     assert gate.running == ["-A", "A"]
+
+
+def test_one_flaked_control_does_not_show_that_the_tests_fail_without_the_change(gate):
+    gate.planner.suspect(candidate(gate, "B"), 1)
+    gate.planner.suspect(candidate(gate, "A"), 0, copies=2)
+    gate.planner.suspect(candidate(gate, "C"), 2)
+    gate.settle()
+    builds = [start(gate, "A") for _ in range(3)]
+    gate.passes("-B", "-C")
+    gate.fails("-A")
+    assert not any(reject(gate, build) for build in [fail(gate, each) for each in builds])
+
+
+def test_nor_do_two_while_an_earlier_copy_may_yet_pass(gate):
+    gate.planner.suspect(candidate(gate, "A"), 0, copies=2)
+    gate.settle()
+    gate.shard_ends(gate.workers.history[gate.builds("-A")[1].id][0], 0, "failed")
+    gate.wait(RETRY_SECONDS)
+    gate.planner.suspect(candidate(gate, "A"), 0, copies=2)
+    gate.settle()
+    start(gate, "A")
+    fail(gate, gate.builds("-A")[-1])
+    gate.passes("-B")
+    builds = [fail(gate, each) for each in gate.builds("A")]
+    assert not reject(gate, builds[-1])
+    gate.passes("-A")
+    assert reject(gate, builds[-1]) and not gate.change("A").note

@@ -11,6 +11,7 @@ build fails the control too:
 These are questions about the state. `Planner.suspect` starts the builds, and `rules` demands them.
 """
 
+from tollgate.core.doubt import RED_AFTER_FAILURES
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 
@@ -70,14 +71,20 @@ def passed_beside(state: State, build: Build) -> Build | None:
 
 
 def failed_alone_beside(state: State, build: Build) -> Build | None:
-    """The control that failed beside this build of the head, while main passed every other test it ran."""
+    """The control that failed beside this build of the head, while main passed every other test it ran.
+
+    One failed round may be a flake, and so may two while a copy of either is still running.
+    """
     suspect = state.candidates[build.candidate]
-    failed = [each for each in of(state, suspect) if each.state == "failed"]
-    if not failed or list(state.doubt.failing) != [suspect.change]:
+    own, failing = of(state, suspect), state.doubt.failing
+    failed = [each for each in own if each.state == "failed"]
+    if not failed or list(failing) != [suspect.change] or failing[state.queue[0]] < RED_AFTER_FAILURES:
         return None
     control = failed[-1]
+    if any(each.live and each.planned_at <= control.planned_at for each in own):
+        return None
     beside = (each for each in of_main(state) if each.planned_at == control.planned_at)
-    others = [each for each in beside if each.subject != suspect.change]
+    others = [each for each in beside if each.subject != suspect.change and control.id < each.id < build.id]
     passed = (each for each in others if each.state == "passed" and runs_tests(each))
     started = min((max(control.started_index, each.started_index) for each in passed), default=None)
     if started is None or build.started_index < started or any(each.live for each in others):
