@@ -80,7 +80,8 @@ All but the first came from trials of `verification/` with a selective job, and 
 ## Limits
 
 Two outages that strike the first failure and the deciding build, and spare the control, can fail a good change. So can a long outage of a service that only one queued change needs:
-its verdict then says that its tests fail without it too. Several changes that lack something which the job demands look like a red main, until a change that has it has landed.
+its verdict then says that its tests fail without it too. Several changes that lack something which the job demands look like a red main, unless one of main's last eight commits has it.
+A new gate now takes those from the history that it found. With no such commit, it can't tell them from an outage, and pauses.
 
 ## A broken stand-in kept the head first without end
 
@@ -91,3 +92,30 @@ changes with the first stand-in again, and main turned red again every 11 s. Con
 Of three such trials before the change, one was still in that loop when its time ran out. Of three after it, two drained, in 78 and 88 s, and none looped. The
 third ended with its last change paused: a lone change has no other whose pass would let its stand-in vary. All of them still broke `no_crawl`, since each new
 main finds the broken stand-in anew, which took 8 to 16 s with jobs of 0.5 s.
+
+Now the state keeps the stand-in from main to main. A failed control moves it on, and so does a quicker copy that passes. It moves only once until some build has passed:
+otherwise a long outage would lead to a package without tests, whose pass would fail a good change. So a lone change gets two stand-ins, and the tests of the last landings.
+If all three fail, it pauses until another change is approved. Doing without a stand-in used to be the last of the choices. It is now a separate count, which is never kept.
+
+Broken packages that are neighbours by name are still found one at a time. In a trial with three of them, each cost its suspect 10 to 14 s.
+
+## Where the cost goes
+
+These are means over seeds 1 to 8 of `field`, with the rebuilt `scouted`. The first five columns are runs of controls for each change.
+
+| policy | decided a verdict | copies | other prefixes | innocent suspects | all controls | all runs | p99, minutes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| As at 480b7c2 | 0.028 | 0.039 | 0.029 | 0.051 | 0.147 | 2.13 | 86.1 |
+| It cancels a control once blame clears the change | 0.028 | 0.039 | 0.031 | 0.011 | 0.110 | 2.14 | 87.6 |
+| Also, it copies one only at even odds of deciding | 0.029 | 0.036 | 0.017 | 0.005 | 0.087 | 2.12 | 85.3 |
+| No copies, and no cancelling | 0.029 | 0.001 | 0.013 | 0.026 | 0.069 | 1.91 | 94.2 |
+
+The core demands 0.03. The rest is the policy's insurance, and giving up the copies costs eight minutes at the tail. So 0.04 and no waiting do not go together when 2% of builds flake.
+
+On `hard`, seeds 1 to 4, doubt added nothing after an outage of the pool or a bad push: the revert came before main was found red. The head waited for controls for 24 to 83 minutes
+a day, mostly in a few stalls of 13 to 24 minutes at other times. In each the suspect's own build had failed, and its control still had to finish.
+
+## One flake is not "fails without it too"
+
+The referee caught this verdict on `real-going`, seed 17. One copy of a control flaked, and another suspect's control from the same step counted as the other tests that pass.
+The verdict now needs two failed rounds, no copy still running, and other tests that were started with the round.

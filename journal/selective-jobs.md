@@ -36,7 +36,52 @@ The rule still costs a run on such a day. Where sharing ends, no carrier is vali
   built earlier on top of both, had failed, and was then held to a base on which it could never pass. A build is now never on a newer base than one on top of it.
 - A promotion makes a failed build void, and its change then landed unseen. It now keeps the base.
 
+## A failure whose build is void
+
+A push from outside made the failed build void, and forgot its base. On a running gate, a rename that had failed then merged. A restore, a withdrawal ahead and new job
+definitions did the same. Now each change that may have caused the failure keeps the base: those in the build, back to the last that has passed. If only the build's own change
+kept it, the culprit would land unseen and the innocent one could never pass. Excused failures are not kept, or one outage would tie a whole backlog to an old base.
+
+| after a push, the job compares with | why, or why not |
+| --- | --- |
+| The old commit itself | The diff then holds the push. If that broke some other package, a good change that had flaked once is failed for it. |
+| A made base, for the builds of those changes alone | It needs a second order among bases, and the builds ahead of them would run fewer tests. |
+| A made base that shows only the gate's own landings, for every build on the pushed commit (chosen) | The rules and the audit still compare depths. One round of builds runs some tests that it does not need. |
+
+The first two were argued and not built.
+
+## The crawl behind a slow change
+
+In the trials of `verification/`, one change makes every job whose diff holds it take 41 s in place of 3. It has to cost one slow run. `python -m benchmarks.selective`
+simulates such a day, and gives the slow runs that it did cost. These are means over seeds 1 to 12, with the worst in brackets, on 24 workers.
+
+| rule | merge | squash |
+| --- | --- | --- |
+| Every build ever planned on top binds a base (e5dcad5) | 3.3 (5.3) | 1.7 (2.8) |
+| Only live and failed builds bind. After a slow landing no base is shared across it, and builds with long to go start again on main. | 2.1 (3.9) | 1.3 (1.9) |
+| Also, a slow failure is tried once on the slow landing's own commit. If it repeats there, the search goes on from there (480b7c2). | 1.5 (2.2) | 1.1 (1.7) |
+
+The causes, from traces of both the simulator and running gates:
+
+- Builds that were cancelled to free workers still bound their candidates, so their replacements were slow too.
+- A build that started just before the slow change landed ran for 40 s more, where a new one needed 3.
+- A small pool builds few carriers. Finding the culprit in a failed one took a slow run, and its control another.
+
+A landing is slow if its pass took four times as long as the median and as the last landing's, and no pass on top was quick. The second test keeps a suite that has grown for good
+from restarting the queue at each landing. The third tells a straggler from a slow tree.
+
+A pass on the quick base never lands a change whose own build failed on the slow one: `State.can_land` and the audit are unchanged there. Only the changes ahead of a repeated failure are freed.
+
+We argued against two simpler rules. Freeing those changes without the repeat lets a break of the slow change's tests land, and then fails an innocent change behind it.
+Building nothing behind an overdue change would pass every trial, but it would test one long change at a time in a repository where a third of them are long.
+
+The simulator missed one fault that a running gate showed at once: a suspect kept its slow control, so its verdict still came 27 s late.
+
 ## Limits
 
-A push from outside or a restore forgets the failed base. A change that is first built after its partner has landed is tested as the job chooses, so a selective job
-can still let a break in. A rule about one change's own diff, such as a news file, can be met by a carrier's diff.
+- A rewritten main forgets a failure, and a restore forgets those after its backup. Nothing on the origin records them.
+- A change that is first built after its partner has landed is tested as the job chooses, so a selective job can still let a break in.
+- A rule about one change's own diff, such as a news file, can be met by a change ahead or a carrier. The diff must show all changes in a build, and a carrier's pass
+  must be able to land a flake. From outside, the two cases look the same.
+- A failure that does not repeat without the slow landing costs one more slow run, or two if only a carrier showed it. That is a flake, or a break of the tests of a change that
+  landed with the slow one or before it. For a flake the design leaves no choice. For a break, a search over narrower diffs could do better, so `no_crawl` is unchanged, and fails then.
