@@ -345,7 +345,8 @@ No run gave a wrong verdict or lost an approval. A change that stayed queued fai
   In 2001 on `bf22ed6`, the old base lasted for three rounds of builds, and was still in use 95 s after the slow change had landed. This is open.
 - **With every cell cut off, the pause showed after 14 s** (3003), and `too_few_workers` allows 12. The leader takes about 4 s to miss a cell, and only then starts
   its workers' lease of 10 s. Nothing was decided meanwhile.
-- **A host's refusal never showed** (3005). Its 5 s fell wholly within a cut of the store, and `refused_push` does not allow for that. The check is unchanged.
+- **A host's refusal never showed** (3005). Its 5 s fell wholly within a cut of the store, and status rightly named the store. The check is unchanged, but the 5 s now count only while the gate has a leader.
+  On a gate whose etcd was frozen during a refusal, the host's message showed 0.2 s after the thaw.
 
 The crawls in 3002 and 3003 were not traced build by build. Late starts of jobs explain part of them.
 

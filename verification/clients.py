@@ -14,6 +14,8 @@ from verification.wire import Gate
 PAUSE_REASON = "verification"
 DENIED = (401, 403)
 PROJECTS = 150
+# Longer than any fault leaves the gate without a leader.
+LEADERLESS_SECONDS = 120
 _reworkings = itertools.count()
 
 
@@ -210,7 +212,15 @@ def bad_requests(client: Client) -> None:
 
 
 def refusal(client: Client) -> None:
-    client.origin.refuse_pushes(patience=4 * client.run, seconds=max(client.run / 3, 5))
+    def while_it_has_a_leader() -> None:
+        """Without one, status rightly gives that as the reason for its pause."""
+        left, give_up_at = max(client.run / 3, 5), time.monotonic() + LEADERLESS_SECONDS
+        while left > 0 and time.monotonic() < give_up_at + left:
+            status, reply = client.gate.once("GET", "/v1/status")
+            time.sleep(0.5)
+            left -= 0.5 if status == 200 and reply["leader"] else 0
+
+    client.origin.refuse_pushes(patience=4 * client.run, wait=while_it_has_a_leader)
 
 
 def drain(client: Client) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from verification import library
@@ -130,8 +131,8 @@ class Origin:
                 return
         raise TimeoutError("main stayed locked")
 
-    def refuse_pushes(self, patience: float, seconds: float) -> None:
-        """Refuses every push to main, until `seconds` after the first landing that it refuses."""
+    def refuse_pushes(self, patience: float, wait: Callable[[], None]) -> None:
+        """Refuses every push to main, and goes on during `wait` once it has refused a landing."""
         log = self.repo / f"refused-{self.branch}"
         self.refusing.touch()
         began = now()
@@ -140,7 +141,7 @@ class Origin:
             time.sleep(0.05)
         if log.exists():
             first = now()
-            time.sleep(seconds)
+            wait()
             self._tape.write("refusal", first=first, message=REFUSAL, refused=log.read_text())
         self.refusing.unlink()
         self._tape.write("refusing", **{"from": began, "to": now()})
