@@ -37,6 +37,9 @@ parameter, went into the record. The worker now masks both before they leave it 
 
 With eight tokens, masking ran at about 120 MB/s on one core.
 
+A trial with eight planted passwords found two more ways. A `#` in `.gitmodules` began a comment, and the verdict quoted the half URL that was left, so no invalid URL is quoted now.
+A server repeated the password of a URL in the job's own command, which now counts as a known secret.
+
 ## Left open
 
 A secret of the job's own that is not in a URL stays in its log. So does a known one that the job prints in another encoding.

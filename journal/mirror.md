@@ -48,3 +48,9 @@ speculative commit's set of ancestors, kept right through failovers and rewinds,
 
 On the busy ext4 disk, the same runs swung between 2 and 8 ms whatever the depth, which hid the gain at first. Merges also run in four processes now, and
 their commits are written without libgit2, whose look-ups had taken a fifth of the leader's samples in that `peak` run.
+
+## Damage that only a new commit meets
+
+On a running gate, I overwrote the middle of each pack. Main and the fence still fetched, so nothing asked for a check. But the strict check of each new commit read the header of a damaged blob,
+and every approval got 503 for the six minutes that I waited. Ten such failures in a row now bring a check, as they do for fetches of main. Checking at the first would read every pack
+at each hiccup of the origin.
