@@ -53,7 +53,7 @@ LISTED = {
             "(held.build, held.shard) == (wanted[0].build, wanted[1])",
             "held.build == wanted[0].build",
         ),
-        ("a stored result is not awaited", ", ended=ended)", ")"),
+        ("a stored result is not awaited", ", ended=ended,", ","),
         (
             "a result waits for the store",
             "self._results.append((placement, shard))",

@@ -14,6 +14,7 @@ class Recorder:
         self.only = {}
         self.results = defaultdict(list)
         self.symptoms = defaultdict(list)
+        self.preparing = []
         self.lost = {}
         self.changes = {}
         self.aborted = {}
@@ -32,6 +33,10 @@ class Recorder:
         assert build not in self.started, f"build {build} was started twice"
         self.started[build] = tuple(seats)
         return True
+
+    def shard_prepares(self, build, shard, preparing):
+        assert build in self.started
+        self.preparing.append((build, shard, preparing))
 
     def symptom_seen(self, build, symptom):
         assert build in self.started

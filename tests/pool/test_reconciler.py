@@ -185,6 +185,15 @@ def test_symptoms_are_passed_on_once_though_reports_are_lost_and_again_to_a_new_
     assert world.heard.symptoms[1] == list(symptoms)
 
 
+def test_a_slow_start_is_passed_on_once_and_so_is_its_end():
+    world = World()
+    world.dispatch(1)
+    name = world.worker(1)
+    for preparing in (True, True, False, False):
+        world.report(name, held=replace(world.reports[name].held, preparing=preparing))
+    assert world.heard.preparing == [(1, 0, True), (1, 0, False)]
+
+
 def test_a_build_of_some_shards_holds_only_their_workers_and_keeps_their_numbers():
     world = World(shards=4)
     world.heard.only[1] = (1, 3)

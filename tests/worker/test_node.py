@@ -19,6 +19,7 @@ from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 async def node(tmp_path, monkeypatch):
     class Waiting(Runner):
         async def prepare(self):
+            await node.checked_out.wait()
             return "the tree"
 
         async def run(self, log):
@@ -36,6 +37,8 @@ async def node(tmp_path, monkeypatch):
     sandbox = Sandbox(Isolation(enabled=False), tmp_path, tmp_path / "tokens")
     node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), ["no cell"])
     node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
+    node.checked_out = asyncio.Event()
+    node.checked_out.set()
     return node
 
 
@@ -58,6 +61,16 @@ async def test_no_job_runs_on_another_tree(node):
     node.obey(start(1, "another"))
     assert "not another" in await until(lambda: node.report().held.error, 10)
     assert not node.ran
+
+
+async def test_a_slow_checkout_is_reported_until_the_job_begins(node, monkeypatch):
+    monkeypatch.setattr(shard, "PREPARING_SECONDS", 0.01)
+    node.checked_out.clear()
+    node.obey(start(1))
+    await until(lambda: node.report().held.preparing, 10)
+    node.checked_out.set()
+    await until(lambda: node.ran, 10)
+    assert not node.report().held.preparing
 
 
 async def test_the_first_failed_tests_are_reported_while_the_job_runs(node):

@@ -22,6 +22,8 @@ def apply(state: State, record: r.Record) -> None:
     match record:
         case r.ShardEnded():
             _end_shard(state, state.builds[record.build], record.result)
+        case r.ShardPrepares():
+            state.builds[record.build].began[record.shard] = None if record.preparing else record.at
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
         case r.Extended():

@@ -267,6 +267,12 @@ class Gate:
             self._at(now).write(r.Started(now, build_id, tuple(seats)))
         return build.seats == tuple(seats)
 
+    def shard_prepares(self, now: float, build_id: int, shard: int, preparing: bool) -> None:
+        """May be late."""
+        build = self.state.builds.get(build_id)
+        if build is not None and build.state == "running" and shard in build.shard_numbers:
+            self._at(now).write(r.ShardPrepares(now, build_id, shard, preparing))
+
     def symptom_seen(self, now: float, build_id: int, symptom: Symptom) -> None:
         """May be late or repeated."""
         build = self.state.builds.get(build_id)

@@ -250,6 +250,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     started_index: int = 0
     # One for each of `shard_numbers`.
     seats: tuple[Seat, ...] = ()
+    # By shard, for those whose job was slow to begin: when it did. None while it is still preparing.
+    began: dict[int, float | None] = field(default_factory=dict)
     results: list[ShardResult] = field(default_factory=list)
     symptoms: list[Symptom] = field(default_factory=list)
     ended_at: float | None = None
@@ -282,6 +284,14 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     def shard_numbers(self) -> Sequence[int]:
         """The shards that it runs. Each holds one worker."""
         return self.only or range(self.shards)
+
+    @property
+    def began_at(self) -> float | None:
+        """Since when all of its jobs have been running."""
+        if not self.began:
+            return self.started_at
+        times = [at for at in self.began.values() if at is not None]
+        return max(times) if len(times) == len(self.began) else None
 
     @property
     def unfinished(self) -> int:

@@ -204,6 +204,14 @@ class Started(Fact, frozen=True):
     seats: tuple[Seat, ...]
 
 
+class ShardPrepares(Fact, frozen=True):
+    """Its job is slow to begin, or has now begun."""
+
+    build: int
+    shard: int
+    preparing: bool
+
+
 class SymptomSeen(Fact, frozen=True):
     build: int
     symptom: Symptom
@@ -313,6 +321,7 @@ Record = (
     | Planned
     | Prioritized
     | Started
+    | ShardPrepares
     | SymptomSeen
     | ShardEnded
     | BuildEnded

@@ -14,6 +14,9 @@ class PoolListener(Protocol):
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         """May be repeated. False: this placement is not the build's, so stop it on those seats."""
 
+    def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
+        """Its job is slow to begin, or has now begun. It comes after `build_started`."""
+
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
         """May be late or repeated. It comes after `build_started`, and before its shard's result."""
 

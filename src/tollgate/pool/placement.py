@@ -40,6 +40,8 @@ class Placement:
     # Shards by number: those whose result was passed on, and those not yet seen on their worker.
     ended: set[int] = field(default_factory=set)
     unseen: set[int] = field(default_factory=set)
+    # The shards that the listener takes to be preparing.
+    preparing: set[int] = field(default_factory=set)
     # By shard: how many of its symptoms were passed on.
     symptoms: dict[int, int] = field(default_factory=dict)
     # The machines on which a shard has been silent for unusually long.

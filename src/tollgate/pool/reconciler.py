@@ -57,7 +57,10 @@ class WorkerReconciler:
             if build.state == "running":
                 seats = dict(zip(build.shard_numbers, build.seats, strict=True))
                 ended = {result.shard for result in build.results}
-                self._seat(Placement(build.id, Stage.STARTED, seats, ended=ended), self._lease)
+                preparing = {shard for shard, at in build.began.items() if at is None}
+                self._seat(
+                    Placement(build.id, Stage.STARTED, seats, ended=ended, preparing=preparing), self._lease
+                )
             else:
                 self.handover.inherited[build.id] = set()
         self._settle()
@@ -210,12 +213,15 @@ class WorkerReconciler:
             if (
                 worker
                 and (held := worker.report.held)
-                and (held.ending or held.symptoms or held.error is not None)
+                and (held.ending or held.symptoms or held.preparing or held.error is not None)
             ):
                 self._to_compare.append(seat.worker)
 
     def _pass_on(self, placement: Placement, held: Held) -> None:
         shard, seat = held.shard, placement.seats[held.shard]
+        if held.preparing != (shard in placement.preparing):
+            placement.preparing ^= {shard}
+            self._listener.shard_prepares(placement.build, shard, held.preparing)
         for symptom in held.symptoms[placement.symptoms.get(shard, 0) :]:
             placement.symptoms[shard] = len(held.symptoms)
             if symptom.test is None:

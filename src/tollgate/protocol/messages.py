@@ -20,6 +20,8 @@ WORKER_PATH = "/v1/worker"
 LEADER_PATH = "/v1/leader"
 LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
 LOG_CHUNK_BYTES = 256 * 1024
+# A job that begins within this time is not worth two more reports.
+PREPARING_SECONDS = 1.0
 
 
 class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, gc=False):
@@ -52,6 +54,8 @@ class Held(Message, frozen=True, kw_only=True):
     # Of the leader that ordered it.
     epoch: int
     limit: HangLimit | None = None
+    # It has waited over `PREPARING_SECONDS` for its checkout or its turn, and its job has yet to begin.
+    preparing: bool = False
     # All so far, oldest first.
     symptoms: tuple[Symptom, ...] = ()
     ending: Ending | None = None

@@ -10,7 +10,6 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.core.hangs import HangLimit
-from tollgate.core.model import Symptom
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Held, Limit, Order, Report, Start
@@ -91,7 +90,7 @@ class Node:
             if self._held is None and not self._draining:
                 self._held, self._stopped = order.held, False
                 self._shard = Shard(
-                    order, self._host, self.workspace, self._name, self._uplink, self._report_symptoms
+                    order, self._host, self.workspace, self._name, self._uplink, self._report_news
                 )
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
                 self._work.add_done_callback(self._work_ended)
@@ -131,8 +130,8 @@ class Node:
     def _amend(self, **facts: object) -> None:
         self._held = self._held and replace(self._held, **facts)
 
-    def _report_symptoms(self, symptoms: tuple[Symptom, ...]) -> None:
-        self._amend(symptoms=symptoms)
+    def _report_news(self, **facts: object) -> None:
+        self._amend(**facts)
         self._uplink.send(self.report())
 
     def _set_limit(self, limit: HangLimit) -> None:

@@ -10,11 +10,11 @@ import aiohttp
 import msgspec
 
 from tollgate.base.redaction import redact
-from tollgate.core.model import Outcome, Symptom
+from tollgate.core.model import Outcome
 from tollgate.packs.faults import FetchFailed, MachineFault, ServerFault
 from tollgate.packs.ticket import Fetch, Supply
 from tollgate.protocol.connection import jittered
-from tollgate.protocol.messages import LOG_PATH, Ending, Start
+from tollgate.protocol.messages import LOG_PATH, PREPARING_SECONDS, Ending, Start
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
@@ -57,8 +57,9 @@ class Shard:
         workspace: Workspace,
         worker: str,
         uplink: Uplink,
-        report: Callable[[tuple[Symptom, ...]], None],
+        report: Callable[..., None],
     ) -> None:
+        """`report` takes the fields of `Held` that have changed."""
         self._mask = Mask(host.sandbox.secrets(order.job.command))
         self.log = JobLog(order.log_bytes, self._mask)
         self.watchdog = Watchdog(order)
@@ -69,12 +70,18 @@ class Shard:
         self._uplink = uplink
         self._report = report
         self._symptoms = Symptoms(order.held.shard)
-        self._ended = False
+        self._ended = self._preparing = False
+        self._slow: asyncio.TimerHandle | None = None
         self._history = RunLog(host.dir / worker, worker)
 
     async def run(self) -> Ending:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
-        runner = self._make_runner()
+        try:
+            return await self._run(self._make_runner())
+        finally:
+            self._stop_waiting()
+
+    async def _run(self, runner: Runner) -> Ending:
         await self._prepare(runner)
         held = self._order.held
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
@@ -104,9 +111,19 @@ class Shard:
             silence=silence,
         )
 
+    def _stop_waiting(self) -> None:
+        if self._slow:
+            self._slow.cancel()
+
+    def _report_preparing(self, preparing: bool) -> None:
+        """The policy would otherwise take a slow checkout for tests that have not failed."""
+        if preparing != self._preparing:
+            self._preparing = preparing
+            self._report(preparing=preparing)
+
     def _note_symptom(self, test: str | None) -> None:
         if not self._ended and self._symptoms.add(self.watchdog.seconds, self._mask.name(test)):
-            self._report(self._symptoms.seen)
+            self._report(symptoms=self._symptoms.seen)
 
     async def ship_log(self) -> None:
         """Each cell that the worker attaches to gets the log from its start."""
@@ -150,6 +167,7 @@ class Shard:
 
     async def _prepare(self, runner: Runner) -> None:
         order, assignment = self._order, runner.assignment
+        self._slow = asyncio.get_running_loop().call_later(PREPARING_SECONDS, self._report_preparing, True)
         try:
             async with asyncio.timeout(order.prepare_seconds) as deadline:
                 await self._workspace.fetch(assignment.supply)
@@ -193,6 +211,8 @@ class Shard:
         while True:
             try:
                 async with runner.turn():
+                    self._stop_waiting()
+                    self._report_preparing(False)
                     self.watchdog.begin()
                     return await self._run_job(runner)
             except Disturbed as error:

@@ -91,6 +91,9 @@ class _PoolReports:
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self._engine.submit(Gate.build_started, build, seats)
 
+    def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
+        self._engine.submit(Gate.shard_prepares, build, shard, preparing)
+
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
         self._engine.submit(Gate.symptom_seen, build, symptom)
 

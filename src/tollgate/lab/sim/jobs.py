@@ -16,6 +16,7 @@ from tollgate.lab.workloads.sickness import plan_spells, sickness_of
 from tollgate.lab.workloads.truth import Fate, Truth
 from tollgate.lab.workloads.workload import Fault, Workload
 from tollgate.protocol.connection import BEATS_PER_LEASE, silence_seconds
+from tollgate.protocol.messages import PREPARING_SECONDS
 from tollgate.worker.symptoms import Symptoms
 
 Schedule = Callable[[float, Callable[[], object]], None]
@@ -72,6 +73,9 @@ class WorkloadJobs:
         fate, began = self._fates(job.run)[job.shard], self._world.time
         if self._checkout_seconds:
             began += self._chance.expovariate(1 / self._checkout_seconds)
+        if began > (slow_at := self._world.time + PREPARING_SECONDS):
+            self._at(slow_at, partial(self._workers.prepare, job, True))
+            self._at(began, partial(self._workers.prepare, job, False))
         delay = self._delay(job.run)
         if self._meets_outage(job, began + delay, fate):
             fate = Fate(False, self._truth.header.run_seconds * self._suite.service_at, self._service_test)

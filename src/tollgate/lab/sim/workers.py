@@ -159,6 +159,11 @@ class Workers:
 
     # What befalls a running job.
 
+    def prepare(self, job: Job, preparing: bool) -> None:
+        if job.running:
+            job.node.held = replace(job.held, preparing=preparing)
+            self.unheard[job.node.seat.worker] = job.node
+
     def show(self, job: Job, symptoms: tuple[Symptom, ...]) -> None:
         job.node.held = replace(job.held, symptoms=symptoms)
         self.unheard[job.node.seat.worker] = job.node

@@ -98,6 +98,9 @@ class Leader:
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self.gate.build_started(self._clock(), build, seats)
 
+    def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
+        self.gate.shard_prepares(self._clock(), build, shard, preparing)
+
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
         self.gate.symptom_seen(self._clock(), build, symptom)
 
