@@ -9,7 +9,7 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
 from tollgate.core.records import Landed
-from tollgate.lab.sim import Delays
+from tollgate.lab.sim import Delays, jobs
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
 from tollgate.policy.scouted.inference.blame import Beliefs
 from tollgate.policy.scouted.inference.evidence import observe
@@ -109,6 +109,14 @@ def test_a_landed_test_that_fails_half_the_time_hardly_fails_anyone_else(per_run
     assert sum(report.wrongly_failed * 240 for report in reports) < 1.5
 
 
+@pytest.mark.parametrize(("per_run", "seed"), [(3, 1), (30, 2), (150, 5), (150, 8)])
+def test_a_test_that_has_begun_to_fail_half_the_time_is_blamed_on_no_neighbour(per_run, seed):
+    unsteady = Defect(test="unsteady", at=0.5, chance=0.5)
+    play = Play(changes(240, per_run, {20: unsteady}), seed=seed, flake_rate=0.02)
+    assert runs(play.to_the_end().wait_p99) < 6
+    assert set(play.failed) <= {20}
+
+
 @pytest.mark.parametrize(
     ("count", "per_run", "partner", "culprit"), [(2, 5, 1, 2), (12, 20, 4, 9), (300, 150, 200, 230)]
 )
@@ -195,12 +203,40 @@ def test_a_bystander_in_every_failed_scout_is_never_left_out():
     assert 199 not in play.failed
 
 
-def test_results_that_arrive_late_clear_nobody():
+def test_results_that_arrive_late_clear_nobody(monkeypatch):
+    # As from the workers of 0.2.0, which don't report a slow checkout.
+    monkeypatch.setattr(jobs, "PREPARING_SECONDS", math.inf)
     delays = Delays(checkout=RUN / 20)
     play = Play(changes(450, 150, BROKEN), workers=2400, delays=delays)
     assert runs(play.to_the_end().wait_p99) < 3
     assert play.failed == list(BROKEN)
     assert play.policy.rates.delay.value > 0.02
+
+
+def test_a_build_that_waits_for_its_checkout_is_no_alibi():
+    play = Play(changes(300, 150, BROKEN), workers=2400, delays=Delays(checkout=RUN / 3))
+    report = play.to_the_end()
+    assert play.failed == [number for number in BROKEN if number <= 300]
+    # With false alibis, blame goes from one neighbour to the next, and it takes over 4.
+    assert report.runs_per_change < 3.5
+
+
+def test_a_job_that_begins_during_a_failover_counts_from_then():
+    kill = Fault(at=RUN / 2, kind="kill", target="leader", seconds=1)
+    play = Play([*changes(60, 120), kill], delays=Delays(checkout=RUN / 10, failover=RUN / 10))
+    waiting = [build.id for build in play.until(0.5).state.live() if build.began and not build.began_at]
+    running = [build for build in play.until(1.2).state.live() if build.id in waiting]
+    assert running and all(build.began_at for build in running)
+
+
+def test_a_build_that_is_archived_before_it_is_read_again_stops_running():
+    play = Play(changes(3, 100)).until(0.3)
+    recorder, (*_, build) = play.policy.recorder, play.chain_builds(live=True)
+    play.sim.gate.planner.cancel(build, "for the test")
+    recorder.unread[build.id] = None
+    del play.state.builds[build.id]
+    list(recorder.read(bool, RUN))
+    assert all(reach < RUN / 2 for reach in recorder.observations[build.id].reach)
 
 
 def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():

@@ -4,6 +4,7 @@ import math
 from collections.abc import Generator, Iterator
 
 import msgspec
+import numpy as np
 
 from tollgate.base.config import Config
 from tollgate.base.wording import named_changes
@@ -102,7 +103,9 @@ class Scouted:
 
     @property
     def _pause(self) -> float:
-        return max(self._clock.run / self._tuning.rounds_per_run, self._tuning.least_pause_seconds)
+        tuning = self._tuning
+        rounds = float(np.interp(len(self._state.queue), *tuning.rounds_per_run))
+        return max(self._clock.run / rounds, tuning.least_pause_seconds)
 
     def _round(self, planner: Planner) -> Iterator[int]:
         """Yields the work done so far. The state may move on at a yield, so planning comes last."""
@@ -142,12 +145,24 @@ class Scouted:
             return
         coverage = cover(table, beliefs, odds, state, planner.shards, tuning)
         conflicting, risks = self.recorder.conflicting, coverage.risks.tolist()
-        self.futures = futures = FuturePlanner(state, tuning, beliefs, conflicting, risks).futures()
+        bars = np.interp(coverage.waits, *tuning.bar).tolist()
+        self.futures = futures = FuturePlanner(
+            state, tuning, beliefs, conflicting, self.rates.flaky_names, risks, bars
+        ).futures()
         self._left_out = {link.change.id: link for link in futures[0] if link.out}
         self._cut(planner, table)
         _allocate(
             Round(
-                planner, tuning, table, odds, beliefs, coverage, futures, self.window, self._clock.straggling
+                planner,
+                tuning,
+                table,
+                odds,
+                beliefs,
+                coverage,
+                futures,
+                bars,
+                self.window,
+                self._clock.straggling,
             ),
             self._looks,
         )
@@ -186,6 +201,7 @@ def _allocate(round: Round, looks: Looks) -> None:
     tuning, chain = round.tuning, round.chain
     allocator, scouts = Allocator(round), Scouts(round, looks)
     scouts.recall()
+    allocator.drop_controls()
     allocator.make_way()
     allocator.build_needed(chain, tuning.unscouted_above, -tuning.scouts_reserve)
     scouts.look_first()

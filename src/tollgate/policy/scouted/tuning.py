@@ -34,8 +34,8 @@ REMEMBERED = 64
 
 @dataclass(frozen=True)
 class Tuning:
-    # Pace. A queue this short is also planned at every event.
-    rounds_per_run: int = 45
+    # Pace: some lengths of the queue, and the rounds in a run at each. A short one is planned at every event.
+    rounds_per_run: tuple[tuple[int, ...], tuple[int, ...]] = ((600, 1400), (45, 18))
     short_queue: int = 32
     least_pause_seconds: float = 0.05
     # A round goes on in the gate's next step once it has looked at about so many changes or builds.
@@ -74,6 +74,8 @@ class Tuning:
     pair: float = 0.2
     need: float = 0.08
     mended: float = 0.08
+    # One that fails where it stands, with a partner that has not been looked for.
+    in_place: float = 0.06
     # That a partner shares a project with the culprit, and how far back from it partners fade.
     same_project: float = 0.6
     partner_horizon: float = 1.0
@@ -81,6 +83,7 @@ class Tuning:
     broken_main: float = 0.01
     # That an unknown cause fails a share of all builds, for each of these shares.
     unknown: float = 0.005
+    unsteady: float = 0.02
     unknown_rates: tuple[float, ...] = (0.02, 0.4)
     # The shares of defects that fail one given test, that go silent, that can't be checked out, and at
     # least that name no test. A test with this many further culprits would be half of all defects.
@@ -105,7 +108,7 @@ class Tuning:
     shift: float = 1.0
     slight: float = 0.7
     blur_between: tuple[float, float] = (0.03, 0.3)
-    manner_between: tuple[float, float] = (0.01, 0.95)
+    manner_between: tuple[float, float] = (0.003, 0.95)
     # Below this share of moving tests, only a defect's own shard is looked at.
     seldom_moving: float = 0.05
     # A pattern can give a failure whose time and shard are at least this likely, beside a flake's.
@@ -139,6 +142,8 @@ class Tuning:
     review: float = 0.6
     review_in_doubt: float = 0.12
     past_moment: float = 1.2
+    # A case is weighed at most once in this time for each of its failures, and that up to `review_in_doubt`.
+    rest_per_failure: float = 0.001
     # Blame is wrong if a change that it accused passes, or one that it didn't fails. While it is this
     # often, a plain rule takes its place, with these chances after one failure and after more.
     accused_at: float = 0.85
@@ -148,11 +153,11 @@ class Tuning:
     plain_chances: tuple[float, float] = (0.3, 0.95)
 
     # Scouts. New changes are gathered for this long, in batches of at most so many changes and breaks.
-    gather: float = 0.07
+    gather: float = 0.05
     largest_batch: int = 28
     breaks_per_batch: float = 2.0
     # A shard is scouted again if its builds will leave this share of defects unseen.
-    unseen_above: float = 0.15
+    unseen_above: float = 0.08
     # A change gets a second look, in place, if they will leave this share of its partners untried.
     untried_above: float = 0.3
     # The share of breaks that only a second look, or the chain, can find.
@@ -162,15 +167,18 @@ class Tuning:
     # The masks allowed in a first look's base, among its relatives, and in a scout that is counted on.
     base_masks: float = 0.035
     relative_masks: float = 0.08
-    clear_masks: float = 0.35
+    clear_masks: float = 0.2
     most_relatives: int = 24
     # Those allowed ahead of a second look, and of a shard of one that is sent again.
-    second_look_masks: float = 0.8
-    resend_masks: float = 0.4
+    second_look_masks: float = 1.6
+    resend_masks: float = 0.8
     # A change whose own build starts on a prefix this likely needs no scout.
     unscouted_above: float = 0.6
     # A change is probed while its chance of failing is between these.
     probe_between: tuple[float, float] = (0.05, 0.995)
+    # A cause that is spread over many changes is probed at so many even steps.
+    probes_per_cause: int = 24
+    probes_per_tree: int = 2
     most_looks: int = 24
     scout_life: float = 1.25
     # Changes are tested alone if this share of defects show only at the end and with no name. So they are
@@ -182,13 +190,15 @@ class Tuning:
     # The chain. What landing needs is built once its prefix is this likely, and the rest at `own_at`.
     build_at: float = 0.2
     own_at: float = 0.25
-    # With workers to spare, the first bar falls to `urgent_at` between these waits.
-    urgent_between: tuple[float, float] = (0.5, 0.9)
-    urgent_at: float = 0.08
-    most_futures: int = 12
+    # With workers to spare, the first bar falls as a change waits: these waits, and the bar at each.
+    bar: tuple[tuple[float, ...], tuple[float, ...]] = ((0.5, 0.9, 1.1), (0.2, 0.08, 0.03))
+    # A change that is this likely to fail has its own build.
+    doubted_above: float = 0.08
+    most_futures: int = 16
+    suspect_copies: int = 2
     # False: only what landing needs is built. So it is in a queue of more than this share of the pool.
     own_builds: bool = True
-    own_builds_within: float = 0.9
+    own_builds_within: float = 0.7
     # A build that began this much earlier will carry a change before its own could pass.
     head_start: float = 0.12
     # Once the first change has waited this long for workers, overdue builds behind it give theirs up.
@@ -200,18 +210,19 @@ class Tuning:
     held_up: float = 0.25
     copies_share: float = 0.5
     most_copies: int = 5
+    # A control is copied only if its prefix lands, and its change fails there, with this chance.
+    control_copies_at: float = 0.5
     # The shares of the pool that scouts leave free, and that builds which can wait do.
     scouts_reserve: float = 0.04
     reserve: float = 0.12
 
-    # Verdicts. One failed build fails its change if blame is this sure.
+    # Verdicts. One failed build fails its change if blame is this sure, and rests on so many failures.
     sure: float = 0.998
-    # Otherwise it takes so many that flakes would do it this rarely, within these bounds. A test that has
-    # flaked takes the fewest even then, and else at least `flaky_failures`.
+    proof: int = 4
+    # Otherwise it takes so many that flakes would do it this rarely, within these bounds.
     wrongly_failed: float = 1e-5
-    failures_between: tuple[int, int] = (4, 12)
-    flaky_failures: int = 8
-    tries_at_once: int = 4
+    failures_between: tuple[int, int] = (4, 15)
+    tries_at_once: int = 5
     partner_named_at: float = 0.99
 
     # The window, in places for each build that the pool can run: its start, and the least that it shrinks to.

@@ -37,6 +37,7 @@ class Beliefs:
     findings: Mapping[Group, Sequence[Finding]] = field(default_factory=dict)
     # The failures that have been weighed, and are put down to no change.
     flakes: frozenset[Failure] = frozenset()
+    weighed_at: Mapping[Group, float] = field(default_factory=dict)
 
     def all_findings(self) -> Iterator[Finding]:
         return (finding for findings in self.findings.values() for finding in findings)
@@ -86,6 +87,8 @@ class Inference:
         """Yields the size of each case, so that the caller can bound the work of one step."""
         findings: dict[Group, Sequence[Finding]] = {}
         flakes: set[Failure] = set()
+        weighed_at: dict[Group, float] = {}
+        table, tuning = self.table, self.tuning
         for group, failures in self._groups().items():
             known = [
                 each for each in self.before.findings.get(group, ()) if not each.failures.isdisjoint(failures)
@@ -93,12 +96,16 @@ class Inference:
             if news := failures.difference(self.before.flakes, *(each.failures for each in known)):
                 known = [self._extended(each, news) for each in known]
                 news = news.difference(*(each.failures for each in known))
-            if news or any(self._is_due(each, failures) for each in known):
+            weighed_at[group] = self.before.weighed_at.get(group, -math.inf)
+            rest = min(len(failures) * tuning.rest_per_failure, tuning.review_in_doubt) * table.run
+            is_rested = abs(table.now - weighed_at[group]) >= rest
+            if is_rested and (news or any(self._is_due(each, failures) for each in known)):
                 known = yield from self._solve(group, failures, known)
-                yield self.table.width * (1 + len(known))
+                yield table.width * (1 + len(known))
+                weighed_at[group], news = table.now, set()
             findings[group] = known
-            flakes |= failures.difference(*(each.failures for each in known if each.real > 0.5))
-        return Beliefs(findings, frozenset(flakes))
+            flakes |= failures.difference(news, *(each.failures for each in known if each.real > 0.5))
+        return Beliefs(findings, frozenset(flakes), weighed_at)
 
     def _groups(self) -> dict[Group, set[Failure]]:
         """One defect fails a build once: under one name, or else in one shard."""

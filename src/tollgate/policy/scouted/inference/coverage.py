@@ -30,6 +30,8 @@ class Coverage(NamedTuple):
     crowded: Flags
     # The logarithm of the weight of all changes ahead as its partners. Recent ones weigh most.
     partners: Floats
+    # In runs since its approval.
+    waits: Floats
 
     def is_in_place(self, depth: int, position: int, tuning: Tuning) -> bool:
         """Whether a build on the chain up to `depth` tests the change in `position` where it stands."""
@@ -42,10 +44,12 @@ def cover(
     table: Table, beliefs: Beliefs, odds: Odds, state: StateView, shards: int, tuning: Tuning
 ) -> Coverage:
     columns = np.array([table.columns.of(id) for id in state.queue], np.intp)
-    partners = _partners(table, tuning)[columns]
+    partners, waits = _partners(table, tuning)[columns], -table.approved_at[columns]
     if not table.rows:
         risks, unknown = np.full(len(columns), odds.breaks), np.ones((len(columns), shards), bool)
-        return Coverage(odds.breaks, risks, risks, risks / shards, unknown, unknown, ~unknown[:, 0], partners)
+        return Coverage(
+            odds.breaks, risks, risks, risks / shards, unknown, unknown, ~unknown[:, 0], partners, waits
+        )
     blind, crowded = _crowds(table, beliefs, tuning)
     reach = np.where(blind, 0, table.reach)
     now = _unseen(reach, odds.unseen, odds)
@@ -77,13 +81,14 @@ def cover(
             unplaced[:, stopped] = False
     return Coverage(
         breaks,
-        risks + odds.withdrawal(-table.approved_at[columns]),
+        risks + odds.withdrawal(waits),
         risks * tuning.defects_per_break,
         masks[columns],
         untested,
         unplaced,
         crowded[columns],
         partners,
+        waits,
     )
 
 

@@ -43,7 +43,7 @@ class Observation(NamedTuple):
 
 def observe(build: Build, keeps_name: Callable[[str], bool], run: float, tuning: Tuning) -> Observation:
     # A lost shard may have died long before the gate gave up on it.
-    ran = 0.0 if build.state == "lost" else (build.ended_at or 0) - (build.started_at or math.inf)
+    ran = 0.0 if build.state == "lost" else (build.ended_at or 0) - (build.began_at or math.inf)
     unfinished = math.nan if build.live else max(ran, 0.0)
     reach = [unfinished if shard in build.shard_numbers else 0.0 for shard in range(build.shards)]
     ends = {result.shard: result for result in build.results}

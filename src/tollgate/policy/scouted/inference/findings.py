@@ -167,12 +167,19 @@ class Solver:
 
         for line in range(len(case.patterns)):
             yield case.work
-            listed = {*partners, *(pick.column for pick in picks if pick.line == line)}
+            listed = {
+                *partners,
+                *(pick.column for pick in picks if pick.line == line and self._is_open(pick)),
+            }
             listed.update(case.shortlist(line, covered(-1)).tolist())
             if new := sorted(column for column in listed if (line, column) not in tried):
                 tried.update((line, column) for column in new)
                 parts += case.conditional(line, np.array(new), np.array([covered(column) for column in new]))
         return parts
+
+    def _is_open(self, pick: Pick) -> bool:
+        """One that has been failed, and was taken to fail alone, needs no partner."""
+        return pick.kind != Kind.ALONE or not self.table.guilty[pick.column]
 
     def _finding(
         self,

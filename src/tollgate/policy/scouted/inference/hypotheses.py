@@ -18,7 +18,7 @@ import numpy as np
 from tollgate.policy.scouted.inference.evidence import Failure
 from tollgate.policy.scouted.inference.likelihood import Likelihood, Pattern
 from tollgate.policy.scouted.inference.odds import Odds
-from tollgate.policy.scouted.inference.table import Flags, Floats, Indexes, Table, beyond
+from tollgate.policy.scouted.inference.table import Flags, Floats, Indexes, Table
 from tollgate.policy.scouted.tuning import Tuning
 
 # Rounding must not count as a gain.
@@ -29,12 +29,14 @@ IMPOSSIBLE = -1e9
 
 class Kind(IntEnum):
     ALONE = 0
-    # It fails with a change ahead, without one, or until one behind mends it.
-    PAIR = 1
-    NEED = 2
-    MENDED = 3
-    MAIN = 4
-    UNKNOWN = 5
+    # It fails where it stands, with some change ahead.
+    IN_PLACE = 1
+    # It fails with one given change ahead, without one, or until one behind mends it.
+    PAIR = 2
+    NEED = 3
+    MENDED = 4
+    MAIN = 5
+    UNKNOWN = 6
 
 
 @dataclass(frozen=True)
@@ -48,10 +50,10 @@ class Hypothesis:
     def rows(self, table: Table) -> Flags:
         """The builds that have the defect."""
         if not self.culprit:
-            return np.array(
-                [self.kind == Kind.UNKNOWN or each.build.base == self.main for each in table.observations]
-            )
+            return table.built_on(self.main) if self.kind == Kind.MAIN else np.ones(len(table.holds), bool)
         held = table.holders(self.culprit)
+        if self.kind == Kind.IN_PLACE:
+            return np.asarray(held & (table.prefixes > (table.columns.of(self.culprit) or 0)))
         return held & (table.holders(self.other) == (self.kind == Kind.PAIR)) if self.other else held
 
 
@@ -163,13 +165,10 @@ class Case:
     def simple(self) -> Iterator[Options]:
         """The hypotheses with one change, or none."""
         table, tuning, nobody = self._table, self._tuning, np.array([-1])
-        everywhere = np.ones((1, len(self._rows)), np.float32)
         builds = (table.observations[row].build for row in self._rows.tolist())
         untested = {build.base: number for number, build in enumerate(builds) if not build.base_depth}
-        mains = {number: Hypothesis(Kind.MAIN, main=base).rows(table) for base, number in untested.items()}
-        for line, (silence, alibis, share) in enumerate(
-            zip(self._silences, self._alibis, self._shares, strict=True)
-        ):
+        mains = {number: table.built_on(base) for base, number in untested.items()}
+        for line, (alibis, share) in enumerate(zip(self._alibis, self._shares, strict=True)):
             # What has landed passed where it stood.
             weights = np.where(table.landed, -np.inf, self._priors + share + self._silent[line])
             best = weights + (self.gains[line] + self.losses[line]) @ self._holds
@@ -187,33 +186,50 @@ class Case:
                 1.0,
                 1.0,
             )
+            yield self._in_place(line)
             for number, rows in mains.items():
-                alibi = float(np.log(silence) @ rows)
+                alibi = float(self._logs[line] @ rows)
                 weight = math.log(tuning.broken_main) + share + alibi
                 yield Options.of(
                     Kind.MAIN,
                     nobody,
                     number,
                     line,
-                    everywhere * rows[self._rows],
+                    rows[None, self._rows].astype(np.float32),
                     weight,
                     float(self._alibi_logs[line] @ rows),
                     0.0,
                     1.0,
                 )
-            for step, rate in enumerate(tuning.unknown_rates, 1):
-                weight = math.log(tuning.unknown) + share + float(np.log1p(rate * (silence - 1)).sum())
-                yield Options.of(
-                    Kind.UNKNOWN,
-                    nobody,
-                    -1,
-                    line + step * len(self.patterns),
-                    everywhere,
-                    weight,
-                    0.0,
-                    0.0,
-                    1.0,
-                )
+            yield from self._unknown(line)
+
+    def _unknown(self, line: int) -> Iterator[Options]:
+        """What fails only a share of builds: of all, or of those since some change brought it."""
+        tuning, nobody = self._tuning, np.array([-1])
+        for step, rate in enumerate(tuning.unknown_rates, 1):
+            at, silent = line + step * len(self.patterns), np.log1p(rate * (self._silences[line] - 1))
+            fires, weights = [np.ones(len(self._rows), np.float32)], [math.log(tuning.unknown) + silent.sum()]
+            if rate > tuning.unsteady_above and len(self.failures) > tuning.rare_until:
+                since = self._priors + math.log(tuning.unsteady) + self._table.totals(silent[None])[0]
+                column = (since + (self.gains[at] + self.losses[at]) @ self._holds).argmax()
+                fires.append(self._holds[:, column])
+                weights.append(since[column])
+            weighed = np.array(weights) + self._shares[line]
+            yield Options.of(
+                Kind.UNKNOWN, nobody.repeat(len(fires)), -1, at, np.array(fires), weighed, 0.0, 0.0, 1.0
+            )
+
+    def _in_place(self, line: int) -> Options:
+        """Few changes are tried with partners. Without these, one of them would get the blame of all."""
+        table, tuning = self._table, self._tuning
+        silent, alibis = (table.prefix_totals(logs[line]) for logs in (self._logs, self._alibi_logs))
+        fires = self._holds * (np.arange(table.width) < table.prefixes[self._rows, None])
+        weights = self._priors + self._shares[line] + math.log(tuning.in_place) + silent
+        is_tried = (alibis + self.losses[line] @ fires > -tuning.refuted) & fires[self.failed].any(axis=0)
+        columns = np.flatnonzero(is_tried & table.expected & ~table.landed)
+        return Options.of(
+            Kind.IN_PLACE, columns, -1, line, fires.T[columns], weights[columns], alibis[columns], 1.0, 1.0
+        )
 
     def shortlist(self, line: int, covered: Floats) -> Indexes:
         """Pairs are too many to try, so these are the changes to try them for, given what is `covered`.
@@ -224,33 +240,21 @@ class Case:
         gains = np.maximum(self.gains[line] - covered, 0)
         # A wider type would have the products copy their matrices.
         gains = (gains * self._novelty(line, gains)).astype(np.float32)
-        support = gains @ self._holds
+        support, scouted = gains @ self._holds, gains @ self._scouted
+        prior, excused = self._priors + self._shares[line], tuning.excusable * self._alibis[line]
+        rank = np.where(support > 0, support + prior + excused, -np.inf)
+        in_place = np.where(table.landed, -np.inf, rank + table.prefix_totals(self._alibi_logs[line]))
         # Any number of builds may pass a change that needs another, but its own scouts have failed.
-        scouted = gains @ self._scouted
-        rank_scouted = np.where(
-            scouted > 0, scouted + tuning.excusable * np.maximum(self._alibis[line], -tuning.refuted), -np.inf
+        needy = np.where(
+            scouted > 0, scouted + prior + np.maximum(excused, -tuning.excusable * tuning.refuted), -np.inf
         )
-        in_place = (
-            beyond(np.bincount(table.prefixes, self._alibi_logs[line], table.width + 1) * 1.0)
-            * table.expected
+        counts = tuning.shortlist, tuning.shortlist // 4, tuning.shortlist // 4
+        best = (
+            np.argsort(each, kind="stable")[-n:]
+            for each, n in zip((in_place, rank, needy), counts, strict=True)
         )
-        rank = np.where(support > 0, support + self._priors + tuning.excusable * self._alibis[line], -np.inf)
-        pairs = np.argsort(np.where(table.landed, -np.inf, rank + in_place), kind="stable")[
-            -tuning.shortlist :
-        ]
-        listed = np.unique(
-            np.concatenate(
-                [
-                    pairs,
-                    *(
-                        np.argsort(each, kind="stable")[-tuning.shortlist // 4 :]
-                        for each in (rank, rank_scouted)
-                    ),
-                ]
-            )
-        )
-        best = support + self._priors + self._shares[line]
-        return np.asarray(listed[best[listed] > -tuning.refuted / 2])
+        listed = np.unique(np.concatenate(list(best)))
+        return np.asarray(listed[(support + prior)[listed] > -tuning.refuted / 2])
 
     @cached_property
     def _scouted(self) -> Floats:

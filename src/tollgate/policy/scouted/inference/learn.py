@@ -54,7 +54,8 @@ class Learner:
                     rates.withdrawals.add(0)
                 self._landed_depth = state.root.depth
             case r.ShardEnded() if build := state.builds.get(record.build):
-                delay = record.at - (build.started_at or record.at) - record.result.seconds
+                began_at = build.began.get(record.result.shard) or build.started_at or record.at
+                delay = record.at - began_at - record.result.seconds
                 rates.delay.add(min(max(delay / run, 0), self._tuning.gap))
             case r.BuildEnded(state="failed") if build := state.builds.get(record.build):
                 if (
@@ -115,7 +116,7 @@ class Learner:
             )
             for test in sorted(each.tests):
                 _count_flake(rates.flaky_names, test)
-            late = build.state == "lost" or (build.ended_at or 0) - (build.started_at or 0) > straggling
+            late = build.state == "lost" or (build.ended_at or 0) - (build.began_at or 0) > straggling
             if late or build.state == "passed":
                 rates.stragglers.add(late)
 

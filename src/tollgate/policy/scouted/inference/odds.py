@@ -53,6 +53,10 @@ class Odds:
         """Whether this test has failed in a tree that landed."""
         return signature.test in self._rates.flaky_names
 
+    def is_unsteady(self, signature: Signature) -> bool:
+        """Whether it has flaked, or has lately failed in builds that no culprit explains."""
+        return self.has_flaked(signature) or bool(signature.test and self._recent[0][signature] > 1)
+
     def flake_rate(self, signature: Signature) -> float:
         """The chance that one run flakes in this way."""
         flakes, runs = self._recent
@@ -62,11 +66,16 @@ class Odds:
             return max(rate, min(flakes[signature] / runs, self._tuning.flake_rates_between[1]))
         return rate
 
-    def proven_flake_rate(self, signature: Signature) -> float:
-        """Recent failures count only for a test that has failed in a tree that landed."""
-        if self.has_flaked(signature):
-            return self.flake_rate(signature)
-        return self._rates.flakes.value * self._share_of_flakes(signature)
+    def worst_flake_rate(self, signature: Signature, suspect: int) -> float:
+        """A test that has flaked may now fail far more often. Builds without the suspect limit that."""
+        table, tuning = self._table, self._tuning
+        rate = self._rates.flakes.value * self._share_of_flakes(signature)
+        if self.is_unsteady(signature) and table.rows:
+            others = ~table.holders(suspect) & (table.ages < 2 * TIMES[-1])
+            failed = sum(others[table.rows[each.build]] for each in table.failures.get(signature, ()))
+            runs = np.minimum(table.reach[others], 1).min(axis=1).sum()
+            rate = max(rate, float(failed + tuning.rare_until) / (runs + 1))
+        return min(max(rate, tuning.wrongly_failed), tuning.flake_rates_between[1])
 
     def _share_of_flakes(self, signature: Signature) -> float:
         if signature.kind == "unnamed":

@@ -1,7 +1,8 @@
 """The beliefs of a plain queue. They stand in for blame while that keeps being wrong.
 
 Front to back, a failed build counts against the first suspect that it holds, or else makes its last change
-one. A build that holds a suspect and has run well past its failure clears it.
+one, unless it holds a change that has been failed. A build that holds a suspect and has run well past its
+failure clears it.
 """
 
 import numpy as np
@@ -18,7 +19,8 @@ from tollgate.policy.scouted.tuning import Tuning
 def plain_beliefs(table: Table, tuning: Tuning) -> Beliefs:
     failed = np.array([bool(each.failures) for each in table.observations], bool)
     counted: dict[int, list[Failure]] = {}
-    for row in sorted(np.flatnonzero(failed).tolist(), key=lambda row: table.holds[row]):
+    explained = table.row_totals(table.guilty * 1.0) > 0.5
+    for row in sorted(np.flatnonzero(failed & ~explained).tolist(), key=lambda row: table.holds[row]):
         failure, last = table.observations[row].failures[0], table.ids[table.tips[row] - 1]
         suspect = next((id for id in counted if table.holders(id)[row]), last)
         past = ~failed & (table.reach.min(axis=1) > tuning.past_moment * failure.seconds / table.run)

@@ -64,7 +64,7 @@ class Rates(Struct):
     broad: Share = _share(tuning.BROAD)
     # Of the changes that blame accused or that failed: those that it was wrong about.
     mistakes: Share = _share(tuning.MISTAKES)
-    # How long it takes to check a tree out and to hear its result, in runs.
+    # How long it takes for a job to begin unreported, and for its result to be heard, in runs.
     delay: Share = _share(tuning.DELAY)
     window: int = 0
 

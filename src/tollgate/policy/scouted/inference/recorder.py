@@ -57,7 +57,8 @@ class Recorder:
         while self.unread:
             del self.unread[id := next(iter(self.unread))]
             before = self.observations.get(id)
-            build = state.builds.get(id)
+            # It may have ended and been archived since the last round.
+            build = before.build if before else state.builds.get(id)
             if build is None or build.job != state.job or build.purpose == "partner":
                 continue
             if before is None:

@@ -76,6 +76,9 @@ class Selection:
     ) -> Generator[int, None, tuple[list[int], dict[int, list[int]]]]:
         """Improves on `start`. Also gives the best set without each chosen culprit that is not `fixed`."""
         chosen = self._filled(self._pruned(start), False, self._tuning.most_gain)
+        if len(chosen) > 1:
+            # No single swap leads from two bystanders to the one culprit that explains both.
+            chosen = max(chosen, self._filled([], False, np.inf), key=lambda each: self.value(each))
         rivals: dict[int, list[int]] = {}
         for _ in range(self._tuning.most_swaps):
             option = next((each for each in chosen if each not in rivals and not fixed[each]), None)

@@ -67,6 +67,7 @@ class Table:
         self._expected_bits = standing.expected
         self.rows = {each.build.id: row for row, each in enumerate(observations)}
         self._holders: dict[int, Flags] = {}
+        self._built_on: dict[str, Flags] = {}
         self._relatives: dict[int, tuple[Indexes, Floats]] = {}
         self.failures: dict[Signature, list[Failure]] = {}
         for observation in observations:
@@ -85,7 +86,7 @@ class Table:
     @cached_property
     def ages(self) -> Floats:
         """By row: the runs from its start until the time up to which failures have been heard of."""
-        started = np.array([each.build.started_at for each in self.observations], float)
+        started = np.array([each.build.began_at for each in self.observations], float)
         return np.asarray(np.fmax(self._heard_until - started, 0) / self.run)
 
     @cached_property
@@ -133,6 +134,12 @@ class Table:
             )
         return self._holders[id]
 
+    def built_on(self, main: str) -> Flags:
+        """The rows whose base is this commit of main."""
+        if main not in self._built_on:
+            self._built_on[main] = np.array([each.build.base == main for each in self.observations], bool)
+        return self._built_on[main]
+
     def members(self, rows: Indexes) -> Floats:
         """For each of these rows, by column: 1 if it holds that change."""
         members = np.unpackbits(self._packed[rows], axis=1, count=self.width, bitorder="little")
@@ -177,7 +184,7 @@ class Table:
     def _matrix(self) -> sparse.csr_array:
         """A line for each column among the exceptions, and then one for each end of a prefix."""
         (rows, columns, held), count = self._exceptions, len(self.holds)
-        signs = np.concatenate([np.where(held, 1.0, -1.0), np.ones(count)])
+        signs = np.concatenate([np.where(held, 1.0, -1.0), np.ones(count)], dtype=np.float32)
         places = (
             np.concatenate([columns, self.width + self.prefixes]),
             np.concatenate([rows, np.arange(count)]),
@@ -190,8 +197,12 @@ class Table:
 
     def totals(self, weights: Floats) -> Floats:
         """For each line of weights by row: by column, their sum over the rows that hold it."""
-        sums = (self._matrix @ weights.T).T
-        return np.asarray(sums[:, : self.width] + beyond(sums[:, self.width :]) * self.expected)
+        sums = (self._matrix @ np.ascontiguousarray(weights.T, np.float32)).T
+        return np.asarray(sums[:, : self.width] + _beyond(sums[:, self.width :]) * self.expected)
+
+    def prefix_totals(self, weights: Floats) -> Floats:
+        """By expected column: the sum of these weights over the rows whose prefix goes beyond it."""
+        return _beyond(np.bincount(self.prefixes, weights, self.width + 1) * 1.0) * self.expected
 
     def least(self, of_prefixes: Floats, of_others: Floats) -> Floats:
         """For each line of values: by queued column, the least among the rows that hold it, and at most 1.
@@ -211,6 +222,6 @@ def _first_bits(packed: Bytes) -> Indexes:
     return np.asarray(8 * byte + _LOWEST_BIT[packed[np.arange(len(byte)), byte]])
 
 
-def beyond(values: Floats) -> Floats:
+def _beyond(values: Floats) -> Floats:
     """Along the last axis: the sum of all later values. It is one shorter."""
     return np.cumsum(values[..., :0:-1], axis=-1)[..., ::-1]

@@ -1,6 +1,8 @@
 """Gives workers to the chain: first the builds that landing can't do without, then one for each change."""
 
 import math
+from bisect import bisect_right
+from operator import itemgetter
 
 from tollgate.core.model import FIRST, Build
 from tollgate.policy.scouted.planning import verdicts
@@ -20,12 +22,15 @@ class Allocator:
         )
         self._most_copies = min(self._tuning.most_copies, max(1, math.ceil(affordable)))
         self._least_room = 0.0
+        places = {link.change.id: link.position for link in round.chain}
+        overdue = (each for each in self._state.live() if each.change in places and self._is_overdue(each))
+        self._overdue = sorted(((places[each.change or 0], each) for each in overdue), key=itemgetter(0))
 
     def _waited(self, link: PlannedChange) -> float:
         return (self._planner.now - link.change.approved_at) / self._run
 
     def _is_overdue(self, build: Build) -> bool:
-        return build.live and (build.started_at or math.inf) < self._planner.now - self._round.straggling
+        return build.live and (build.began_at or math.inf) < self._planner.now - self._round.straggling
 
     def _promising(self, link: PlannedChange) -> list[Build]:
         """Its builds that have passed, or still may on time."""
@@ -44,7 +49,11 @@ class Allocator:
         return self._found[link]
 
     def _has_room(self, link: PlannedChange) -> bool:
-        return not self._planner.spent and (not link.position or self._planner.room > self._least_room)
+        """A change that has no build may also count on the workers of overdue builds behind it."""
+        room = self._planner.room
+        if room <= self._least_room < 0 and self._overdue and not self._promising(link):
+            room += len(self._overdue) - bisect_right(self._overdue, link.position, key=itemgetter(0))
+        return not self._planner.spent and (not link.position or room > self._least_room)
 
     def _start(self, link: PlannedChange, count: int, why: str) -> None:
         for _ in range(count):
@@ -76,29 +85,27 @@ class Allocator:
         """
         planner, tuning = self._planner, self._tuning
         self._least_room = int(reserve * planner.capacity) - (reserve < 0)
-        early, late = tuning.urgent_between
         ready: list[PlannedChange] = []
         for link in links:
-            urgency = min(max((self._waited(link) - early) / (late - early), 0), 1) if eager else 0
-            if link.position >= self._round.window or link.likely < likely + urgency * (
-                tuning.urgent_at - likely
-            ):
+            bar = self._round.bars[link.position] if eager else likely
+            if link.position >= self._round.window or link.likely < bar:
                 break
             ready.append(link)
         uncovered: list[PlannedChange] = []
         for n, link in enumerate(ready):
-            if not self._has_room(link):
+            if not (self._has_room(link) or self._overdue):
                 break
             builds = self._promising(link)
             uncovered.append(link)
             if link.out:
-                self._try_suspect(link)
+                if self._has_room(link):
+                    self._try_suspect(link)
             elif any(build.state == "passed" for build in builds):
                 pass
             elif planner.max_carry == 1 or (n + 1 < len(links) and links[n + 1].out):
                 why = "A second run, in case the first one flakes" if builds else "Nothing can carry it"
                 self._start(link, self._copies(link) - len(builds), why)
-            elif link.position == 0 or link.chance > tuning.urgent_at:
+            elif link.position == 0 or link.chance > tuning.doubted_above:
                 self._start(link, 1 - len(builds), "Its turn has come")
             elif not builds and self._needs_carrier(uncovered, ready, n):
                 self._start(link, 1, "Its pass will also carry the changes just ahead")
@@ -106,8 +113,21 @@ class Allocator:
                 continue
             uncovered = []
 
+    def drop_controls(self) -> None:
+        """Those of changes that are no longer suspected, and have not failed on that prefix."""
+        state, planner = self._state, self._planner
+        futures = self._round.futures
+        tried = {link.candidate.id for links in futures for link in links if link.out and link.candidate}
+        for control in state.live():
+            if not control.subject or control.priority == FIRST:
+                continue
+            own = state.child(state.candidates[control.candidate], control.subject)
+            is_cleared = self._round.beliefs.chance(control.subject) < self._tuning.cancel_below
+            if is_cleared and not (own and (own.id in tried or planner.failures(own))):
+                planner.cancel(control, f"change {control.subject} is no longer expected to fail")
+
     def make_way(self) -> None:
-        """The head's builds go first. If they still wait, the last of the others gives up its workers."""
+        """The head's builds go first. If any build still waits, the last overdue one behind it gives way."""
         planner, state, head = self._planner, self._state, self._round.chain[0]
         own = [each for each in (state.chain_builds(head.candidate) if head.candidate else ()) if each.live]
         for build in own:
@@ -115,10 +135,12 @@ class Allocator:
         # One of its own builds is enough, but its verdict may need each of the builds of main that go first.
         of_main = (each for each in state.builds_of(state.root) if each.priority == FIRST)
         is_starved = (own and all(map(self._is_starved, own))) or any(map(self._is_starved, of_main))
-        if planner.free_workers < 0 and is_starved:
-            slow = (each for each in state.live() if each.change and self._is_overdue(each))
-            if last := max(slow, key=lambda each: each.change or 0, default=None):
-                planner.cancel(last, "the first change in the queue needs its workers")
+        if planner.free_workers >= 0 or not self._overdue:
+            return
+        position, last = self._overdue[-1]
+        waiting = (each for each in state.live() if each.kind != "scout" and each.priority < position)
+        if is_starved or any(map(self._is_starved, waiting)):
+            planner.cancel(last, "a change ahead of it needs its workers")
 
     def _is_starved(self, build: Build) -> bool:
         waited = self._planner.now - build.planned_at if build.state == "waiting" and build.attempt else 0
@@ -130,14 +152,16 @@ class Allocator:
             at_end = last.position + 1 == len(self._state.queue)
             gathered = self._waited(uncovered[0]) - (0 if at_end else self._waited(last))
             return gathered >= self._tuning.head_start / 2 or len(uncovered) >= max_carry // 2
-        if len(uncovered) < max_carry // 2:
+        # Each change has so many builds that could carry it, evenly spaced.
+        wanted = max(self._copies(last), 2)
+        if len(uncovered) < max_carry // wanted:
             return False
         for behind in ready[n + 1 : n + 1 + max_carry - len(uncovered)]:
             if behind.out:
                 break
-            if self._promising(behind):
-                return False
-        return True
+            for build in self._promising(behind):
+                wanted -= wanted if build.state == "passed" else 1
+        return wanted > 0
 
     def _try_suspect(self, link: PlannedChange) -> None:
         planner, tuning, round = self._planner, self._tuning, self._round
@@ -153,10 +177,13 @@ class Allocator:
                 if each.subject == link.change.id
             )
             late = min(sum(map(self._is_overdue, controls)), self._most_copies)
-            planner.suspect(candidate, link.position, self._copies(link) + late)
+            is_decisive = link.likely * link.chance >= tuning.control_copies_at
+            planner.suspect(candidate, link.position, (self._copies(link) if is_decisive else 1) + late)
             wanted = verdicts.failures_wanted(planner, round.beliefs, round.odds, tuning, link)
+            wanted = wanted and max(wanted, min(self._copies(link), tuning.suspect_copies))
             why = "It is expected to fail, and this build decides it"
-        self._start(link, wanted - sum(build.live for build in self._state.chain_builds(candidate)), why)
+        live = [build for build in self._state.chain_builds(candidate) if build.live]
+        self._start(link, wanted - len(live) + min(sum(map(self._is_overdue, live)), wanted), why)
 
     def build_the_rest(self, links: list[PlannedChange], likely: float) -> None:
         """A build of its own for each change whose prefix is this likely, unless the pool is short."""

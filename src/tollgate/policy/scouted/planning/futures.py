@@ -6,6 +6,7 @@ starts from there. No candidate is made until something is to be built on it.
 
 import heapq
 import itertools
+from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
@@ -86,8 +87,12 @@ class FuturePlanner:
     beliefs: Beliefs
     # The changes whose last merge had a conflict.
     conflicting: Container[int]
+    # The tests that have flaked.
+    flaky: Container[str]
     # By position: the chance of a dropout that has not shown yet.
     risks: list[float]
+    # By position: the least likely prefix that is worth building on.
+    bars: list[float]
 
     def futures(self) -> list[list[PlannedChange]]:
         """The likeliest first, whole. Each of the others begins where it parts from an earlier one."""
@@ -108,7 +113,7 @@ class FuturePlanner:
             change = state.changes[state.queue[position]]
             tip = walk.ahead.candidate if walk.ahead else state.root
             candidate = tip and state.child(tip, change.id)
-            if is_branch and links and walk.likely < self.tuning.urgent_at:
+            if is_branch and links and walk.likely < self.bars[position] / 2:
                 break
             link = PlannedChange(change, position, walk.ahead, candidate, walk.likely, 0.0, False)
             links.append(link)
@@ -143,7 +148,7 @@ class FuturePlanner:
         link.chance = chance = 1 - clean if known is None else known
         if walk.first_out is None:
             link.out = chance > 0.5
-            if walk.likely * min(chance, 1 - chance) >= self.tuning.urgent_at:
+            if walk.likely * min(chance, 1 - chance) >= self.bars[link.position]:
                 odds = walk.odds * min(chance, 1 - chance) / max(chance, 1 - chance)
                 out, left = set(walk.out), dict(walk.left)
                 branches.append(
@@ -163,8 +168,13 @@ class FuturePlanner:
         """What the builds on exactly this prefix show, without blame."""
         if self.state.passed(candidate):
             return 0.0
-        reasons = [build.reason for build in self.state.chain_builds(candidate) if build.reason]
+        failed = [build for build in self.state.chain_builds(candidate) if build.reason]
         # Nothing is worth building on a tree that has hung, or could not be built.
-        if reasons.count("tests") < len(reasons) or len(reasons) >= self.tuning.failures_between[1]:
+        if any(build.reason != "tests" for build in failed) or len(failed) >= self.tuning.failures_between[1]:
             return 1.0
+        ahead = self.state.candidates[candidate.parent or 0]
+        if len(failed) > 1 and (ahead is self.state.root or self.state.passed(ahead)):
+            tests = Counter(build.failure.test for build in failed if build.failure and not build.excused)
+            if any(test and count > 1 and test not in self.flaky for test, count in tests.items()):
+                return 1.0
         return None

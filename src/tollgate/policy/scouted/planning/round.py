@@ -21,6 +21,8 @@ class Round:
     coverage: Coverage
     # The likeliest first. That one is the chain.
     futures: list[list[PlannedChange]]
+    # By position: the least likely prefix that is worth building on, with workers to spare.
+    bars: list[float]
     window: int
     # The seconds past which a build is a straggler.
     straggling: float

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from tollgate.core.model import Build
+from tollgate.policy.scouted.inference.findings import Finding
 from tollgate.policy.scouted.inference.hypotheses import Kind
 from tollgate.policy.scouted.inference.table import Flags
 from tollgate.policy.scouted.planning.futures import PlannedChange, extend_with
@@ -65,7 +66,12 @@ class Scouts:
             link.likely < tuning.unscouted_above and looks.counts[link.change.id] < tuning.most_looks
             for link in chain
         ]
-        self._is_gathered = not 0 <= planner.now - looks.gathered_at < tuning.gather * round.table.run
+        # While earlier scouts still wait for their merges, a batch may as well grow.
+        unmerged = (each.planned_at for each in planner.state.live() if not each.attempt and is_scout(each))
+        gather, oldest = tuning.gather * round.table.run, min(unmerged, default=math.inf)
+        self._is_gathered = (
+            not 0 <= planner.now - looks.gathered_at < gather and planner.now - oldest < gather
+        )
         # It had to leave something unsent.
         self.starved = False
 
@@ -75,7 +81,9 @@ class Scouts:
         queued = table.columns.bits(self._links)
         for build in filter(is_scout, planner.state.live()):
             overdue = (
-                abs(planner.now - (build.started_at or planner.now)) > self._tuning.scout_life * table.run
+                table.ages[table.rows[build.id]] > self._tuning.scout_life
+                if build.id in table.rows
+                else False
             )
             is_settled = build.fail_fast and build.change not in self._round.beliefs.against
             if (
@@ -153,7 +161,7 @@ class Scouts:
             return False
         for pool in dealt:
             ids = [link.change.id for link in pool]
-            ids += [] if shards else self._relatives(ids, range(depth, first.position))
+            ids += self._relatives(ids, range(depth, first.position))
             if tip := extend_with(self._planner, base, ids, self._links):
                 self._planner.start(
                     tip, "scout", PRIORITY, f"{why}, and decides nothing", fail_fast=False, only=shards
@@ -196,32 +204,49 @@ class Scouts:
     def _probe(self) -> None:
         """Tries each change that is in doubt where it stands, and alone if it may just be broken."""
         planner, tuning, beliefs = self._planner, self._tuning, self._round.beliefs
-        low, high = tuning.probe_between
-        for link in (link for link in self._chain if link.change.id in beliefs.against):
-            id = link.change.id
+        doubted = {id: cause.lead for cause in beliefs.causes[::-1] for id in self._doubted(cause.lead)}
+        for link in (link for link in self._chain if link.change.id in doubted):
+            id, finding = link.change.id, doubted[link.change.id]
             if link.unmergeable or link.known or self._looks.counts[id] >= tuning.most_looks:
                 continue
-            finding = max((cause.lead for cause in beliefs.against[id]), key=lambda each: each.chances[id])
-            depths = [link.position] if self._masks[link.position] <= tuning.second_look_masks else []
-            if finding.culprits[id] < tuning.settled and finding.likeliest.kind != Kind.PAIR:
+            if beliefs.chance(id) >= tuning.probe_between[1] and self._failed_in_place(id):
+                continue
+            depths = [link.position]
+            if finding.culprits[id] < tuning.settled and finding.likeliest.kind not in (
+                Kind.PAIR,
+                Kind.IN_PLACE,
+            ):
                 depths.append(min(link.position, self._clean))
             probes = (
                 each for each in planner.state.builds_of(link.change) if is_scout(each) and each.fail_fast
             )
-            if low < beliefs.chance(id) < high and sum(each.live for each in probes) < len(depths):
+            if sum(each.live for each in probes) < len(depths):
                 for depth in depths:
                     self._send_probe(id, depth, () if self._round.odds.moves else (finding.pattern.shard,))
 
+    def _doubted(self, finding: Finding) -> Iterator[int]:
+        """The likely culprits, and where many are each unlikely, those that divide them evenly."""
+        since = 0.0
+        for id, chance in finding.chances.items():
+            if (since := since + chance) * self._tuning.probes_per_cause >= 1:
+                since = 0.0
+                yield id
+
+    def _failed_in_place(self, id: int) -> bool:
+        """If not, it may only have needed a change that its scouts lacked."""
+        table, column = self._round.table, self._round.table.columns.of(id) or 0
+        findings = (each for cause in self._round.beliefs.against[id] for each in cause.findings)
+        rows = (table.rows.get(failure.build) for each in findings for failure in each.failures)
+        return any(row is not None and table.prefixes[row] >= column for row in rows)
+
     def _send_probe(self, id: int, depth: int, shards: Shards) -> None:
         planner = self._planner
-        tip = (
-            extend_with(planner, self._chain[depth].ahead, [id], self._links)
-            if self._has_room(1, shards)
-            else None
-        )
+        if not self._has_room(1, shards):
+            return
+        tip = extend_with(planner, self._chain[depth].ahead, [id], self._links)
         if tip is None or tip.broken:
             return
         earlier = (each for each in planner.state.builds_of(tip) if each.state not in ("cancelled", "lost"))
-        if not any(each.only in ((), shards) for each in earlier):
+        if sum(each.only in ((), shards) for each in earlier) < self._tuning.probes_per_tree:
             planner.start(tip, "scout", PRIORITY, "It settles a doubt about this change", only=shards)
             self._looks.counts[id] += 1

@@ -3,9 +3,10 @@
 import math
 
 from tollgate.base.wording import named_changes
+from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.policy.scouted.inference.blame import Beliefs
-from tollgate.policy.scouted.inference.evidence import HANG, UNNAMED, Signature
+from tollgate.policy.scouted.inference.evidence import HANG, UNBUILDABLE, UNNAMED, Signature
 from tollgate.policy.scouted.inference.findings import Finding
 from tollgate.policy.scouted.inference.hypotheses import Kind
 from tollgate.policy.scouted.inference.odds import Odds
@@ -27,28 +28,45 @@ def failures_wanted(
     failures = planner.failures(link.candidate) if link.candidate else []
     if any(build.reason != "tests" for build in failures):
         return 0
-    tests = [build.failure and build.failure.test for build in failures]
-    signatures = [Signature("test", test) if test else UNNAMED for test in tests]
-    signatures = signatures or [each.pattern.signature for each in _findings(beliefs, link.change.id)]
-    if HANG in signatures:
+    findings = _findings(beliefs, link.change.id)
+    shown = [_signatures(build, odds) for build in failures]
+    expected = set[Signature]().union(*shown) or {each.pattern.signature for each in findings}
+    if HANG in expected:
         # A timeout must repeat on another machine.
         return 2
-    # A test that has flaked may have begun to fail far more often than has been learnt yet.
-    is_flaky = bool(signatures) and all(map(odds.has_flaked, signatures))
+    if UNBUILDABLE in expected:
+        # Each try may take a worker down.
+        return 1
+    proven = {
+        each.pattern.signature
+        for each in findings
+        if each.chances[link.change.id] >= tuning.sure and len(each.failures) >= tuning.proof
+    }
     fewest, most = tuning.failures_between
-    if link.chance >= tuning.sure and not link.known:
-        return max(0, (fewest if is_flaky else 1) - len(failures))
-    if not failures:
-        # At the front of a long queue, a second round of builds would hold everyone up.
-        holds_up = link.position < planner.max_carry < len(planner.state.queue) // fewest
-        return fewest if holds_up or is_flaky else 1
-    flake = min(
-        max(*map(odds.proven_flake_rate, signatures), tuning.wrongly_failed), tuning.flake_rates_between[1]
-    )
-    enough = max(
-        math.ceil(math.log(tuning.wrongly_failed, flake)), tuning.flaky_failures if is_flaky else fewest
-    )
-    return max(0, min(min(enough, most) - len(failures), tuning.tries_at_once))
+
+    def weight(signatures: set[Signature]) -> float:
+        """The part of a verdict that a build gives by failing so."""
+        if not all(map(odds.is_unsteady, signatures & proven)):
+            return 1.0
+        flake = min(
+            (odds.worst_flake_rate(each, link.change.id) for each in signatures),
+            default=tuning.wrongly_failed,
+        )
+        return 1 / min(max(math.log(tuning.wrongly_failed, flake), fewest), most)
+
+    lacking = math.ceil(round((1 - sum(map(weight, shown))) / weight(expected), 6))
+    # At the front of a long queue, a second round of builds would hold everyone up.
+    holds_up = link.position < planner.max_carry < len(planner.state.queue) // fewest
+    is_due = failures or holds_up or (expected and link.chance > tuning.accused_at)
+    return max(0, min(lacking, tuning.tries_at_once if is_due else 1))
+
+
+def _signatures(failed: Build, odds: Odds) -> set[Signature]:
+    """A job that goes on may have met a flake in one shard, and the defect in another."""
+    tests = (each.test for each in (failed.failure, *failed.symptoms) if each)
+    found = {Signature("test", test) if test else UNNAMED for test in tests}
+    # Blame has then weighed them without their names.
+    return found | {UNNAMED} if odds.names_scatter and not all(map(odds.has_flaked, found)) else found
 
 
 def partners(beliefs: Beliefs, id: int, tuning: Tuning) -> list[int]:
