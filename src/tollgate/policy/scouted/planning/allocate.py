@@ -48,6 +48,15 @@ class Allocator:
             self._found[link] = on_time if len(hopeful) - len(on_time) == 1 else hopeful
         return self._found[link]
 
+    def _carriers(self, link: PlannedChange, carried: list[PlannedChange]) -> list[Build]:
+        """Those of its promising builds whose base is old enough to land these changes too."""
+        reached = carried[max(0, len(carried) + 1 - self._planner.max_carry) :]
+        return [
+            build
+            for build in self._promising(link)
+            if all(self._state.can_land(build, each.candidate) for each in reached if each.candidate)
+        ]
+
     def _has_room(self, link: PlannedChange) -> bool:
         """A change that has no build may also count on the workers of overdue builds behind it."""
         room = self._planner.room
@@ -95,7 +104,7 @@ class Allocator:
         for n, link in enumerate(ready):
             if not (self._has_room(link) or self._overdue):
                 break
-            builds = self._promising(link)
+            builds = self._carriers(link, uncovered)
             uncovered.append(link)
             if link.out:
                 if self._has_room(link):
@@ -159,7 +168,7 @@ class Allocator:
         for behind in ready[n + 1 : n + 1 + max_carry - len(uncovered)]:
             if behind.out:
                 break
-            for build in self._promising(behind):
+            for build in self._carriers(behind, uncovered):
                 wanted -= wanted if build.state == "passed" else 1
         return wanted > 0
 
