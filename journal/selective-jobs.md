@@ -23,8 +23,8 @@ The policy is `scouted` as it was at b315528.
 | also the nearest running build's, with up to 0.5 landed changes for each one ahead | 4.2 | 10.1 |
 | the same, with up to 4 (chosen) | 3.0 | 5.9 |
 
-To repeat the second row, raise `SHARED_FROM_AHEAD` in `core/bases.py` above any depth. The third was measured on an earlier commit of the same day.
-The rule still costs a run on such a day. Where sharing ends, no carrier is valid, and the core retries a failure there at once.
+To repeat the second row, raise `SHARED_FROM_OTHERS` in `core/bases.py` above any depth. The third was measured on an earlier commit of the same day.
+The limit now counts all the changes in the chain, since a boundary near its front holds up the most. The rule still costs a run on such a day. Where sharing ends, no carrier is valid, and the core retries a failure there at once.
 
 ## Wrong guesses
 

@@ -72,6 +72,14 @@ def test_in_a_long_chain_the_next_build_can_carry_a_flake_though_main_has_moved(
     assert carrier.base == flaky.base and land(gate, carrier)
 
 
+def test_so_can_one_near_the_front_of_a_long_chain(gate):
+    flaky = start(gate, "AB")
+    land_a(gate)
+    for names in ("D", "E", "F", "G"):
+        start(gate, names, "scout")
+    assert start(gate, "BC").base == flaky.base != gate.origin.main
+
+
 def test_a_failure_that_no_running_build_can_carry_is_retried_at_once(gate):
     flaky = start(gate, "ABC")
     land_a(gate)

@@ -14,8 +14,8 @@ from tollgate.core.model import Base, Build, Candidate
 from tollgate.core.state import State
 
 # A shared base adds landed changes to the diff, and so tests to the run. That is worth it only with some
-# changes ahead, and only up to so many landed changes for each of them.
-SHARED_FROM_AHEAD, MOST_LANDED_PER_AHEAD = 4, 4
+# other changes in the chain, and only up to so many landed changes for each of them.
+SHARED_FROM_OTHERS, MOST_LANDED_PER_OTHER = 4, 4
 
 
 def of_main(state: State) -> Base:
@@ -31,11 +31,12 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     carried = _carried(state, candidate, max_carry)
     base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base]))
     nearest = next((build for each in carried for build in state.chain_builds(each) if build.live), None)
-    ahead = candidate.depth - state.root.depth - 1
+    # Near the front of a long chain, a flake that nothing can carry holds up all the rest.
+    others = max(candidate.depth - state.root.depth, min(len(state.queue), len(state.live_builds))) - 1
     if (
         nearest
-        and ahead >= SHARED_FROM_AHEAD
-        and state.root.depth - nearest.base_depth <= MOST_LANDED_PER_AHEAD * ahead
+        and others >= SHARED_FROM_OTHERS
+        and state.root.depth - nearest.base_depth <= MOST_LANDED_PER_OTHER * others
         and not state.is_slow(Base.of(nearest))
     ):
         return min(base, Base.of(nearest))

@@ -36,18 +36,18 @@ def _on_slow_bases(state: State) -> list[Candidate]:
 def _repeat_failures(
     ledger: Ledger, planner: Planner, slow: SlowLanding, candidates: list[Candidate]
 ) -> None:
-    state, waiting = ledger.state, set[int | None]()
+    """Only the first on each branch, since it may explain those on top."""
+    state, explained = ledger.state, set[int | None]()
     for candidate in candidates:
         builds = state.chain_builds(candidate)
-        quick = [each for each in builds if not state.is_slow(Base.of(each))]
         has_failed = any(each.binds and each.reason == "tests" and not each.excused for each in builds)
-        # A failure further ahead may stand in for this one too.
-        if candidate.parent in waiting or any(each.live for each in quick):
-            waiting.add(candidate.id)
-        elif has_failed and not quick and not state.passed(candidate):
-            why = "tells whether it also fails without the tests of a slow change that has landed"
-            ledger.begin(ledger.planned(candidate, "chain", planner.shards, FIRST, why, slow.base))
-            waiting.add(candidate.id)
+        if candidate.parent in explained:
+            explained.add(candidate.id)
+        elif has_failed and not state.passed(candidate):
+            explained.add(candidate.id)
+            if all(state.is_slow(Base.of(each)) for each in builds):
+                why = "tells whether it also fails without the tests of a slow change that has landed"
+                ledger.begin(ledger.planned(candidate, "chain", planner.shards, FIRST, why, slow.base))
 
 
 def _cancel_needless(
