@@ -50,6 +50,10 @@ kept it, the culprit would land unseen and the innocent one could never pass. Ex
 
 The first two were argued and not built.
 
+Our first version kept every failure in the void branch, and barred passes on newer bases. A withdrawal then bound up to 200 changes to failures on top of a known suspect,
+and threw their running builds away: p99 on `field`, seed 2, rose from 84.6 to 94.9 minutes. Now only the first failure on a branch is kept, and only later builds take its base.
+On that day and on `mixed`, seed 4, the waits equal those with nothing kept at a withdrawal.
+
 ## The crawl behind a slow change
 
 In the trials of `verification/`, one change makes every job whose diff holds it take 41 s in place of 3. It has to cost one slow run. `python -m benchmarks.selective`

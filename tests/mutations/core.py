@@ -87,9 +87,6 @@ LISTED = {
         ("a second push keeps them too", "elif oldest.depth or not state.base_before_push:", "else:"),
         ("a failure that did not repeat binds", "_mark(state, [candidate], repeated=False)", "pass"),
     ],
-    "core/state.py": [
-        ("a void failure bars a newer base", "build.base_depth > kept.depth", "False"),
-    ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
         ("a landing waits for the last", "state.landing is not None or self.now", "self.now"),

@@ -78,6 +78,7 @@ def test_so_can_one_near_the_front_of_a_long_chain(gate):
     for names in ("D", "E", "F", "G"):
         start(gate, names, "scout")
     assert start(gate, "BC").base == flaky.base != gate.origin.main
+    gate.passes(*gate.running)
 
 
 def test_a_failure_that_no_running_build_can_carry_is_retried_at_once(gate):
@@ -138,14 +139,15 @@ def test_a_change_that_has_passed_keeps_no_base_for_a_void_failure_on_top(gate):
     assert start(gate, "GB").base == gate.origin.main != start(gate, "GBC").base
 
 
-def test_a_pass_on_a_newer_base_lands_nothing_that_has_failed_in_a_void_build(gate, monkeypatch):
-    start(gate, "AB")
-    gate.fails("AB")
+def test_a_withdrawal_binds_no_change_behind_the_first_failure_and_spoils_no_pass(gate):
+    for names in ("ABC", "ABCD"):
+        start(gate, names)
+        gate.fails(names)
     land_a(gate)
-    gate.promote("G")
-    monkeypatch.setattr(bases, "of_chain_build", lambda state, *_: bases.of_main(state))
-    with pytest.raises(RuleViolation, match="ran more tests"):
-        land(gate, passed(gate, "GB"))
+    earlier = passed(gate, "C")
+    gate.withdraw("B")
+    assert start(gate, "D").base == gate.origin.main
+    assert land(gate, earlier)
 
 
 def test_a_cancelled_build_binds_no_base(gate):

@@ -1,6 +1,7 @@
 """The transitions of what the state knows about bases. Only `apply` calls these, and `bases` reads them."""
 
 from collections.abc import Iterable
+from itertools import takewhile
 
 from tollgate.core.model import Base, Build, Candidate, SlowLanding
 from tollgate.core.state import State
@@ -41,21 +42,21 @@ def _mark(state: State, candidates: Iterable[Candidate], *, repeated: bool) -> N
 def keep_failed(state: State, tops: Iterable[int]) -> None:
     """Before these candidates become void for no fault of their own, with all that are on top of them.
 
-    Any change in a failed build may have caused the failure, back to the last that has passed.
+    The first failure on a branch may explain the rest. Any change in it may have caused it, back to the last
+    that has passed. Only their later builds take its base, so no pass is thrown away.
     """
-    kept = state.failed_bases
-    voided = (
-        each for top in tops if top in state.candidates for each in state.subtree(state.candidates[top])
-    )
-    builds = (build for each in voided for build in state.chain_builds(each))
-    seen: set[int] = set()
-    for build in sorted((each for each in builds if each.binds and not each.excused), key=Base.of):
-        for each in state.lineage(state.candidates[build.candidate], state.root.depth):
-            if each.id in seen or state.passed(each):
-                break
-            seen.add(each.id)
+    kept, stack = state.failed_bases, [state.candidates[top] for top in tops if top in state.candidates]
+    while stack:
+        if (candidate := stack.pop()).void:
+            continue
+        failed = [Base.of(each) for each in state.chain_builds(candidate) if each.binds and not each.excused]
+        if not failed or candidate is state.root or state.passed(candidate):
+            stack += (state.candidates[child] for child in candidate.children.values())
+            continue
+        lineage = state.lineage(candidate, state.root.depth)
+        for each in takewhile(lambda each: not state.passed(each), lineage):
             if each.change and state.changes[each.change].state == "queued":
-                kept[each.change] = min(Base.of(build), kept.get(each.change, Base.of(build)))
+                kept[each.change] = min(*failed, kept.get(each.change, failed[0]))
 
 
 def main_replaced(state: State) -> None:

@@ -181,8 +181,6 @@ class State(Struct, kw_only=True):
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
-        if (kept := self.failed_bases.get(candidate.change or 0)) and build.base_depth > kept.depth:
-            return False
         failed = (each for each in self.chain_builds(candidate) if each.failure)
         return all(build.base_depth <= each.base_depth for each in failed)
 
