@@ -38,6 +38,8 @@ Bubblewrap makes the missing parents of a bind with mode 0700. So under `--job-u
 
 Bubblewrap also makes a mount point that is missing. So one gate's job could bring back another gate's files, empty, while they were being deleted,
 and `demo` ended with "Directory not empty". Every role under `up` now declares the gate's one folder, and not its files.
+A neighbour's folder that was renamed just as a sandbox was set up still stopped a worker, or lost a build: 37 of 221 starts, beside a process that renamed
+one every 6 ms. Such a path is now skipped, as it would have been a moment earlier, and none of 116 failed.
 
 Showing a read-only `~/.gitconfig` would break the common `git config --global user.email`. So git's variables point at a copy and
 at a private file. The price is that a test which sets its own `HOME` to get its own git settings must also unset `GIT_CONFIG_GLOBAL`.

@@ -17,7 +17,8 @@ from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment
 from tollgate.runtime.private_paths import gate_paths, outermost, private_paths
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.namespaces import _Mounter
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 SECRET = "hush-0123456789abcdef"
 
@@ -225,3 +226,17 @@ def test_a_machine_that_cannot_isolate_is_told_the_setting_that_goes_without(tmp
     monkeypatch.setenv("PATH", str(Path(tmp_path / "nothing")))
     with pytest.raises(TollgateError, match=r"install.*--no-isolation"):
         shell_runner(tmp_path, "true")
+
+
+@pytest.mark.parametrize("moved", ["neighbour", "neighbour/origin.git", "neighbour/store"])
+def test_a_worker_starts_though_another_gates_files_move_just_then(tmp_path, monkeypatch, moved):
+    hidden = write(tmp_path / "neighbour/origin.git/HEAD").parent, write(tmp_path / "neighbour/store")
+    stage = _Mounter.stage
+
+    def move_and_stage(mounter, folder):
+        (tmp_path / moved).rename(tmp_path / "elsewhere")
+        stage(mounter, folder)
+
+    monkeypatch.setattr(_Mounter, "stage", move_and_stage)
+    Sandbox(Isolation(hide=hidden), tmp_path / "worker", tmp_path / "tokens").check()
+    assert (tmp_path / "elsewhere").exists()

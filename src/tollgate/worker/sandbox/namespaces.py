@@ -75,7 +75,7 @@ def _join(init: int, steps: Sequence[Step], errors: int) -> bool:
 
 
 class _Mounter:
-    """Each action is a method. The first must be `stage`. A path that has been deleted is skipped."""
+    """Each action is a method. The first must be `stage`. A path that was deleted or moved is skipped."""
 
     def __init__(self, steps: Sequence[Step]) -> None:
         self._steps = steps
@@ -196,7 +196,8 @@ class _Mounter:
         return Path(self._originals[path])
 
     def _still_exists(self, path: str) -> bool:
-        return path in self._originals and Path(self._originals[path]).stat().st_nlink > 0
+        """The kernel gives a descriptor's present path, and marks a deleted one."""
+        return path in self._originals and str(Path(self._originals[path]).readlink()) == path
 
 
 def _bind(source: str, target: str) -> None:
