@@ -71,6 +71,11 @@ def test_partners():
     assert "| smoke | " in run("partners", "smoke", "--seeds=1", "--processes=1")
 
 
+def test_real_day(three_changes):
+    figures = json.loads(run("real_day", three_changes, "--branches=5", "--speed=60"))
+    assert figures["merged"] == 3 and figures["sim_p50"] > 0
+
+
 def test_real_history(tmp_path):
     project = Project(tmp_path, {"a/first.py": "", "docs/first.md": ""})
     for number, path in enumerate(("a/one.py", "docs/two.md", "src/it/core/three.py", "a/four.py")):
@@ -111,8 +116,3 @@ def test_storm():
     sizes = ("--files=400", "--workers=8", "--shards=1", "--depth=5", "--workers-per-machine=4")
     figures = json.loads(run("storm", "storm", *sizes, "--run-seconds=1", "--traffic", STEADY_SECONDS=1))
     assert (figures["merged"], figures["failed"], figures["packs"]["machines"]) == (13, 1, 2)
-
-
-def test_tenfold(three_changes):
-    figures = json.loads(run("tenfold", f"--workload={three_changes}", "--branches=5", "--speed=60"))
-    assert figures["merged"] == 3 and figures["sim_p50"] > 0

@@ -67,10 +67,12 @@ class UsageMeter:
         }
 
     def _sample(self) -> None:
-        table = {process.pid: process for process in psutil.process_iter(["ppid"])}
-        children = defaultdict(list)
-        for process in table.values():
-            children[process.info["ppid"]].append(process)
+        # Not `process_iter`: its results are shared with the other threads, which overwrite them.
+        table, children = {}, defaultdict(list)
+        for pid in psutil.pids():
+            with contextlib.suppress(psutil.Error):
+                table[pid] = process = psutil.Process(pid)
+                children[process.ppid()].append(process)
         since, self._sampled = self._sampled, time.monotonic()
         for node in self._hosts:
             if node.pid not in table:
