@@ -272,6 +272,15 @@ def red_main(client: Client) -> None:
             break
         time.sleep(0.5)
     client.promote(fix)
+    # Another story may promote its change past the fix. Nothing can land then, until the admin undoes that.
+    deadline = now() + LEADERLESS_SECONDS + 4 * client.run
+    while fix and now() < deadline:
+        status, change = client.gate.settle("GET", f"/v1/changes/{fix}")
+        if status != 200 or change["state"] != "queued":
+            return
+        if change["position"] > 1:
+            client.promote(fix)
+        time.sleep(0.5)
 
 
 # (story, weight, the changes that it makes)
