@@ -122,3 +122,11 @@ def test_nor_do_two_while_an_earlier_copy_may_yet_pass(gate):
     assert not reject(gate, builds[-1])
     gate.passes("-A")
     assert reject(gate, builds[-1]) and not gate.change("A").note
+
+
+def test_a_suspect_on_main_that_is_not_first_may_have_a_failed_control(gate):
+    builds = [suspect(gate, "B"), start(gate, "B"), start(gate, "B")]
+    gate.fails("-B")
+    for build in builds:
+        fail(gate, build)
+    assert suspect(gate, "B").live

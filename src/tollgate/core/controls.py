@@ -78,7 +78,7 @@ def failed_alone_beside(state: State, build: Build) -> Build | None:
     suspect = state.candidates[build.candidate]
     own, failing = of(state, suspect), state.doubt.failing
     failed = [each for each in own if each.state == "failed"]
-    if not failed or list(failing) != [suspect.change] or failing[state.queue[0]] < RED_AFTER_FAILURES:
+    if not failed or list(failing) != [suspect.change] or max(failing.values()) < RED_AFTER_FAILURES:
         return None
     control = failed[-1]
     if any(each.live and each.planned_at <= control.planned_at for each in own):
