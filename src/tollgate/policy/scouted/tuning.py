@@ -65,10 +65,9 @@ class Tuning:
     several_if_jobs_stop: int = 3
     several_if_jobs_go_on: int = 8
 
-    # Priors of a cause. The defects of a broken change, and how many more a culprit has for each known one.
+    # Priors of a cause. The share of changes that are broken, and the defects of each.
     breaks_between: tuple[float, float] = (0.005, 0.5)
     defects_per_break: float = 1.5
-    further_defects: float = 0.7
     # Beside a change that fails alone: one that fails with a partner, one that fails without a change
     # ahead, and one that fails until a change behind mends it.
     pair: float = 0.2
@@ -81,17 +80,16 @@ class Tuning:
     partner_horizon: float = 1.0
     # That an untested main is broken.
     broken_main: float = 0.01
-    # That an unknown cause fails a share of all builds, for each of these shares.
+    # That an unknown cause fails a share of all builds, that a defect does so instead, and that share.
     unknown: float = 0.005
     unsteady: float = 0.02
-    unknown_rates: tuple[float, ...] = (0.02, 0.4)
+    unknown_rate: float = 0.4
     # The shares of defects that fail one given test, that go silent, that can't be checked out, and at
-    # least that name no test. A test with this many further culprits would be half of all defects.
+    # least that name no test.
     one_test: float = 0.01
     hangs: float = 0.03
     unbuildable: float = 0.01
     least_unnamed: float = 0.2
-    common_test: float = 20
     # As counts beside the learnt ones: the flakes of a test that has had none, and of all such tests.
     unseen_flakes: float = 0.3
     all_unseen_flakes: float = 10
@@ -122,6 +120,8 @@ class Tuning:
     # Blame. A case has at most so many patterns, each for the failures that fit it this well beside its own.
     most_patterns: int = 5
     alike: float = 0.1
+    # A pattern stops every shard if it did so in this share of its builds.
+    everywhere_above: float = 0.25
     # A build is an alibi once the defect would have stayed silent in it this rarely.
     alibi: float = 0.15
     # As logarithms: the alibis at which a hypothesis is in question, and at which it is not even tried.
@@ -162,22 +162,19 @@ class Tuning:
     untried_above: float = 0.3
     # The share of breaks that only a second look, or the chain, can find.
     hidden_pairs: float = 0.1
-    # A mask is a hidden defect that will stop a given shard. It counts by its time, to this power.
-    mask_power: float = 1.5
-    # The masks allowed in a first look's base, among its relatives, and in a scout that is counted on.
+    # A mask is a hidden defect that will stop a given shard. These many are allowed in a first look's base,
+    # among its relatives, and ahead of a second look.
     base_masks: float = 0.035
     relative_masks: float = 0.08
-    clear_masks: float = 0.2
+    second_look_masks: float = 1.2
     most_relatives: int = 24
-    # Those allowed ahead of a second look, and of a shard of one that is sent again.
-    second_look_masks: float = 1.6
-    resend_masks: float = 0.8
     # A change whose own build starts on a prefix this likely needs no scout.
     unscouted_above: float = 0.6
-    # A change is probed while its chance of failing is between these.
-    probe_between: tuple[float, float] = (0.05, 0.995)
+    # A change is probed until its chance of failing is this high, and it has failed where it stands.
+    probe_until: float = 0.995
     # A cause that is spread over many changes is probed at so many even steps.
     probes_per_cause: int = 24
+    # One probe may flake, so a tree gets so many.
     probes_per_tree: int = 2
     most_looks: int = 24
     scout_life: float = 1.25
@@ -186,6 +183,8 @@ class Tuning:
     blind_above: float = 0.3
     crowd: int = 2
     neighbours: int = 25
+    # If those nameless failures also move between shards, each mask counts so many times.
+    moving_masks: float = 16
 
     # The chain. What landing needs is built once its prefix is this likely, and the rest at `own_at`.
     build_at: float = 0.2
@@ -195,7 +194,6 @@ class Tuning:
     # A change that is this likely to fail has its own build.
     doubted_above: float = 0.08
     most_futures: int = 16
-    suspect_copies: int = 2
     # False: only what landing needs is built. So it is in a queue of more than this share of the pool.
     own_builds: bool = True
     own_builds_within: float = 0.7
@@ -210,6 +208,7 @@ class Tuning:
     held_up: float = 0.25
     copies_share: float = 0.5
     most_copies: int = 5
+    suspect_copies: int = 2
     # A control is copied only if its prefix lands, and its change fails there, with this chance.
     control_copies_at: float = 0.5
     # The shares of the pool that scouts leave free, and that builds which can wait do.

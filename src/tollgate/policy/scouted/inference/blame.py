@@ -100,7 +100,7 @@ class Inference:
             rest = min(len(failures) * tuning.rest_per_failure, tuning.review_in_doubt) * table.run
             is_rested = abs(table.now - weighed_at[group]) >= rest
             if is_rested and (news or any(self._is_due(each, failures) for each in known)):
-                known = yield from self._solve(group, failures, known)
+                known = yield from self._solve(failures, known)
                 yield table.width * (1 + len(known))
                 weighed_at[group], news = table.now, set()
             findings[group] = known
@@ -160,47 +160,40 @@ class Inference:
             suspects = [finding.likeliest.rows(table)]
         else:
             suspects = [
-                table.holders(id) for id, blame in finding.culprits.items() if blame > tuning.probe_between[0]
+                table.holders(id)
+                for id, blame in finding.culprits.items()
+                if blame * tuning.probes_per_cause > 1
             ]
         # Each further one says less.
         count = sum(int(np.count_nonzero(rows & past)).bit_length() for rows in suspects)
         return other is not None and not table.expected[other], count
 
-    def _solve(
-        self, group: Group, present: set[Failure], known: Sequence[Finding]
-    ) -> Generator[int, None, list[Finding]]:
+    def _solve(self, present: set[Failure], known: Sequence[Finding]) -> Generator[int, None, list[Finding]]:
         table, tuning, failures = self.table, self.tuning, sorted(present)
         dismissed = self.before.flakes.difference(*(each.failures for each in known))
         undecided = np.array([each not in dismissed for each in failures])
         patterns, before = self._patterns(failures, undecided, known)
-        # A change that fails one test is likelier to fail more, and so is a test that several changes fail.
-        guilt = self._guilt.copy()
-        for finding in self.before.findings.get(group, ()):
-            if finding.blame >= tuning.settled and (column := table.columns.of(finding.culprit)) is not None:
-                guilt[column] -= 1
-        priors = (
-            self.odds.breaks * tuning.defects_per_break
-            + np.maximum(guilt, table.guilty) * tuning.further_defects
-        )
-        share, others = (
-            self.odds.share_of_defects(group[0]),
-            max(sum(each.real > 0.5 for each in known) - 1, 0),
-        )
-        share += (1 - share) * others / (others + tuning.common_test)
         suspected = np.zeros(len(table.holds), bool)
         for finding in known:
             suspected |= finding.likeliest.rows(table) & (finding.real > 0.5)
-        case = Case(failures, patterns, suspected, priors, share, table, self.odds, tuning)
+        case = Case(failures, patterns, suspected, table, self.odds, tuning)
         yield case.work
         found = yield from Solver(case, table, tuning).solve(before, present - dismissed)
-        return [replace(each, alibis=self._alibis(each, present)) for each in found]
+        return [
+            replace(each, alibis=self._alibis(each, present), certainty=self._certainty(each))
+            for each in found
+        ]
 
-    @cached_property
-    def _guilt(self) -> Floats:
-        """By column: the defects that it is known to have."""
-        settled = (each.culprit for each in self.before.all_findings() if each.blame >= self.tuning.settled)
-        columns = [column for column in map(self.table.columns.of, settled) if column is not None]
-        return np.bincount(np.array(columns, np.intp), minlength=self.table.width) * 1.0
+    def _certainty(self, finding: Finding) -> float:
+        """A job may skip the tests of a landed change, so a pass on a newer base clears no other partner."""
+        table, pair = self.table, finding.likeliest
+        if pair.kind != Kind.PAIR:
+            return finding.certainty
+        newest = max(table.observations[table.rows[each.build]].build.base_depth for each in finding.failures)
+        past = table.reach[:, finding.pattern.shard] > finding.pattern.seconds / table.run
+        without = np.flatnonzero(past & table.holders(pair.culprit) & ~table.holders(pair.other)).tolist()
+        is_shown = any(table.observations[row].build.base_depth <= newest for row in without)
+        return finding.certainty if is_shown else min(finding.certainty, self.tuning.settled)
 
     def _patterns(
         self, failures: list[Failure], undecided: Flags, known: Sequence[Finding]
@@ -225,8 +218,9 @@ class Inference:
         shard = Counter(each.shard for each in failures).most_common(1)[0][0]
         there = sorted((each.seconds, each) for each in failures if each.shard == shard)
         seconds, failure = there[(len(there) - 1) // 2]
-        stopped = (table.observations[table.rows[each.build]].stopped for each in failures)
-        everywhere = any(
-            count > 1 and each.signature == failure.signature for some in stopped for each, count in some
-        )
+        # One test may also flake in one shard and break in another, so a few such builds don't count.
+        builds = [table.observations[table.rows[each.build]] for each in failures]
+        whole = [each for each in builds if not (each.build.only or each.build.fail_fast)] or builds
+        stops = (count for each in whole for by, count in each.stopped if by.signature == failure.signature)
+        everywhere = sum(count > 1 for count in stops) > self.tuning.everywhere_above * len(whole)
         return Pattern(failure.signature, seconds, shard, everywhere), failure

@@ -66,9 +66,8 @@ def cover(
     )
     masks = breaks * (tuning.defects_per_break * masks + odds.unseen_masks[0] * pairs) * table.queued
 
-    # A scout promises to test a change only if no hidden defect is likely to stop it first.
-    is_clear = table.is_scout & (table.row_totals(masks) <= tuning.clear_masks)
-    untested = _least(table, np.where(is_clear & ~blind.T, in_the_end, now)).T[columns] > tuning.unseen_above
+    promised = np.where(table.is_scout & ~blind.T, in_the_end, now)
+    untested = _least(table, promised).T[columns] > tuning.unseen_above
     # A scout can't hold the rest of its own batch.
     unplaced = (
         _least(table, in_the_end, untried * (lacking > tuning.largest_batch)).T[columns]

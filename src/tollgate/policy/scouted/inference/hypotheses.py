@@ -103,16 +103,11 @@ class Case:
         failures: Sequence[Failure],
         patterns: Sequence[Pattern],
         suspected: Flags,
-        priors: Floats,
-        share: float,
         table: Table,
         odds: Odds,
         tuning: Tuning,
     ) -> None:
-        """`suspected` are the rows that had a cause of these failures at the last weighing.
-
-        `priors` are, by column, the defects that it is expected to have. `share` of defects fail like this.
-        """
+        """`suspected` are the rows that had a cause of these failures at the last weighing."""
         self.failures, self.patterns = failures, patterns
         self._table, self._tuning = table, tuning
         failed = np.array([table.rows[each.build] for each in failures])
@@ -127,7 +122,7 @@ class Case:
         self._holds = table.members(self._rows)
         # Of one pass over them, in the units of `work_per_step`.
         self.work = self._holds.size // tuning.large_case * tuning.work_per_step
-        # How much likelier each failure is from each pattern than from a flake, and then from unknown causes.
+        # How much likelier each failure is from each pattern than from a flake, then from an unknown one.
         # All patterns that could give a failure explain it alike, or one defect would be split by its times.
         alike = np.array(
             [each.could_give(failures, fit) for each, fit in zip(likelihoods, fits, strict=True)]
@@ -137,12 +132,14 @@ class Case:
         is_unsteady = signature.test and flake_rate > tuning.unsteady_above
         ratios = (np.minimum(ratios, 1) if is_unsteady else ratios) / flake_rate
         ratios = np.hstack([1 + ratios / self._silences[:, failed], self._silences[:, silent]])
-        logs = np.log([1 + rate * (ratios - 1) for rate in (1, *tuning.unknown_rates)])
+        logs = np.log([1 + rate * (ratios - 1) for rate in (1, tuning.unknown_rate)])
         logs = logs.reshape(-1, len(self._rows)).astype(np.float32)
         self.gains, self.losses = logs * self.failed, -logs * ~self.failed
         # A new defect is as likely to have a pattern's time and shard as a flake is.
-        self._shares = np.log(share / np.clip(fits.max(axis=1), 1, 1 if is_unsteady else None))
-        self._priors = np.where(self._holds[self.failed].any(axis=0), np.log(priors), -np.inf)
+        fitting = np.clip(fits.max(axis=1), 1, 1 if is_unsteady else None)
+        self._shares = np.log(odds.share_of_defects(signature) / fitting)
+        defects = math.log(odds.breaks * tuning.defects_per_break)
+        self._priors = np.where(self._holds[self.failed].any(axis=0), defects, -np.inf)
         self._logs = np.log(self._silences)
         # An alibi is a build that has run well past the defect's moment.
         self._alibi_logs = self._logs * (self._silences < tuning.alibi)
@@ -201,23 +198,20 @@ class Case:
                     0.0,
                     1.0,
                 )
-            yield from self._unknown(line)
+            yield self._unknown(line)
 
-    def _unknown(self, line: int) -> Iterator[Options]:
+    def _unknown(self, line: int) -> Options:
         """What fails only a share of builds: of all, or of those since some change brought it."""
-        tuning, nobody = self._tuning, np.array([-1])
-        for step, rate in enumerate(tuning.unknown_rates, 1):
-            at, silent = line + step * len(self.patterns), np.log1p(rate * (self._silences[line] - 1))
-            fires, weights = [np.ones(len(self._rows), np.float32)], [math.log(tuning.unknown) + silent.sum()]
-            if rate > tuning.unsteady_above and len(self.failures) > tuning.rare_until:
-                since = self._priors + math.log(tuning.unsteady) + self._table.totals(silent[None])[0]
-                column = (since + (self.gains[at] + self.losses[at]) @ self._holds).argmax()
-                fires.append(self._holds[:, column])
-                weights.append(since[column])
-            weighed = np.array(weights) + self._shares[line]
-            yield Options.of(
-                Kind.UNKNOWN, nobody.repeat(len(fires)), -1, at, np.array(fires), weighed, 0.0, 0.0, 1.0
-            )
+        tuning, at = self._tuning, line + len(self.patterns)
+        silent = np.log1p(tuning.unknown_rate * (self._silences[line] - 1))
+        fires, weights = [np.ones(len(self._rows), np.float32)], [math.log(tuning.unknown) + silent.sum()]
+        if len(self.failures) > tuning.rare_until:
+            since = self._priors + math.log(tuning.unsteady) + self._table.totals(silent[None])[0]
+            column = (since + (self.gains[at] + self.losses[at]) @ self._holds).argmax()
+            fires.append(self._holds[:, column])
+            weights.append(since[column])
+        nobody, weighed = np.full(len(fires), -1), np.array(weights) + self._shares[line]
+        return Options.of(Kind.UNKNOWN, nobody, -1, at, np.array(fires), weighed, 0.0, 0.0, 1.0)
 
     def _in_place(self, line: int) -> Options:
         """Few changes are tried with partners. Without these, one of them would get the blame of all."""
@@ -238,8 +232,6 @@ class Case:
         """
         table, tuning = self._table, self._tuning
         gains = np.maximum(self.gains[line] - covered, 0)
-        # A wider type would have the products copy their matrices.
-        gains = (gains * self._novelty(line, gains)).astype(np.float32)
         support, scouted = gains @ self._holds, gains @ self._scouted
         prior, excused = self._priors + self._shares[line], tuning.excusable * self._alibis[line]
         rank = np.where(support > 0, support + prior + excused, -np.inf)
@@ -261,15 +253,6 @@ class Case:
         """By item and column: its build holds that change beyond its prefix."""
         table = self._table
         return np.asarray(self._holds * (np.arange(table.width) >= table.prefixes[self._rows, None]))
-
-    def _novelty(self, line: int, gains: Floats) -> Floats:
-        """A failed build that holds all of other failed builds says little more about who the culprit is."""
-        table, failed = self._table, self._rows
-        ends = np.minimum(table.prefixes, table.tips)
-        cleared = ends[self._alibi_logs[line] < 0].max(initial=0)
-        tips = np.sort(table.tips[failed[gains > 1]])
-        within = np.searchsorted(tips[tips > cleared], np.minimum(ends + 1, table.tips)[failed])
-        return np.asarray((1 + within / 2) ** -2)
 
     def conditional(self, line: int, listed: Indexes, covered: Floats) -> Iterator[Options]:
         """For each of these columns and each kind, its likeliest other change, with the weight of them all.

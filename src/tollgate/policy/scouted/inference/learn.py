@@ -29,7 +29,9 @@ class Learner:
         # A new leader reads again what the last one has learnt from.
         self._old_builds = {id for id, build in state.builds.items() if rates.passes and not build.live}
         self._landed_depth = state.root.depth if state.main else 0
-        self._good_builds: list[Build] = []
+        # What landed after the rates were last stored has yet to teach its flakes.
+        untaught = state.lineage(state.root, rates.taught_depth) if rates.passes and state.main else ()
+        self._good_builds = [build for each in untaught for build in state.chain_builds(each)]
         self._acquitted: set[int] = set()
         self._sightings = Counter[str]()
         self._is_recalling = bool(rates.defects)
@@ -105,6 +107,7 @@ class Learner:
     def flakes_proved(self, observations: Mapping[int, Observation], run: float, straggling: float) -> None:
         """The trees that landed were good, so whatever failed in them flaked. Blame has no say in this."""
         rates, builds, self._good_builds = self._rates, self._good_builds, []
+        rates.taught_depth = self._landed_depth
         for build in builds:
             each = observations.get(build.id)
             # A build may have ended since it was last read.

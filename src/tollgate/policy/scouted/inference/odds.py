@@ -130,8 +130,7 @@ class Odds:
     def unseen_masks(self) -> Floats:
         """The same, counting each by the share of the shards that it will stop, and by how late."""
         defects, shards = self._rates.defects, self._table.reach.shape[1] if self._table.rows else math.inf
-        run, power = self._table.run, self._tuning.mask_power
-        weights = [each.stopped * min(each.seconds / run, 1) ** power for each in defects]
+        weights = [each.stopped * min(each.seconds / self._table.run, 1) for each in defects]
         guess = (1 - self._rates.going.value) / shards
         return self._later_than([each.seconds for each in defects], weights, guess)
 

@@ -66,6 +66,8 @@ class Rates(Struct):
     mistakes: Share = _share(tuning.MISTAKES)
     # How long it takes for a job to begin unreported, and for its result to be heard, in runs.
     delay: Share = _share(tuning.DELAY)
+    # The depth of main up to which landed trees have been learnt from.
+    taught_depth: int = 0
     window: int = 0
 
     @classmethod

@@ -61,11 +61,24 @@ class Recorder:
             build = before.build if before else state.builds.get(id)
             if build is None or build.job != state.job or build.purpose == "partner":
                 continue
+            candidate = state.candidates.get(build.candidate)
+            # A pass on too new a base may have skipped the test that failed.
+            if (
+                (build.kind, build.state) == ("chain", "passed")
+                and candidate
+                and not state.can_land(build, candidate)
+            ):
+                self._drop(id)
+                continue
             if before is None:
                 self._holds[id] = self.columns.holds(state.candidates[build.candidate])
                 self._heads[id] = self._head if id >= self._first_new_build else 0
             self.observations[id] = observe(build, keeps_name, run, self._tuning)
             yield before, self.observations[id]
+
+    def _drop(self, id: int) -> None:
+        if id in self.observations:
+            del self.observations[id], self._holds[id], self._heads[id]
 
     @property
     def _head(self) -> int:
@@ -103,7 +116,7 @@ class Recorder:
             if (is_spent and abs(moment.now - ended_at) > tuning.kept_for * moment.run) or (
                 not each.failures and max(each.reach) < tuning.too_short[0] * moment.run
             ):
-                del self.observations[id], self._holds[id], self._heads[id]
+                self._drop(id)
         if (count := min([head, *self._heads.values()])) >= COLUMNS_PER_SHIFT:
             self.columns.drop_first(count)
             self._holds = {id: holds >> count for id, holds in self._holds.items()}

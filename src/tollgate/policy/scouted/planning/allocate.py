@@ -115,7 +115,9 @@ class Allocator:
                 why = "A second run, in case the first one flakes" if builds else "Nothing can carry it"
                 self._start(link, self._copies(link) - len(builds), why)
             elif link.position == 0 or link.chance > tuning.doubted_above:
-                self._start(link, 1 - len(builds), "Its turn has come")
+                # After several failures, one try at a time may hold everyone up for several runs.
+                is_stuck = link.candidate and not link.position and len(planner.failures(link.candidate)) > 1
+                self._start(link, (self._copies(link) if is_stuck else 1) - len(builds), "Its turn has come")
             elif not builds and self._needs_carrier(uncovered, ready, n):
                 self._start(link, 1, "Its pass will also carry the changes just ahead")
             elif not builds:
@@ -147,7 +149,7 @@ class Allocator:
         if planner.free_workers >= 0 or not self._overdue:
             return
         position, last = self._overdue[-1]
-        waiting = (each for each in state.live() if each.kind != "scout" and each.priority < position)
+        waiting = (each for each in state.live() if each.kind != "scout" and max(each.priority, 0) < position)
         if is_starved or any(map(self._is_starved, waiting)):
             planner.cancel(last, "a change ahead of it needs its workers")
 

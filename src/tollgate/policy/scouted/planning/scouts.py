@@ -57,6 +57,9 @@ class Scouts:
         inside = np.array([not link.out for link in chain])
         doubts = np.array([link.chance for link in chain])
         self._masks = np.cumsum(inside * (round.coverage.masks + doubts * round.odds.unseen_masks[0]))
+        if round.odds.moves and round.odds.blindness > tuning.blind_above:
+            # With no name and no fixed shard, a failure in any shard hides the others.
+            self._masks *= tuning.moving_masks
         defects = np.cumsum(inside * (round.coverage.defects + doubts)) / planner.shards
         # The depths up to which a base is unlikely to stop a shard, and to fail at all.
         self._safe = int(np.searchsorted(self._masks, tuning.base_masks))
@@ -115,9 +118,7 @@ class Scouts:
         if not self._is_gathered:
             return
         unplaced = self._round.coverage.unplaced & self._wanted[:, None]
-        # A shard that a hidden defect stopped is sent again only once that is less likely to recur.
-        limits = np.where(unplaced.all(axis=1), tuning.second_look_masks, tuning.resend_masks)
-        for batch, shards in self._batches(unplaced & (self._masks <= limits)[:, None]):
+        for batch, shards in self._batches(unplaced & (self._masks <= tuning.second_look_masks)[:, None]):
             if not self._send(batch, batch[0].position, shards, "It tests changes where they stand"):
                 return
 
@@ -209,7 +210,7 @@ class Scouts:
             id, finding = link.change.id, doubted[link.change.id]
             if link.unmergeable or link.known or self._looks.counts[id] >= tuning.most_looks:
                 continue
-            if beliefs.chance(id) >= tuning.probe_between[1] and self._failed_in_place(id):
+            if beliefs.chance(id) >= tuning.probe_until and self._failed_in_place(id):
                 continue
             depths = [link.position]
             if finding.culprits[id] < tuning.settled and finding.likeliest.kind not in (
