@@ -110,7 +110,7 @@ These are means over seeds 1 to 8 of `field`, with the rebuilt `scouted`. The fi
 | Also, it copies one only at even odds of deciding | 0.029 | 0.036 | 0.017 | 0.005 | 0.087 | 2.12 | 85.3 |
 | No copies, and no cancelling | 0.029 | 0.001 | 0.013 | 0.026 | 0.069 | 1.91 | 94.2 |
 
-The core demands 0.03. The rest is the policy's insurance, and giving up the copies costs eight minutes at the tail. So 0.04 and no waiting do not go together when 2% of builds flake.
+All four rows had a fault in kept bases that cost some seeds a run, so compare them only with each other. The core demands 0.03. The rest is the policy's insurance, and giving up the copies costs eight minutes at the tail. So 0.04 and no waiting do not go together when 2% of builds flake.
 
 On `hard`, seeds 1 to 4, doubt added nothing after an outage of the pool or a bad push: the revert came before main was found red. The head waited for controls for 24 to 83 minutes
 a day, mostly in a few stalls of 13 to 24 minutes at other times. In each the suspect's own build had failed, and its control still had to finish.

@@ -81,6 +81,31 @@ Building nothing behind an overdue change would pass every trial, but it would t
 
 The simulator missed one fault that a running gate showed at once: a suspect kept its slow control, so its verdict still came 27 s late.
 
+### On running gates
+
+Each trial had a selective job, every story, 16 to 32 workers, 2 shards of 3 s, a change a second for 90 s, and a drain of 240 s. One or two ran at a time on four busy cores,
+so the median pass took 4.9 to 7.5 s, where `no_crawl` reckons with about 4.5. None gave a wrong verdict. A change that stays queued also fails `never_lost` and `pins`.
+
+| code | seed | method | breaches | cause |
+| --- | --- | --- | --- | --- |
+| Before | 4002 | squash | `no_crawl`, 18 stretches | Old bases, and broken stand-ins |
+| Before | 2001 | merge | 100 stayed queued | Main was red, and a restore had lost the promotion of its fix. |
+| 480b7c2 | 2001, without the restore | merge | 0 | |
+| 480b7c2 | 4002 | squash | `no_crawl`, 1 stretch | The slow control, since fixed |
+| 480b7c2 | 3002 | merge | `no_crawl` | A break of a change that landed with the slow one |
+| With a quick control | 2009 | squash | 0 | |
+| The same | 5001 | merge | 0 | |
+| The same | 5002 | squash | `no_crawl`. 11 stayed queued. | The slow change's own file was the only stand-in of its type. |
+| The same | 5003 | merge | `no_crawl`. 31 stayed queued. | A break of a change that landed before the slow one. The policy also took the quick pass for an alibi. |
+| The same | 5004 | squash | `no_crawl` | Passes took 7 to 11 s, and no base was slow. |
+| With one repeat a branch | 5005 | merge | 0 | |
+| 6c6a9d5 | 5006 | squash | `no_crawl`: 8 changes, and not 9 | Not traced |
+| d95a175 | 5007 | merge | `no_crawl`. 6 stayed queued. | As 5003. A landing during the last reading also failed `same_base` and `merged_once`. |
+| d95a175 | 5008 | squash | 0 | |
+
+The last two also had a fix to `make_way` that came just after that commit. Three of the seven failures since the change are one case: a break of a change that landed
+with the slow one or before it. A made base that holds the failed diff without the slow change alone should find it quickly. That needs to know which change of a landing was slow, and is not built.
+
 ## Limits
 
 - A rewritten main forgets a failure, and a restore forgets those after its backup. Nothing on the origin records them.
