@@ -82,6 +82,8 @@ class Attempt:
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
+    # The shards' stored outcomes, each checked as it came. A deposed leader may have a shard run again.
+    outcomes: set[tuple[int, str]] = field(default_factory=set)
     # It stays void, though its path could land: a promotion was undone, or its merge was disowned.
     displaced: bool = False
 
@@ -347,6 +349,7 @@ class Referee:
         promise(4, build.state == "live", f"a late result changed build {build.id}")
         real = (result["shard"], result["outcome"]) in self._outcomes(build)
         promise(4, real, f"build {build.id} took a result that is not its own")
+        build.outcomes.add((result["shard"], result["outcome"]))
         if build.kind == "chain" and result["outcome"] != "passed":
             self._failures[build.path].append(build)
 
@@ -355,7 +358,7 @@ class Referee:
         promise(4, build.state == "live", f"build {build.id} ended twice")
         build.state, build.reason = record["state"], record["reason"]
         if build.state == "passed":
-            passed = self._outcomes(build) >= {(shard, "passed") for shard in build.shards}
+            passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
 
     # Verdicts.
@@ -463,7 +466,7 @@ class Referee:
             promise(3, any(run.aborted_on for run in self._runs(build)), "no shard was aborted")
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")
         else:
-            promise(3, any(outcome != "passed" for _, outcome in self._outcomes(build)), "no shard failed")
+            promise(3, any(outcome != "passed" for _, outcome in build.outcomes), "no shard failed")
             is_red = origin.is_red(origin.content(), self.diff(build.id, self._runs(build)[0].tree))
             # A selective job lets breaks land. One may fail a change that selects it, if the verdict says so.
             promise(3, not is_red or (origin.selective and note), f"change {change} is blamed for a red main")
