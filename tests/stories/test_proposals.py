@@ -4,6 +4,7 @@ import pytest
 
 from tests.stories.story import Story
 from tollgate.core import rules
+from tollgate.core.lost_builds import DEADLY_LOSSES
 from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
@@ -251,6 +252,15 @@ def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_r
         start(gate, names, kind)
         gate.wait(30)
         gate.loses(names)
+    assert f"change {gate.ids['A']} keep taking workers down" in gate.paused
+
+
+def test_copies_that_die_in_the_same_order_each_time_count_every_machine(gate):
+    for _ in range(DEADLY_LOSSES):
+        copies = [start(gate, "A") for _ in range(3)]
+        for number, build in enumerate(copies):
+            gate.world.gate.build_lost(gate.world.now, build.id, "its worker went away", f"m{number}")
+        gate.settle()
     assert f"change {gate.ids['A']} keep taking workers down" in gate.paused
 
 

@@ -91,13 +91,13 @@ def machines_to_prove(state: State) -> list[str]:
 def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) -> Paused | None:
     """The pause that is due, if too many machines have gone away under the candidate's builds."""
     deaths = _deaths(state, candidate)
-    if len(deaths) < DEADLY_LOSSES or len(set(deaths)) < min(3, machines):
+    if _rounds(deaths) < DEADLY_LOSSES or len({build.lost_machine for build in deaths}) < min(3, machines):
         return None
     # The changes behind a deadly one die with it, and theirs may be the only builds that are retried.
     while candidate is not state.root:
         ahead = state.candidates[candidate.parent or 0]
         passed = state.main_passed if ahead is state.root else state.passed(ahead)
-        if passed or len(_deaths(state, ahead)) < 2:
+        if passed or _rounds(_deaths(state, ahead)) < 2:
             break
         candidate = ahead
     if candidate is state.root:
@@ -117,14 +117,16 @@ def pool_lost(state: State, now: float) -> PoolLost | None:
     return PoolLost(now, pause.change)
 
 
-def _deaths(state: State, candidate: Candidate) -> list[str]:
-    """One machine for each time that the candidate was tried again after a loss, and lost again.
+def _deaths(state: State, candidate: Candidate) -> list[Build]:
+    """Its builds whose machine went away under them, since the last resume."""
+    builds = state.builds_of(candidate)
+    return [build for build in builds if build.lost_machine and build.ended_index > state.resumed_index]
 
-    Copies that ran side by side count once, since one outage takes them all.
-    """
-    machines, last_loss = [], 0
-    for build in sorted(state.builds_of(candidate), key=lambda each: each.ended_index):
-        if build.lost_machine and build.ended_index > state.resumed_index and build.started_index > last_loss:
-            machines.append(build.lost_machine)
-            last_loss = build.ended_index
-    return machines
+
+def _rounds(deaths: Sequence[Build]) -> int:
+    """Copies that ran side by side count once, since one outage takes them all."""
+    count, last_loss = 0, 0
+    for build in sorted(deaths, key=lambda each: each.ended_index):
+        if build.started_index > last_loss:
+            count, last_loss = count + 1, build.ended_index
+    return count
