@@ -137,13 +137,14 @@ LISTED = {
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
         ("a pass of some shards clears nothing", "if not build.only:", "if True:"),
+        ("a new merge keeps failed tests", "apply_bases.keep_failed(state, [record.candidate])", "pass"),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
     "core/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
         ("a lost pool ends a pause once", " or pause.change == state.pool_lost_over", ""),
-        ("one outage is one death", " and build.started_index > last_loss", ""),
+        ("one outage is one death", "if build.started_index > last_loss:", "if True:"),
     ],
     "core/ledger.py": [
         ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),

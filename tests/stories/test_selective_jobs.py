@@ -108,6 +108,7 @@ UPSETS = {
     "two pushes": lambda gate: [gate.pushes_to_main(name) for name in "XY"],
     "a promotion": lambda gate: gate.promote("G"),
     "a withdrawal": lambda gate: gate.withdraw("B"),
+    "another merge": lambda gate: gate.world.gate.assembled(gate.world.now, candidate(gate, "B").id, "other"),
     "other jobs": lambda gate: gate.fail_over(jobs=(Job(command="other", shards=2),)),
 }
 

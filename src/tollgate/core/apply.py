@@ -49,6 +49,7 @@ def apply(state: State, record: r.Record) -> None:
             candidate.rivals = record.rivals
             _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
         case r.Voided():
+            apply_bases.keep_failed(state, [record.candidate])
             _void(state, [record.candidate], record.why)
         case r.Approved():
             _approve(state, record)
