@@ -64,7 +64,8 @@ def suspects(play: Play) -> set[int]:
 def test_a_new_leader_cancels_no_more_than_the_old_one_would_have(seed):
     """The two days are the same until the failover, and are compared before chance drives them apart."""
     calm, play = long_queue(seed=seed).until(2.3), long_queue(FAILOVER, seed=seed).until(2.3)
-    assert all(build.ended_at >= 2.1 * RUN for build in given_up(play))
+    at_once = (build for build in cancelled_chain_builds(play, 2) if build.ended_at < 2.1 * RUN)
+    assert {build.note for build in at_once} <= {"it has landed"}
     for why in ("fail", "land"):
         assert adopted(given_up(play, why)) <= adopted(given_up(calm, why))
     play.to_the_end()

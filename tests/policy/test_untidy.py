@@ -9,7 +9,8 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
 from tollgate.core.records import Landed
-from tollgate.lab.sim import Delays, jobs
+from tollgate.lab.sim import Delays, Simulation, jobs, sim_config
+from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
 from tollgate.policy.scouted.inference.blame import Beliefs
 from tollgate.policy.scouted.inference.evidence import observe
@@ -203,14 +204,15 @@ def test_a_bystander_in_every_failed_scout_is_never_left_out():
     assert 199 not in play.failed
 
 
-def test_results_that_arrive_late_clear_nobody(monkeypatch):
-    # As from the workers of 0.2.0, which don't report a slow checkout.
-    monkeypatch.setattr(jobs, "PREPARING_SECONDS", math.inf)
+@pytest.mark.parametrize("reported", [False, True], ids=["workers of 0.2.0", "slow checkouts are reported"])
+def test_results_that_arrive_late_clear_nobody(monkeypatch, reported):
+    if not reported:
+        monkeypatch.setattr(jobs, "PREPARING_SECONDS", math.inf)
     delays = Delays(checkout=RUN / 20)
     play = Play(changes(450, 150, BROKEN), workers=2400, delays=delays)
     assert runs(play.to_the_end().wait_p99) < 3
     assert play.failed == list(BROKEN)
-    assert play.policy.rates.delay.value > 0.02
+    assert (play.policy.rates.delay.value > 0.02) != reported
 
 
 def test_a_build_that_waits_for_its_checkout_is_no_alibi():
@@ -271,3 +273,10 @@ def test_a_build_that_ends_as_its_tree_lands_does_not_spoil_the_flake_rate(read_
     learner.flakes_proved({build.id: observation}, RUN, math.inf)
     prior = Rates().flakes
     assert rates.flakes == Share(prior.count, prior.total + (read_at > 1), prior.horizon)
+
+
+def test_the_flake_rate_stays_near_the_truth_on_real_traffic():
+    workload = load_workload("real-going", 41)
+    simulation = Simulation(workload, sim_config(workload))
+    simulation.run(until=2.5 * workload.header.run_seconds)
+    assert 0 < simulation.gate.policy.rates.flakes.value < 0.05

@@ -268,7 +268,7 @@ def test_a_broken_stand_in_is_found_once_for_all_changes_and_mains(begin):
         gate.approve(good)
         play_with_a_broken_stand_in(gate)
     gate.expect(merged="DG", failed="ABCEF")
-    assert [pause.kind for pause in gate.records(r.PauseChanged)].count("red_main") <= 1
+    assert "red_main" not in [pause.kind for pause in gate.records(r.PauseChanged)]
     assert all(each.stand_in for each in gate.records(r.Planned) if each.subject and each.build >= known)
 
 
