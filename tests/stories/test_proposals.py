@@ -258,6 +258,7 @@ def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_r
 def test_copies_that_die_in_the_same_order_each_time_count_every_machine(gate):
     for _ in range(DEADLY_LOSSES):
         copies = [start(gate, "A") for _ in range(3)]
+        gate.wait(30)
         for number, build in enumerate(copies):
             gate.world.gate.build_lost(gate.world.now, build.id, "its worker went away", f"m{number}")
         gate.settle()
