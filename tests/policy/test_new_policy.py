@@ -9,7 +9,7 @@ import pytest
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.core.model import Build
 from tollgate.lab.sim import Delays
-from tollgate.lab.workloads.workload import Fault, Withdraw
+from tollgate.lab.workloads.workload import Fault, OutsidePush, Withdraw
 from tollgate.policy.scouted.tuning import Tuning
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 900, 37)}
@@ -125,3 +125,13 @@ def test_what_happens_during_the_recall_is_heard_once():
     assert open_shards == live
     failures = [(f.build, f.signature) for each in recorder.observations.values() for f in each.failures]
     assert len(failures) == len(set(failures)) > 20
+
+
+def test_what_landed_and_was_archived_is_still_in_main_after_a_push_from_outside():
+    push = OutsidePush(at=1.6 * RUN, id="push", edits=((999, 0, 0),))
+    play = Play([*changes(200, 100), push]).until(1.59)
+    play.sim.world.archive_ended(1000)
+    landed = [id for id, change in play.sim.world.archive.items() if change.state == "merged"]
+    columns = play.until(1.65).policy.recorder.columns
+    known = columns.bits(landed)
+    assert known and columns.holds(play.state.root) & known == known

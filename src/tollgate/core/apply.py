@@ -282,6 +282,7 @@ def _land(state: State, record: r.Landed) -> None:
         new_root = _follow(state, step.changes, f"change {step.changes[-1]} landed, and was not in it")
         assert new_root is not None
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
+            passed.landed = True
             if passed is not new_root:
                 passed.void = "it has landed"
                 apply_doubt.tree_passed(state, passed, state.builds[step.build])

@@ -164,6 +164,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     rivals: tuple[int, ...] = ()
     # Why it can no longer become main, or decide anything. Empty while it can.
     void: str = ""
+    # It was main, or was carried into it.
+    landed: bool = False
     # Set if it is merged this way, and not on top of its parent. It is then void from the start.
     probe: Probe | None = None
     # By change id.

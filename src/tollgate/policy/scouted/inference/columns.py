@@ -58,9 +58,12 @@ class Columns:
 
     def _landed_before(self, root: Candidate) -> int:
         """What landed before main was moved from outside is in no later lineage."""
-        changes = filter(None, map(self._state.changes.get, self.ids))
-        merged = (each for each in changes if each.state == "merged")
-        return self.bits(each.id for each in merged if max(each.candidates, default=0) < root.id)
+        state = self._state
+        merged = (each for each in map(state.changes.get, self.ids) if each and each.state == "merged")
+        ids = [each.id for each in merged if max(each.candidates, default=0) < root.id]
+        # An archived change is known only by its candidate.
+        earlier = (each for each in state.candidates.values() if each.landed and each.id < root.id)
+        return self.bits([*ids, *(each.change or 0 for each in earlier)])
 
     def same_project(self, id: int) -> list[list[int]]:
         """For each of its projects that has any, the changes to that ahead of it, in queue order."""
