@@ -223,6 +223,23 @@ def test_a_build_that_waits_for_its_checkout_is_no_alibi():
     assert report.runs_per_change < 3.5
 
 
+def test_a_build_whose_checkout_hangs_gets_a_copy():
+    *earlier, last = changes(41, 20)
+    play = Play([*earlier, msgspec.structs.replace(last, at=6 * RUN)]).until(5)
+    workers = play.sim.world.workers
+    begin = workers.on_job
+
+    def hang_once(job):
+        if play.state.builds[job.run.build].kind != "chain":
+            begin(job)
+        else:
+            workers.on_job = begin
+            workers.prepare(job, True)
+
+    workers.on_job = hang_once
+    assert play.until(8.5).state.changes[41].state == "merged"
+
+
 def test_a_job_that_begins_during_a_failover_counts_from_then():
     kill = Fault(at=RUN / 2, kind="kill", target="leader", seconds=1)
     play = Play([*changes(60, 120), kill], delays=Delays(checkout=RUN / 10, failover=RUN / 10))

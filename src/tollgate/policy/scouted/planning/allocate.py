@@ -30,7 +30,9 @@ class Allocator:
         return (self._planner.now - link.change.approved_at) / self._run
 
     def _is_overdue(self, build: Build) -> bool:
-        return build.live and (build.began_at or math.inf) < self._planner.now - self._round.straggling
+        """Its jobs have run for too long, or it has waited that long for a checkout."""
+        since = build.began_at or build.started_at or math.inf
+        return build.live and since < self._planner.now - self._round.straggling
 
     def _promising(self, link: PlannedChange) -> list[Build]:
         """Its builds that have passed, or still may on time."""
