@@ -21,6 +21,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [coverage](coverage.md): Scouting by what builds really reached
 - [joint-causes](joint-causes.md): Choosing causes as a set
 - [hard-days](hard-days.md): That policy on fresh seeds, and where it misses
+- [late-breaks](late-breaks.md): Tracing the slowest 1%, and what still sets it
+- [slow-starts](slow-starts.md): Counting a build's silence from when its tests began
+- [unsteady-tests](unsteady-tests.md): A test that has begun to fail half the time
 - [scouts-in-context](scouts-in-context.md): Why the policy of 0.1.0 was replaced, and by what
 - [weighing-failures](weighing-failures.md): Telling a break from a flake
 - [no-cliffs](no-cliffs.md): Bounding the harm of a wrong belief

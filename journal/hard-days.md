@@ -37,9 +37,9 @@ The older one is at ca61d4b. My wrong guess was that ordinary days were unharmed
 On `hard`, seeds 202-205, the adaptive window gave 1.42 and one held open gave 1.34. Cancelled chain builds took 9,253 worker hours against 9,381.
 Building only on likely prefixes already does the window's job.
 
-## Sooner looks: better, and not landed
+## Sooner looks
 
-`sooner-looks.patch` in [experiments](../experiments/README.md) loosens five tunings. On tuning seeds, `peak` (8 days) went from 1.26 to 1.09 and `real-going` (6) from 1.13 to 1.05, for about 0.1 runs a change.
+These landed later, with the fixes of [late-breaks](late-breaks.md). The patch, `experiments/sooner-looks.patch` at b0d463b, loosens five tunings. On tuning seeds, `peak` (8 days) went from 1.26 to 1.09 and `real-going` (6) from 1.13 to 1.05, for about 0.1 runs a change.
 `hard` (6) stayed level, and `field-thaw` (4) went from 1.67 to 1.78. It fails three policy tests. I tried five milder sets, and each failed one to three, so I kept the tunings as they were.
 Several of those tests rest on one seed, and any change to the policy can tip them. They need a form that judges many seeds.
 

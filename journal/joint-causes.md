@@ -30,10 +30,10 @@ What failed on the way:
 When accused changes keep passing, or others keep failing, the rule of a plain queue takes over until landings have restored the trust. With nameless failures that also
 move between shards, short days then finish at 2.3 to 3.9 times the floor. That is progress, but far from the ideal.
 
-## Blame in place: faster, and not landed
+## Blame in place
 
 Only 12 changes of a case are tried with partners. When the real pair is not among them, one of the 12 gets the blame of all, and is left out wrongly.
-`blame-in-place.patch` adds the hypothesis that a change fails where it stands, with an unknown partner, and probes such a stretch at even steps. It also caps the flake counts further.
+`experiments/blame-in-place.patch`, at b0d463b, adds the hypothesis that a change fails where it stands, with an unknown partner, and probes such a stretch at even steps. It also caps the flake counts further.
 
 | `hard`, seeds 11-32 | Days with an outage or a red main (18) | The others (4) | Not finished in 120 s |
 | --- | --- | --- | --- |
@@ -41,7 +41,7 @@ Only 12 changes of a case are tried with partners. When the real pair is not amo
 | With it | 1.18 | 1.85 | 2 |
 
 It fails two tests, and I took it apart to see why. With the new hypothesis, a new leader cancels 667 chain builds where the old one would have cancelled 488.
-With the caps, a landed test that fails half the time holds the queue for over six runs. Both are real costs, so the patch stays out until they are mended.
+With the caps, a landed test that fails half the time holds the queue for over six runs. Both are real costs, so the patch stayed out. The hypothesis and the probes [landed later](late-breaks.md), without the caps.
 
 ## What is left
 

@@ -1,0 +1,17 @@
+# When a build's tests began
+
+The problem: on [separate machines](real-machines.md) with real checkouts, the queue crawled. Twelve changes ended in six runs, 19,682 chain builds were cancelled, and 212 passed.
+
+A build counts as started once its workers accept it, but a failure's time is measured from the start of the job. On those busy machines, 30-second jobs began 5 s late at the median and 69 s at worst.
+Scouts that held the broken change and were still checking out looked as if they had run past its defect. Blame moved to a neighbour, 200 builds were cancelled, and their checkouts made the delay longer.
+The simulator had no such loop, since its checkouts cost the machines nothing.
+
+| Option | Result | Kept |
+| --- | --- | --- |
+| Learn the mean delay, up to 0.08 of a run | This was the policy that crawled. | Only for delays under a second |
+| Learn a high percentile of the delay, and take it off every build | Every alibi then comes as late as the slowest checkout. I never had a clean figure for it, since another fault was in the same runs. | No |
+| Have the worker say when its job began | With checkouts that take a third of a run, one simulated day's p99 fell from 36 minutes to 29, and its runs per change from 4.2 to 3.0. | Yes |
+
+A worker reports only a wait of over a second, and then its end, so a warm checkout costs no message or record. A worker of 0.2.0 reports neither, and is treated as before.
+
+My first version also kept such a build from ever being overdue. A checkout that hung then held its change for 11 runs, which a second reader found.
