@@ -21,7 +21,10 @@ def note_base(state: State, build: Build) -> None:
 
 
 def build_ended(state: State, build: Build) -> None:
-    """A failure on a quick base replaces the slow ones of its tree and on top, until their tree passes."""
+    """Once a tree fails without the slow landing too, the failures on slow bases stop binding other builds.
+
+    That holds for the trees on top as well. Such a failure binds again if its own tree then passes.
+    """
     note_base(state, build)
     candidate = state.candidates[build.candidate]
     if build.kind != "chain" or not state.slow_landing or state.is_slow(Base.of(build)):
@@ -40,7 +43,7 @@ def _mark(state: State, candidates: Iterable[Candidate], *, repeated: bool) -> N
 
 
 def keep_failed(state: State, tops: Iterable[int]) -> None:
-    """Before these candidates become void for no fault of their own, with all that are on top of them.
+    """Keeps the bases of failed builds. Call it before these candidates, and those on top, become void.
 
     The first failure on a branch may explain the rest. Any change in it may have caused it, back to the last
     that has passed. Only their later builds take its base, so no pass is thrown away.
@@ -72,7 +75,11 @@ def main_replaced(state: State) -> None:
 
 
 def landed(state: State, passed: Build) -> None:
-    """If the last pass was slow too, the suite has grown. If one on top was quick, this one straggled."""
+    """Notes a slow landing.
+
+    It is none if the last pass was slow too, since the suite has then grown. Nor is it one if a pass on top
+    was quick, since this build then only straggled.
+    """
     usual = max(state.trend.median_run_seconds, state.landed_seconds)
     state.landed_seconds = seconds = passed.seconds
     if seconds > SLOW_FACTOR * usual:

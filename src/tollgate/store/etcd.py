@@ -21,7 +21,7 @@ T = TypeVar("T")
 HEDGE_SECONDS = 0.5
 RETRY_SECONDS = 0.03
 CALL_SECONDS = 4.0
-# These are also sent again later, in proportion. On a slow store, copies would only slow the first down.
+# A large write waits longer for its answer, and so for its hedge: copies would slow a slow store further.
 BULK_WRITE_SECONDS = 20.0
 DUMP_PAGE_SECONDS = 60.0
 COMPACTED = "required revision has been compacted"

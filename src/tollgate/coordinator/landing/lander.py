@@ -237,7 +237,7 @@ class Lander:
             self._turn_began = time.monotonic()
 
     async def _has_its_content(self, landing: Landing) -> bool:
-        """A tree that has lost some is built again, and that build finds out whose fault it is."""
+        """If a server has dropped what a tree adds, the tree is built again to find the fault."""
         builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.steps)}
         trees = [self._state.root.tree or "", *(step.tree for step in landing.steps)]
         fresh_from = self._engine.now() - FRESH_PASS_SECONDS

@@ -13,7 +13,7 @@ TURN_SECONDS = 0.01
 
 
 class Turns:
-    """Work that never waits gives up the loop in turns. After each merge, a planning pass would follow."""
+    """Has merges yield the event loop every `TURN_SECONDS`. Each yield may cost a planning pass."""
 
     def __init__(self) -> None:
         self._ends_at = 0.0

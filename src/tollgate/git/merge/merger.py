@@ -154,7 +154,7 @@ class Merger:
         await self._require_tree(onto.tree)
         result = await self.by_attributes_of(onto, stand_in, commit)
         await self._require_tree(onto.tree)
-        # Asking about theirs is slow. If it were empty, a file that both sides edited would have conflicted.
+        # The check is slow, and a clean merge of a file that both sides edited shows that git read theirs.
         if isinstance(result, Conflicted) or not files:
             await self._require_tree(theirs.hex())
         self._check(onto)
