@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tollgate.base.config import Queue
-from tollgate.core.model import Build, Change, ShardResult
+from tollgate.core.model import Build, Change, ShardResult, Symptom
 from tollgate.policy.scouted.inference.blame import Beliefs, Inference
 from tollgate.policy.scouted.inference.columns import Columns
 from tollgate.policy.scouted.inference.evidence import observe
@@ -84,6 +84,19 @@ def test_a_dropped_change_deep_in_their_base_still_explains_the_scouts_that_fail
     lab.fail((1, 2, 3, 4, 5, 6), (1, 2, 3, 4, 5, 7), (1, 2, 3, 8, 9, 10), (1, 2, 3, 7, 9, 10))
     lab.start(2, 3)
     assert lab.likely().keys() == {1} and lab.beliefs.chance(1) > 0.5
+
+
+@pytest.mark.parametrize("names_all", [True, False])
+def test_a_shard_that_failed_another_test_is_an_alibi_only_if_its_job_names_every_failure(names_all):
+    lab = Lab()
+    lab.rates.names_all = names_all
+    lab.fail((3, 4), (3, 5), (3, 6))
+    for other in (4, 5, 6) * 3:
+        build = lab.start(1, 2, 3, other, 9)
+        build.symptoms.append(Symptom(0, 600, "another"))
+        lab.end(build, "failed", RUN, "another")
+    lab.passes((1, 2, 4, 5, 6))
+    assert (lab.likely(now=RUN).get(3, 0) > 0.9) is not names_all
 
 
 def test_builds_that_run_on_past_a_failure_show_it_was_a_flake():

@@ -11,6 +11,7 @@ from tollgate.base.projects import projects_of
 from tollgate.core.records import Landed
 from tollgate.lab.sim import Delays, Simulation, jobs, sim_config
 from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.truth import Truth
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
 from tollgate.policy.scouted.inference.blame import Beliefs
 from tollgate.policy.scouted.inference.evidence import observe
@@ -56,6 +57,27 @@ def test_a_break_that_fails_dozens_of_tests_is_one_break(keep_going):
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
     assert runs(report.wait_p99) < 3.5
+
+
+def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatch):
+    failure = Truth._failure
+
+    def last_only(truth, troubles, seconds):
+        return failure(truth, sorted(troubles, key=lambda each: each.test)[-1:], seconds)
+
+    monkeypatch.setattr(Truth, "_failure", last_only)
+    dense = {number: defect(number % 7 / 8 + 0.1, test=f"t{number:03}") for number in range(20, 300, 19)}
+    play = Play(changes(300, 100, dense), workers=1500, keep_going=True)
+    report = play.to_the_end()
+    assert play.failed == list(dense) and not play.policy.rates.names_all
+    assert runs(report.wait_p99) < 3
+
+
+def test_a_job_is_trusted_to_name_every_failure_once_it_has_named_two():
+    both = msgspec.structs.replace(defect(0.2), tests=8)
+    play = Play(changes(5, 100, {3: both}), keep_going=True)
+    assert not play.until(0.1).policy.rates.names_all
+    assert play.until(1.2).policy.rates.names_all
 
 
 def test_manners_are_learnt_and_not_configured():

@@ -55,6 +55,9 @@ class Learner:
                     rates.mistakes.add(0, self._tuning.forgiven)
                     rates.withdrawals.add(0)
                 self._landed_depth = state.root.depth
+            case r.SymptomSeen() if build := state.builds.get(record.build):
+                named = {each.test for each in build.symptoms if each.shard == record.symptom.shard}
+                rates.names_all |= len(named - {None}) > 1
             case r.ShardEnded() if build := state.builds.get(record.build):
                 began_at = build.began.get(record.result.shard) or build.started_at or record.at
                 delay = record.at - began_at - record.result.seconds

@@ -77,6 +77,8 @@ class Likelihood:
     def silence(self, failed: Indexes) -> Floats:
         """By row: the chance that a build with the defect would not have shown it. It is 1 for `failed`."""
         reach = self._table.reach.copy()
+        if not self._odds.names_all:
+            reach[self._table.went_on] = INSTANT**3
         # A test fails once in a build. Without names, the shards that passed still count against a defect.
         is_once = self.pattern.signature.kind in ("test", "unbuildable")
         reach[failed] = np.where(np.isinf(reach[failed]) & (not is_once), np.inf, INSTANT**3)

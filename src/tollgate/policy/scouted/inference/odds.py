@@ -26,6 +26,7 @@ class Odds:
         self.blur = rates.blur.within(tuning.blur_between)
         self.breaks = rates.breaks.within(tuning.breaks_between)
         self.trusts_blame = rates.mistakes.value < tuning.mistaken_above
+        self.names_all = rates.names_all
         self.names_scatter = rates.broad.value >= tuning.scattered_at
 
     @cached_property

@@ -60,6 +60,8 @@ class Rates(Struct):
     # Of failed builds: those that name a test, and those whose shard went on.
     named: Share = _share(tuning.NAMED)
     going: Share = _share(tuning.GOING)
+    # Whether a shard has ever named two tests. Until then, one failure may hide the others.
+    names_all: bool = False
     # Of the builds that fail a rare test: those that fail several, as one break in a real suite does.
     broad: Share = _share(tuning.BROAD)
     # Of the changes that blame accused or that failed: those that it was wrong about.

@@ -96,6 +96,15 @@ class Table:
         return np.asarray(np.maximum(reach, INSTANT**3), np.float32)
 
     @cached_property
+    def went_on(self) -> Flags:
+        """By row and shard: it named a failed test, and did not stop there."""
+        flags = np.zeros(self.reach.shape, bool)
+        for row, each in enumerate(self.observations):
+            if each.failures:
+                flags[row, [failure.shard for failure in each.failures]] = True
+        return np.asarray(flags & (self.running | np.isinf(self.reach)))
+
+    @cached_property
     def is_scout(self) -> Flags:
         return np.array([each.build.kind == "scout" for each in self.observations])
 

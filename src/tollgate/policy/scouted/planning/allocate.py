@@ -22,9 +22,11 @@ class Allocator:
         )
         self._most_copies = min(self._tuning.most_copies, max(1, math.ceil(affordable)))
         self._least_room = 0.0
-        places = {link.change.id: link.position for link in round.chain}
-        overdue = (each for each in self._state.live() if each.change in places and self._is_overdue(each))
-        self._overdue = sorted(((places[each.change or 0], each) for each in overdue), key=itemgetter(0))
+        places = self._tuning.own_builds_within * self._planner.capacity + self._tuning.spare_places
+        self._is_backlog = len(self._state.queue) > places
+        positions = {link.change.id: link.position for link in round.chain}
+        overdue = (each for each in self._state.live() if each.change in positions and self._is_overdue(each))
+        self._overdue = sorted(((positions[each.change or 0], each) for each in overdue), key=itemgetter(0))
 
     def _waited(self, link: PlannedChange) -> float:
         return (self._planner.now - link.change.approved_at) / self._run
@@ -127,12 +129,12 @@ class Allocator:
             uncovered = []
 
     def drop_controls(self) -> None:
-        """Those of changes that are no longer suspected, and have not failed on that prefix."""
+        """Those of changes that are cleared, have not failed on that prefix, and are not first."""
         state, planner = self._state, self._planner
         futures = self._round.futures
         tried = {link.candidate.id for links in futures for link in links if link.out and link.candidate}
         for control in state.live():
-            if not control.subject or control.priority == FIRST:
+            if not control.subject or control.subject == state.queue[0] or control.priority == FIRST:
                 continue
             own = state.child(state.candidates[control.candidate], control.subject)
             is_cleared = self._round.beliefs.chance(control.subject) < self._tuning.cancel_below
@@ -202,10 +204,7 @@ class Allocator:
         """A build of its own for each change whose prefix is this likely, unless the pool is short."""
         planner, tuning = self._planner, self._tuning
         self._least_room = int(tuning.reserve * planner.capacity)
-        is_backlog = (
-            len(self._state.queue) > tuning.own_builds_within * planner.capacity + tuning.spare_places
-        )
-        if is_backlog or not tuning.own_builds or planner.room <= self._least_room:
+        if self._is_backlog or not tuning.own_builds or planner.room <= self._least_room:
             return
         wanting: list[PlannedChange] = []
         for link in links:
