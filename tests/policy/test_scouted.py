@@ -144,7 +144,8 @@ def test_learnt_rates_and_evidence_survive_a_failover():
         new = play.until(2.62).policy
         assert new is not old
         assert statistics.median(new.rates.passes) == pytest.approx(RUN)
-        assert new.rates.flakes.value == pytest.approx(old.rates.flakes.value, rel=0.2)
+        calm = Play(traffic, flake_rate=0.1, seed=seed).until(2.62).policy
+        assert new.rates.flakes.value == pytest.approx(calm.rates.flakes.value, rel=0.01)
         assert new.rates.flaky_names.keys() >= named
         assert new.suspicion(play.state.changes[330])
         assert running

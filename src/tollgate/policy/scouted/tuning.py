@@ -154,7 +154,7 @@ class Tuning:
 
     # Scouts. New changes are gathered for this long, in batches of at most so many changes and breaks.
     gather: float = 0.05
-    largest_batch: int = 28
+    largest_batch: int = 45
     breaks_per_batch: float = 2.0
     # A shard is scouted again if its builds will leave this share of defects unseen.
     unseen_above: float = 0.08
