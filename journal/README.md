@@ -105,5 +105,6 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [loopback-cluster](loopback-cluster.md): What a real cluster showed that the simulator could not
 - [one-machine](one-machine.md): 0.2.0 against 0.1.0, on one machine
 - [rebuilt-policy-on-processes](rebuilt-policy-on-processes.md): The rebuilt policy against 0.2.0 and the simulator, on one machine
+- [backlog-on-processes](backlog-on-processes.md): What merges, packs and approvals cost a real leader in a backlog
 - [real-machines](real-machines.md): Runs on separate machines
 - [measurements-0.2.0](measurements-0.2.0.md): Every benchmark figure of 0.2.0
