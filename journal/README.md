@@ -22,7 +22,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [joint-causes](joint-causes.md): Choosing causes as a set
 - [hard-days](hard-days.md): That policy on fresh seeds, and where it misses
 - [late-breaks](late-breaks.md): Tracing the slowest 1%, and what still sets it
-- [slow-starts](slow-starts.md): Counting a build's silence from when its tests began
+- [slow-starts](slow-starts.md): False alibis on real machines: slow checkouts, and jobs that name one failure
 - [unsteady-tests](unsteady-tests.md): A test that has begun to fail half the time
 - [scouts-in-context](scouts-in-context.md): Why the policy of 0.1.0 was replaced, and by what
 - [weighing-failures](weighing-failures.md): Telling a break from a flake

@@ -37,6 +37,8 @@ Later measurements of the same 72 days gave 1.07 to 1.12, so about 0.03 is noise
 | Probes before first looks | `field-thaw` mean 1.47 against 1.42 | No |
 | 70 rounds in a run, not 45 | No gain, and a fifth more processor time | No |
 | Fewer rounds in a long queue, and a rest between weighings of a large case | About a fifth less processor time each on `hard`, with waits inside the noise | Yes |
+| Batches of up to 45 changes, not 28 | `field-triple` mean 1.30 against 1.46 on 8 days, and `field-thaw` 1.46 against 1.55 on 16. Seven dense hard days were worse, 1.59 against 1.48. | Yes |
+| Fewer copies in a backlog; a smaller reserve | `field-triple` 1.43 and 1.45 against 1.46. A backlog of 1,000 gained under 5%. | No |
 | Build on futures down to a chance of 0.03 once a change has waited a run | 1.09 against 1.12, which is inside the noise | Yes |
 
 ## What I removed
