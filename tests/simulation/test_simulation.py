@@ -39,6 +39,10 @@ def test_a_build_may_join_shards_of_two_offers(seed):
     assert simulate(seed, "scouted")["landed"]
 
 
+def test_nothing_is_built_on_a_change_that_arrived_though_main_was_then_rewound():
+    assert simulate(940205, "hostile")["arrived"]
+
+
 def test_a_stored_pass_stands_though_a_deposed_leader_has_its_shard_run_again():
     assert simulate(900778, "scouted")["landed"]
 

@@ -76,6 +76,9 @@ def apply(state: State, record: r.Record) -> None:
             if change.reason == "timeout":
                 _lengthen_timeout(state, change.commit)
         case r.Arrived():
+            # The move of main that would void them may be lost in a crash, and then be undone.
+            apply_bases.keep_failed(state, tops := state.changes[record.change].candidates)
+            _void(state, tops, f"main was moved to {record.merged_as[:12]} from outside")
             change = _end_change(state, record.change, "merged", record.at)
             change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
             _meet_needs(state, {change.id})
