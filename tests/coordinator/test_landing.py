@@ -9,6 +9,7 @@ from tests.git.rig import PINS
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.service import commands
 from tollgate.git.merge.merger import Merger
+from tollgate.packs.publish.added_content import AddedContent
 
 REFUSE_MAIN = "grep -q refs/heads/main && echo main is protected && exit 1; exit 0"
 
@@ -34,6 +35,27 @@ async def test_a_withdrawal_during_a_push_is_refused_once_the_push_succeeds(site
     with pytest.raises(Conflict):
         await withdrawal
     assert (await site.verdict(change.id)).state == "merged"
+
+
+async def test_a_change_that_is_withdrawn_while_its_content_is_confirmed_is_not_pushed(site, monkeypatch):
+    asked, answered = asyncio.Event(), asyncio.Event()
+
+    async def slowly(self, steps):
+        asked.set()
+        await answered.wait()
+
+    monkeypatch.setattr(AddedContent, "first_dropped", slowly)
+    leader = await site.elect()
+    change = await site.approve(site.host.change("A"))
+    await until(asked.is_set)
+    withdrawal = asyncio.create_task(leader.service.withdraw(change.id))
+    await until(lambda: leader.leader.engine.state.changes[change.id].state == "withdrawn")
+    answered.set()
+    await withdrawal
+    later = await site.approve(site.host.change("B"))
+    assert (await site.verdict(later.id)).state == "merged"
+    assert leader.checkpoints.done["push main"] == 1
+    await site.check()
 
 
 async def test_a_withdrawal_is_refused_while_the_outcome_of_a_push_stays_unknown(site, monkeypatch):

@@ -38,8 +38,8 @@ LISTED = {
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),
         (
             "a landing that was called off is not pushed",
-            "landing and landing == self._state.landing",
-            "landing",
+            "return landing == self._state.landing\n\n    async def _is_cleared",
+            "return True\n\n    async def _is_cleared",
         ),
         ("a landing on its way is not called off", " or self._is_landing:", ":"),
     ],
