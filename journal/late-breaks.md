@@ -53,6 +53,29 @@ About 120 tunings remain, and I did not try most of them, and the policy is 150 
 - **A cleared change's controls can be cancelled.** The last change of a stretch is left out with a low chance. Its control was cancelled and started again in every step, for ever.
 - **A withdrawal should keep the bases of the failed builds that it voids.** Those were mostly builds on a known suspect, and the rule threw away the passes of up to 200 changes. [Selective jobs](selective-jobs.md) has the rule that replaced it.
 
+## On fresh seeds
+
+I played seeds 401 and up at 2357633, found the fault with pushes in them, and then played 501 and up at 4d16162. The first column is from [hard-days](hard-days.md), on seeds 201 and up.
+Each figure is the median, with the worst day in brackets.
+
+| Workload | Before | Seeds 401 and up | Seeds 501 and up | Target |
+| --- | --- | --- | --- | --- |
+| `hard`, with an outage or a red main | 1.29 (2.79) | 1.20 (1.79) | 1.14 (1.83) | 1.25 (2.0) |
+| `hard`, the others | 1.48 (2.27) | 1.41 (2.10) | 1.57 (2.33) | 1.25 (2.0) |
+| `field-triple` | 1.36 (2.62) | 1.46 (1.93) | 1.32 (1.65) | 1.2 (1.5) |
+| `field-thaw` | 1.35 (1.86) | 1.30 (2.34) | 1.48 (2.19) | 1.15 (1.5) |
+| The same, with `--rough` | | 1.74 (2.07) | 1.48 (2.60) | 1.5 |
+| `field-opaque` | 1.97 (2.37) | 1.63 (2.28) | 1.57 (2.09) | 1.4 (2.2) |
+| `mixed`, 100 days | 1.12 (6.45) | 1.15 (9.55) | 1.14 (4.45) | 1.08 (3.0) |
+| `field` | 1.16 (1.27) | 1.08 (1.41) | 1.09 (1.89) | 1.08 (1.35) |
+| `real` | 1.10 (1.51) | 1.07 (1.42) | 1.07 (1.28) | The same |
+| `real-going` | 1.17 (1.54) | 1.11 (1.47) | 1.09 (1.46) | The same |
+| `real-shuffled` | 1.03 (1.40) | 1.03 (1.36) | 1.03 (1.27) | The same |
+| `peak` | 1.12 (1.75) | 1.06 (1.45) | 1.06 (1.41) | The same |
+
+Days with a freeze did not gain, and a backlog of 1,000 went from 813 verdicts an hour to 749, on other seeds. The sooner looks cost about 0.1 runs a change.
+On `hard`, seeds 502-509, the window saved nothing: cancelled builds took 16,594 worker hours with it, and 16,472 with a window held open.
+
 ## What sets the p99 now
 
 - **Late withdrawals** are the worst event of about a third of the slow ordinary days. The ideal gate has landed that change by then, and ours has not.

@@ -47,6 +47,13 @@ def test_a_failure_that_scouts_foresaw_costs_no_rebuild(culprit):
     assert not [build for build in play.chain_builds() if culprit in play.state.members(build)[:-1]]
 
 
+def test_an_early_failure_in_steady_traffic_costs_no_rebuild():
+    play = Play(changes(400, 150, {300: defect(0.1)}), Queue(window_start=300))
+    play.to_the_end()
+    assert play.failed == [300]
+    assert not [build for build in play.chain_builds() if build.state == "cancelled" and "300" in build.note]
+
+
 def test_failures_that_scouts_foresee_leave_the_window_alone():
     broken = {number: defect(0.1, test=f"t{number}") for number in range(20, 400, 30)}
     play = Play(changes(400, 150, broken), Queue(window_start=300))
