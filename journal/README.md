@@ -107,4 +107,5 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [rebuilt-policy-on-processes](rebuilt-policy-on-processes.md): The rebuilt policy against 0.2.0 and the simulator, on one machine
 - [backlog-on-processes](backlog-on-processes.md): What merges, packs and approvals cost a real leader in a backlog
 - [real-machines](real-machines.md): Runs on separate machines
+- [hard-days-on-machines](hard-days-on-machines.md): Two hard days on separate machines, against the simulator
 - [measurements-0.2.0](measurements-0.2.0.md): Every benchmark figure of 0.2.0
