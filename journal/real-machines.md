@@ -1,7 +1,7 @@
 # What real machines showed
 
-This page has three parts: [the first `scouted`](#the-first-scouted), [the redesigned one](#the-redesigned-scouted) on untidy days, and
-[the rebuilt one](#the-rebuilt-scouted-with-real-jobs-and-faults) with real jobs and faults.
+This page has four parts: [the first `scouted`](#the-first-scouted), [the redesigned one](#the-redesigned-scouted) on untidy days,
+[the rebuilt one](#the-rebuilt-scouted-with-real-jobs-and-faults) with real jobs and faults, and [that check repeated](#the-independent-check-twice-more) after its fixes.
 
 ## The first `scouted`
 
@@ -246,3 +246,60 @@ The real figures are worked out from the gate's own record. The machines were gi
 From minute 240 on, no verdict waited for a build. While over 1,000 changes were queued and planning went on, a landing or a rejection took about 2.5 s, of which a push was about 1 s.
 The leader's machine then had a load of 7 on its 4 cores. Near the end each took 0.35 s. They come one after another, and at this speed each second counts as a minute, where the
 simulator charges nothing. At a day's true speed the same steps would cost seconds. Where the rest of the 2.5 s goes was not traced.
+
+## The independent check, twice more
+
+The same seed, load, limits and twelve faults were played after each of two fixes, on eight virtual machines of 8 cores, with a tunnelled network and processors that differ by up to a factor of 2.
+The gate's machines had twice the cores of the first run's. Faults struck the three of them one after another, so their loss of power was spread over 7 s in the second run and 2 s in the third.
+The gate's events were also read while those two ran. Each run was made once, and none passed every check.
+
+| | a39660f | 1254ee5: workers report slow starts | 4d16162: a shard that names one failure is no alibi |
+| --- | --- | --- | --- |
+| Checks that held, of 48 | 44 | 45 | 47 |
+| Those that failed | See above | `no_crawl`, `never_lost`, `pins` | **`one_flake`** |
+| Ended in the slowest six calm runs, where the limit is 281 | **12** | **61** | 439 |
+| Still queued at the end, of 1,350 | **675** | **453** | 0. The last one landed at 961 s, of 1,140 allowed. |
+| Builds planned | 31,002 | 22,420 | 18,006 |
+| Chain builds cancelled, and passed | 19,682 and 212 | 13,930 and 300 | 10,054 and 656 |
+| Leaders' terms | 5 | 7 | 4 |
+
+Each fault struck with over 100 changes queued, and the origin lost three replies in each run. A killed or frozen leader kept requests about changes from succeeding for 2.2 to 2.9 s, the lost quorum for 23 s,
+and the loss of power for 12 s. In the second run, the two-way partition and the frozen machine also changed the leader, in about 3 s. The audit was run only on the third, and found all five promises kept.
+
+### The second run: one failure hid another
+
+Change 62 was broken, and stayed at or next to the front from 141 s to 560 s. By 400 s, eight builds of exactly main plus that change had failed its test. Faults, promotes and outside pushes voided some.
+Others had no control, because blame kept clearing the change, which cancelled its controls. Change 354 then held the queue up after the last fault.
+
+The check's job names one failed test in a shard, the last by path, and runs on to its end. So each build with a second break in that shard was an alibi for the first. To test that, I replayed the gate's record through blame,
+with and without such builds:
+
+| change | as recorded | without those builds |
+| --- | --- | --- |
+| 62 | Its chance fell from 1.0 to 0.0 at 253, 341, 359 and 428 s, each within 3 s of a real cut of the chain. Blame moved to a change that had already landed. | 1.0 throughout |
+| 354 | 0.0 throughout | 1.0 throughout |
+
+[Another entry](slow-starts.md#a-job-that-names-one-failure) has the fix. The job was left as it is, since one failure can hide another in a real suite too.
+
+Two of my guesses were wrong. The replay first showed a promote wiping out the evidence, but only because I had not made the policy anew there, as the gate does. I also took hidden failures for the cause of the first run's crawl.
+A replay of that record blames the wrong change with or without those builds.
+
+### The third run: a verdict cited a flake
+
+Change 986 was broken, and two builds of it ran on the same tree. Build 14232 ended on a flake in another shard, before the broken test was reached. Build 14233 failed the broken test.
+The change was rightly failed, but its verdict names build 14232 and the test `flaky`, and never the test that it broke. The core takes the oldest failure that has a passing control, whichever one convinced the policy.
+`one_flake` calls the change good, which is wrong, but what it found is real, so the check was not changed.
+
+The queue kept up, but not cheaply. Blame still moved among good changes some way down the queue, and each move cut up to about 200 builds. Over four in five chain builds were cancelled.
+
+### What these runs did not check
+
+No time was left for a restore under load, squash, a selective job, outages of the test system, two gates or a rolling upgrade on separate machines. These runs also had no LFS content, and their fixed timeout leaves out the slow change and the learnt limit for hangs.
+
+I compared the checks with the design's promises, the README and [the promises page](../docs/promises.md). [The check's own list](../verification/README.md#promised-and-not-checked-here) has most of the gaps. These are not on it:
+
+- That every verdict stays on the git host for good. Only a restore reads some of them back.
+- That a withdrawal is acknowledged only once the origin has it. Only a restore that follows one would show a breach.
+- That a verdict names the test that the change broke. `one_flake` found the case above only because the cited build had no real failure.
+- That a promote and its author are on record. The check reads no events.
+- A job that names several failures in one shard. The check's job never does, so it can't show how blame behaves once it trusts a job to name them all.
