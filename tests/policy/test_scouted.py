@@ -267,3 +267,13 @@ def test_no_scout_outlives_the_queue():
     assert any(build.kind == "scout" and build.live for build in play.builds)
     play.until(0.31)
     assert not [build for build in play.builds if build.kind == "scout" and build.live]
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_a_verdict_cites_the_changes_own_failure_and_not_a_flake_of_its_tree(seed):
+    broken = {number: defect(0.9, test=f"t{number}") for number in range(20, 200, 30)}
+    play = Play(changes(200, 60, broken), flake_rate=0.25, seed=seed)
+    play.to_the_end()
+    builds = {build.id: build for build in play.builds}
+    cited = [builds[play.sim.world.change(id).build].failure.test for id in broken]
+    assert cited == [each.test for each in broken.values()]

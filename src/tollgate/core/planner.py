@@ -219,7 +219,7 @@ class Planner:
             return False
         rules.check_rejection(state, build, pauses.machines)
         change = state.changes[state.queue[0]]
-        verdict = rules.verdict(state, state.candidates[build.candidate], pauses.machines)
+        verdict = rules.verdict(state, state.candidates[build.candidate], pauses.machines, build)
         if not verdict or pauses.find("push_refused") or not pauses.may_decide(urgent=change.urgent):
             return False
         if not self._main_is_fresh:

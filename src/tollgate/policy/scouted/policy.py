@@ -189,7 +189,7 @@ class Scouted:
             planner.explain(
                 link.change, partners, [f"Builds without {named_changes(partners)} did not fail so."]
             )
-        return planner.reject(planner.failures(head)[0])
+        return planner.reject(verdicts.clearest(planner.failures(head), self.beliefs, link.change.id))
 
     def suspicion(self, change: Change) -> list[str]:
         link = self._left_out.get(change.id)

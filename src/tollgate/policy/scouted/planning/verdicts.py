@@ -69,6 +69,14 @@ def _signatures(failed: Build, odds: Odds) -> set[Signature]:
     return found | {UNNAMED} if odds.names_scatter and not all(map(odds.has_flaked, found)) else found
 
 
+def clearest(failures: list[Build], beliefs: Beliefs, id: int) -> Build:
+    """The one to show its author. Another may have ended on a flake first."""
+    blamed = {each.pattern.signature.test for each in _findings(beliefs, id) if each.chances[id] > 0.5}
+    tests = [build.failure and build.failure.test for build in failures]
+    ranks = [(test in blamed, tests.count(test), n) for n, test in enumerate(tests)]
+    return failures[max(ranks)[-1]]
+
+
 def partners(beliefs: Beliefs, id: int, tuning: Tuning) -> list[int]:
     """The changes that it surely fails with. None if it has a defect of its own too."""
     own = [each for each in _findings(beliefs, id) if each.chances[id] > 0.5]
