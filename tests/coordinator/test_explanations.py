@@ -18,10 +18,12 @@ async def test_one_query_explains_a_waiting_a_failed_and_a_merged_change(site):
     await site.ask(lambda service: service.resume())
     await site.verdict(last.id)
     failed, merged = [await site.ask(lambda service, id=each.id: service.story(id)) for each in (bad, last)]
-    # A search for a partner may add scouts after the verdict.
-    _, failure = (build for build in failed.builds if build.kind == "chain")
+    # It gets more tries while blame is unsure, and a search for a partner may add scouts.
+    first_try, *tries = (build for build in failed.builds if build.kind == "chain")
+    (failure,) = (build for build in tries if build.id == failed.change.build)
+    assert all(build.ahead == [first.id] for build in (first_try, *tries)) and len(tries) <= 4
     abandoned, deciding = merged.builds
-    assert (failure.id, failure.ahead, failure.reason) == (failed.change.build, [first.id], "tests")
+    assert failure.reason == "tests"
     assert (abandoned.ahead, deciding.why) == ([first.id, bad.id], f"replaces build {abandoned.id}")
     assert (deciding.id, deciding.base, deciding.ahead) == (merged.change.build, site.host.first, [first.id])
 
