@@ -30,4 +30,6 @@ The policy took a shard that had run to its end for one that had run every test,
 | Treat such a shard as stopped, for scouting too | Those shards were all sent again. A thin chain's day went from under 1 run a change to 1.32. | No |
 | Treat it as no alibi, until the job has named two tests in one shard | Replayed on the record, blame holds both culprits at 1.0 throughout. It had cleared one of them four times. | Yes |
 
+With that, the same run on eight machines drained, and 439 changes ended in its slowest six runs, where 61 had. Still, 82% of its chain builds were cancelled.
+
 A job that usually names one failure and now and then two would still mislead blame. The first change then falls back on its own builds, as in a plain queue.
