@@ -21,7 +21,9 @@ async def test_one_query_explains_a_waiting_a_failed_and_a_merged_change(site):
     # It gets more tries while blame is unsure, and a search for a partner may add scouts.
     first_try, *tries = (build for build in failed.builds if build.kind == "chain")
     (failure,) = (build for build in tries if build.id == failed.change.build)
-    assert all(build.ahead == [first.id] for build in (first_try, *tries)) and len(tries) <= 4
+    assert len(tries) <= 4
+    for build in (first_try, *tries):
+        assert build.ahead == ([first.id] if build.base == site.host.first else [])
     abandoned, deciding = merged.builds
     assert failure.reason == "tests"
     assert (abandoned.ahead, deciding.why) == ([first.id, bad.id], f"replaces build {abandoned.id}")

@@ -93,7 +93,7 @@ def test_the_referee_sees_a_landing_without_a_pass(monkeypatch):
 
 def test_the_referee_sees_a_verdict_without_a_failure(monkeypatch):
     monkeypatch.setattr(rules, "failures", lambda state, candidate, machines: state.chain_builds(candidate))
-    monkeypatch.setattr(rules, "verdict", lambda state, head, _: rules.Verdict(state.chain_builds(head)[0]))
+    monkeypatch.setattr(rules, "verdict", lambda state, head, *_: rules.Verdict(state.chain_builds(head)[0]))
     play = Play(changes(1, 100), Queue(policy="classic"))
     assert play.sim.run().violations == 1
 

@@ -219,7 +219,8 @@ class Planner:
             return False
         rules.check_rejection(state, build, pauses.machines)
         change = state.changes[state.queue[0]]
-        verdict = rules.verdict(state, state.candidates[build.candidate], pauses.machines, build)
+        test = build.failure.test if build.failure else None
+        verdict = rules.verdict(state, state.candidates[build.candidate], pauses.machines, test)
         if not verdict or pauses.find("push_refused") or not pauses.may_decide(urgent=change.urgent):
             return False
         if not self._main_is_fresh:

@@ -142,8 +142,8 @@ class Verdict(NamedTuple):
     control: Build | None = None
 
 
-def verdict(state: State, head: Candidate, machines: int, preferred: Build | None = None) -> Verdict | None:
-    """What the head of the queue can be failed by, if anything. `preferred` decides it, if it can."""
+def verdict(state: State, head: Candidate, machines: int, test: str | None = None) -> Verdict | None:
+    """What the head of the queue can be failed by, if anything. A build that failed `test` comes first."""
     failed = failures(state, head, machines)
     if failed and head.broken:
         return Verdict(failed[0])
@@ -152,7 +152,7 @@ def verdict(state: State, head: Candidate, machines: int, preferred: Build | Non
     if aborted := [build for build in failed if build.reason == "unbuildable"]:
         is_confirmed = all(losses.is_confirmed(state, build, machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
-    for build in sorted(failed, key=lambda each: each is not preferred):
+    for build in sorted(failed, key=lambda each: (each.failure and each.failure.test) != test):
         if control := controls.passed_beside(state, build):
             return Verdict(build, control)
     enough = len(failed) >= controls.RUNS_WITHOUT_A_PASSING_CONTROL
