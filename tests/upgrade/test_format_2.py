@@ -19,7 +19,7 @@ def test_a_live_queue_opens_whole(old):
     old.gate.cli("up")
     old.check_answers()
     # This is the record at which 0.2.0 stops reading, and so refuses to lead.
-    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [2, 3]
+    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [2, 4]
     old.check_that_the_queue_lands()
 
 

@@ -21,7 +21,7 @@ from tollgate.core.model import (
 )
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
-FORMAT = 3
+FORMAT = 4
 
 
 def _snake_case(name: str) -> str:
