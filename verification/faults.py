@@ -102,9 +102,10 @@ class Scene:
         # Another story's resume may already have ended the pause.
         self.status()
         time.sleep(2 * self.options.job_seconds)
-        # If an admin has paused since, the first ends only that pause.
+        # An admin's pause and the restore's each need their own.
         for _ in range(2):
-            self.recorder.gate.settle("POST", "/v1/resume", {}, expect=(200,))
+            body = {"pause": self.status().get("pause_id")}
+            self.recorder.gate.settle("POST", "/v1/resume", body, expect=(200,))
 
 
 def service_blinks(scene: Scene):

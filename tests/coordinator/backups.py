@@ -40,3 +40,10 @@ async def go_back_to_backup(site, *traps, marked=True):
     await restore_into(site, site.folder / "backup", marked=marked)
     await site.elect()
     return await elect_again(site, *traps)
+
+
+async def resume(site, **options):
+    """As the command does."""
+    await site.ask(lambda service: service.changes())
+    id = (await site.ask(lambda service: service.status())).pause_id
+    return await site.ask(lambda service: service.resume(pause=id, **options))

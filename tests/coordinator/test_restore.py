@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from tests.coordinator.backups import go_back_to_backup, restore_into, take_backup
+from tests.coordinator.backups import go_back_to_backup, restore_into, resume, take_backup
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.git.rig import PINS
 from tollgate.base.errors import Gone, Unavailable
@@ -90,12 +90,36 @@ async def test_the_pause_of_a_restore_is_its_own(site, admin_pauses):
     state = site.current.leader.engine.state
     await until(lambda: (first := state.child(state.root, change.id)) and state.passed(first))
     if admin_pauses == "after the restore":
-        reason = (await site.ask(lambda service: service.resume())).paused
+        reason = (await resume(site)).paused
         assert "was restored" in reason and "an incident" not in reason
     await site.paused()
     assert not state.landing and site.titles() == []
-    await site.ask(lambda service: service.resume())
+    assert (await resume(site)).paused == ("an incident" if admin_pauses == "before the backup" else None)
     assert (await site.verdict(change.id)).state == "merged"
+
+
+@pytest.mark.parametrize("named", [True, False])
+@pytest.mark.parametrize("newest", ["was restored", "a freeze"])
+async def test_a_resume_that_is_sent_again_ends_no_other_pause(site, newest, named):
+    await site.elect()
+    await site.ask(lambda service: service.pause("a freeze"))
+    await take_backup(site)
+    await site.elect()
+    await site.ask(lambda service: service.changes())
+    await go_back_to_backup(site)
+    await site.ask(lambda service: service.pause("a freeze") if newest == "a freeze" else service.changes())
+    id = (await site.ask(lambda service: service.status())).pause_id if named else None
+    left = [(await site.ask(lambda service: service.resume(pause=id))).paused for _ in range(2)]
+    assert left[0] == left[1] and newest not in left[0]
+    assert (await resume(site)).paused is None
+
+
+async def test_a_late_copy_of_a_resume_does_not_end_a_later_freeze(site):
+    await site.elect()
+    first = await site.ask(lambda service: service.pause("an incident"))
+    await resume(site)
+    await site.ask(lambda service: service.pause("a freeze"))
+    assert (await site.ask(lambda service: service.resume(pause=first.pause_id))).paused == "a freeze"
 
 
 @pytest.mark.usefixtures("eager_snapshots")

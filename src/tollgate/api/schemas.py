@@ -45,6 +45,13 @@ class PauseRequest(Request, frozen=True):
     reason: Text = ""
 
 
+class ResumeRequest(Request, frozen=True):
+    pause: Annotated[int, Meta(ge=1, lt=2**53, description="The status's `pause_id`.")] | None = None
+    confirm: Annotated[
+        bool, Meta(description="After a restore, let the changes land that the origin has no trace of.")
+    ] = False
+
+
 class ChangeView(Struct, kw_only=True):
     id: int
     seq: int
@@ -273,6 +280,8 @@ class Status(Struct, kw_only=True):
     paused: str | None
     # Who paused it, if someone did.
     paused_by: str = ""
+    # The newest pause that waits for an admin. A `resume` that names it ends no other.
+    pause_id: int | None = None
     # Why the first change of the queue has not moved for three run times, if it has not.
     stalled: str | None = None
     window: int = 0

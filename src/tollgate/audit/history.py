@@ -106,6 +106,7 @@ class History:
         # An admin's pause, and the change whose builds take machines down. Bare main is change 0.
         self.paused: Event | None = None
         self.paused_over: int | None = None
+        self.paused_by_restore = False
         self.short_of_workers = False
         # By machine: the index of the latest start of a shard that passed there.
         self.passed_on: dict[str, int] = {}
@@ -253,7 +254,9 @@ class History:
         self._see_main(event["commits"][-1])
 
     def _on_paused(self, event: Event) -> None:
-        if event.get("change") is None:
+        if event.get("restored"):
+            self.paused_by_restore = True
+        elif event.get("change") is None:
             self.paused = event
         else:
             self.paused_over = event["change"]
@@ -262,7 +265,10 @@ class History:
         self.paused_over = None
 
     def _on_resumed(self, event: Event) -> None:
-        self.paused = self.paused_over = None
+        ended = event.get("ended") or ("admin", "deadly_builds", "restored")
+        self.paused = None if "admin" in ended else self.paused
+        self.paused_over = None if "deadly_builds" in ended else self.paused_over
+        self.paused_by_restore &= "restored" not in ended
 
     def _on_pause_changed(self, event: Event) -> None:
         # A record of format 1 has only the sentence.

@@ -16,7 +16,7 @@ LEAST_RUNS_WITHOUT_CONTROL = 3
 
 def replay(events: Sequence[Event], findings: Findings) -> History:
     history = History(trimmed=bool(events) and events[0].get("index") != 1)
-    checker = _Checker(history, findings)
+    checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
     for event in events:
         try:
             checker.check(event)
@@ -35,8 +35,10 @@ def _shards(build: Build) -> Sequence[int]:
 
 
 class _Checker:
-    def __init__(self, history: History, findings: Findings) -> None:
+    def __init__(self, history: History, findings: Findings, restores: Sequence[Event]) -> None:
         self._history = history
+        # A restore skips indexes, from its first new record on.
+        self._skips_to = {each.get("first_new", 0) + each.get("skipped", 0) for each in restores}
         self._require = findings.require
         self._skip = findings.skip
         self._index: int | None = None
@@ -46,7 +48,7 @@ class _Checker:
 
     def check(self, event: Event) -> None:
         if self._index is not None:
-            follows = event["index"] == self._index + 1
+            follows = event["index"] == self._index + 1 or event["index"] in self._skips_to
             self._require("record", follows, f"record {event['index']} comes after record {self._index}")
         self._index = event["index"]
         self._enough_workers(event)
@@ -155,6 +157,7 @@ class _Checker:
             "paused", history.paused_over is None, f"{name} began while builds were taking machines down"
         )
         self._require("paused", urgent or not history.paused, f"{name} began while an admin's pause held")
+        self._require("paused", not history.paused_by_restore, f"{name} began before a restore was checked")
 
     def _selection(self, step: Event) -> None:
         """A pass lands a change only if its diff held all that the change's failed builds did."""

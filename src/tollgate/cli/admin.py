@@ -20,11 +20,13 @@ async def pause(gate: Gate, reason: str) -> None:
 
 
 @click.command()
+@click.option("--confirm", is_flag=True, help="Let the changes land that a restore found no trace of.")
 @gate_command
-async def resume(gate: Gate) -> None:
-    """Lift a pause that an admin set, or that waits for one. Other pauses end when their cause does."""
+async def resume(gate: Gate, confirm: bool) -> None:
+    """Lift the newest pause that an admin set, or that waits for one. Others end when their cause does."""
     async with gate.client() as client:
-        _print_merging(gate, await client.call("POST", "/v1/resume"))
+        body = {"pause": (await client.get("/v1/status")).get("pause_id"), "confirm": confirm}
+        _print_merging(gate, await client.call("POST", "/v1/resume", body))
 
 
 @click.command("take-over")

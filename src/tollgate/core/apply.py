@@ -5,11 +5,11 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import apply_bases, apply_doubt
+from tollgate.core import apply_bases, apply_doubt, apply_orders
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
-from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, Pause, ShardResult
+from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult
 from tollgate.core.state import BUILD_ID_GAP, State
 
 REMEMBERED_TIMEOUTS = 100
@@ -58,9 +58,11 @@ def apply(state: State, record: r.Record) -> None:
             state.keys[record.key] = record.change
         case r.Promoted():
             _promote(state, record)
+            apply_orders.note_order(state)
         case r.Withdrawn():
             apply_bases.keep_failed(state, state.changes[record.change].candidates)
             change = _end_change(state, record.change, "withdrawn", record.at)
+            state.unsaved.add(change.id)
             change.note, change.withdrawn_by = record.note, record.by
         case r.Explained():
             change = state.changes[record.change]
@@ -71,6 +73,7 @@ def apply(state: State, record: r.Record) -> None:
             change.searched = record.is_final
         case r.Rejected():
             change = _end_change(state, record.change, "failed", record.at)
+            state.unsaved.add(change.id)
             change.build, change.reason = record.build, state.builds[record.build].reason
             change.control, change.note, change.failed_on = record.control, record.note, record.main
             if change.reason == "timeout":
@@ -80,6 +83,7 @@ def apply(state: State, record: r.Record) -> None:
             apply_bases.keep_failed(state, tops := state.changes[record.change].candidates)
             _void(state, tops, f"main was moved to {record.merged_as[:12]} from outside")
             change = _end_change(state, record.change, "merged", record.at)
+            state.unsaved.add(change.id)
             change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
             _meet_needs(state, {change.id})
         case r.LandingIntended():
@@ -106,18 +110,24 @@ def apply(state: State, record: r.Record) -> None:
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, tree, "the job definitions or the merge method changed")
         case r.Elected():
+            if state.format < 4 <= record.format:
+                apply_orders.begin_format_4(state)
             state.epoch, state.format = record.epoch, record.format
         case r.Recovered():
             _recover(state, record)
         case r.CaughtUp():
             state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
+            state.untraced = set(record.untraced)
+        case r.EndingsSaved():
+            state.unsaved.difference_update(record.changes)
+            state.newest_endings = record.newest
         case r.Restored():
             _skip_ids(state, record)
         case r.Paused():
-            _pause(state, record)
+            apply_orders.pause(state, record)
         case r.Resumed():
-            _resume(state)
+            apply_orders.resume(state, record)
         case r.PoolLost():
             _end_pause_over(state, record.change)
             state.resumed_index, state.pool_lost_over = state.index, record.change
@@ -126,6 +136,7 @@ def apply(state: State, record: r.Record) -> None:
             state.announced_pause = record.kind
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
+            apply_orders.note_order(state)
         case r.Learned():
             state.memories[record.policy] = record.memory
         case r.Archived():
@@ -179,7 +190,9 @@ def _promote(state: State, record: r.Promoted) -> None:
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
-    _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
+    # A gate that takes over gets its promotions before it first reads main.
+    if state.main:
+        _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
 
 
 def _follow(state: State, changes: Sequence[int], why: str) -> Candidate | None:
@@ -212,22 +225,10 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)
+    state.untraced.discard(id)
     state.failed_bases.pop(id, None)
     apply_doubt.change_left(state, id)
     return change
-
-
-def _pause(state: State, record: r.Paused) -> None:
-    kind = record.kind
-    state.pauses.pop(kind, None)
-    state.pauses[kind] = Pause(kind, record.reason, record.change, record.by)
-
-
-def _resume(state: State) -> None:
-    """A restore's pause outlasts the end of a later one: the admin may not have checked the restore."""
-    earlier = list(state.pauses.values())[:-1]
-    state.pauses = {pause.kind: pause for pause in earlier if pause.kind == "restored"}
-    state.resumed_index = state.index
 
 
 def _end_pause_over(state: State, change: int) -> None:
@@ -237,6 +238,12 @@ def _end_pause_over(state: State, change: int) -> None:
 
 def _skip_ids(state: State, record: r.Restored) -> None:
     state.known_below = state.known_below or state.next_change
+    state.newest_endings, state.took_over = "", record.took_over
+    if record.took_over:
+        state.orders_index = 0
+    if record.skipped:
+        earlier = [each for each in state.skipped_events if each[0] < record.first_new]
+        state.skipped_events = [*earlier, (record.first_new, record.skipped)]
     state.next_change = max(state.next_change, record.next_change)
     if record.next_build > state.next_build:
         first_unused = max(state.next_build, record.next_build - BUILD_ID_GAP)

@@ -487,9 +487,11 @@ class Gate:
         }
         return r.Archived(batch.at, changes, tuple(id for id in batch.builds if id not in kept))
 
-    def write(self, record: r.Restored | r.Arrived | r.Paused | r.CaughtUp) -> None:
-        """Records what was found on the origin after a restore."""
+    def write(self, record: r.Record) -> None:
+        """Records what the origin has taken, or what was found there after a restore."""
         self._at(record.at).write(record)
+        if isinstance(record, r.Promoted):
+            self._ledger.cancel_void()
 
     def recover(self, now: float, ending: Ending) -> None:
         """For a change that is queued, or that the restored state has never heard of."""

@@ -35,6 +35,7 @@ PauseKind = Literal[
     "content_host",
     "red_main",
     "dry_run",
+    "backup",
 ]
 Health = Literal["green", "unknown", "red"]
 Outcome = Literal["passed", "failed", "timeout"]
@@ -54,6 +55,9 @@ class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
     # The change that it is about, if any.
     change: int | None = None
     by: str = ""
+    # If it waits for an admin: the index of the event that began it, and whether it has outlasted a resume.
+    id: int = 0
+    outlasted: bool = False
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -3,6 +3,10 @@
 from tollgate.core.model import Pause, PauseKind
 
 SENTENCES: dict[PauseKind, str] = {
+    "backup": (
+        "this is a backup in a dry run: it can be read, and takes no requests."
+        " Without dry_run, it catches up from the origin and replaces the live gate"
+    ),
     "restored": "{detail}",
     "deadly_builds": "{detail}",
     "admin": "{detail}",

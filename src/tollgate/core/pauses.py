@@ -27,6 +27,7 @@ class Stops(IntEnum):
 
 # The most pressing comes first. It is the one that is shown.
 STOPS: dict[PauseKind, Stops] = {
+    "backup": Stops.BUILDS,
     "restored": Stops.DECISIONS,
     "deadly_builds": Stops.BUILDS,
     "admin": Stops.ROUTINE_DECISIONS,
@@ -137,7 +138,7 @@ class Pauses:
         """`current` in words, for people. Code asks `current` or `find`."""
         if not (pause := self.current):
             return None
-        # One `resume` may not end both, so the admin must hear of both.
+        # One `resume` does not end both, so the admin must hear of both.
         if pause.kind == "restored" and (other := self.find("deadly_builds", "admin")):
             return f"{pause_in_words(pause)} It is also paused for this: {pause_in_words(other)}"
         return pause_in_words(pause)

@@ -64,6 +64,11 @@ class Restored(Fact, frozen=True):
 
     next_change: int
     next_build: int
+    # The first record that the old copy lacked. From there on, events' indexes are higher by `skipped`.
+    first_new: int = 0
+    skipped: int = 0
+    # The store was a new one, and adopts another gate's record.
+    took_over: bool = False
 
 
 class Recovered(Fact, frozen=True):
@@ -78,6 +83,16 @@ class CaughtUp(Fact, frozen=True):
 
     # The last commit that those records put on main.
     landed: str | None = None
+    # Queued changes with neither a pin nor an ending. They may have been withdrawn.
+    untraced: tuple[int, ...] = ()
+
+
+class EndingsSaved(Fact, frozen=True):
+    """These endings may be shown: the origin has them, or the gate is in a dry run."""
+
+    changes: tuple[int, ...]
+    # The origin's newest commit of endings. Empty unless that is known to lead to all the earlier ones.
+    newest: str = ""
 
 
 class Approved(Fact, frozen=True):
@@ -266,6 +281,8 @@ class Paused(Fact, frozen=True):
 
 class Resumed(Fact, frozen=True):
     by: str = ""
+    # Before format 4 it named none, and ended all but a restore's pause that was not the newest.
+    ended: tuple[PauseKind, ...] = ()
 
 
 class PoolLost(Fact, frozen=True):
@@ -306,6 +323,7 @@ Record = (
     | Restored
     | Recovered
     | CaughtUp
+    | EndingsSaved
     | Approved
     | KeyAdded
     | Promoted

@@ -64,9 +64,17 @@ class Requests:
         self._write(r.Paused(now, reason, by=by))
 
     @fatal_errors
-    def resume(self, now: float, by: str = "") -> None:
-        if self._state.pauses:
-            self._write(r.Resumed(now, by))
+    def resume(self, now: float, by: str = "", pause: int | None = None, *, confirm: bool = False) -> None:
+        """Ends the pause of that id, or else the newest. Sent again, it ends no other."""
+        pauses = list(self._state.pauses.values())
+        if pause is not None:
+            pauses = pauses[: next((n for n, each in enumerate(pauses, 1) if each.id == pause), 0)]
+        if not pauses or (pause is None and pauses[-1].outlasted):
+            return
+        if pauses[-1].kind != "restored":
+            self._write(r.Resumed(now, by, tuple(each.kind for each in pauses if each.kind != "restored")))
+        elif confirm or not self._state.untraced:
+            self._write(r.Resumed(now, by, ("restored",)))
 
     @fatal_errors
     def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:

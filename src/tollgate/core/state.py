@@ -32,6 +32,19 @@ class State(Struct, kw_only=True):
     lost_ids: list[tuple[int, int]] = field(default_factory=list)
     # In the same form, the ids of builds that each restore skipped.
     skipped_builds: list[tuple[int, int]] = field(default_factory=list)
+    # For each restore: its first new record, and what is added to indexes from there on. See `event_index`.
+    skipped_events: list[tuple[int, int]] = field(default_factory=list)
+    # Of the last `Restored`.
+    took_over: bool = False
+    # The queued changes that a restore found no trace of. Its pause lasts until an admin confirms them.
+    untraced: set[int] = field(default_factory=set)
+
+    # The changes whose endings may not be shown yet, since a restore would undo them.
+    unsaved: set[int] = field(default_factory=set)
+    # Of the last `EndingsSaved`.
+    newest_endings: str = ""
+    # The event of an admin's last promotion, pause, resume or drain.
+    orders_index: int = 0
 
     # Empty until the origin was first read.
     main: str = ""
@@ -112,6 +125,18 @@ class State(Struct, kw_only=True):
         if self.doubt.is_red:
             return "red"
         return "green" if self.main_passed and not self.doubt.failing else "unknown"
+
+    def event_index(self, record: int) -> int:
+        """What clients and the origin call a record. It skips the indexes that lost records may have had."""
+        return record + next((more for first, more in reversed(self.skipped_events) if record >= first), 0)
+
+    def last_record_through(self, event: int) -> int:
+        """The last record whose `event_index` is no higher."""
+        last = event
+        for first, more in self.skipped_events:
+            if last >= first:
+                last = max(first - 1, event - more)
+        return last
 
     def oldest_of_last_builds(self, count: int) -> int:
         """The id at which the last `count` builds begin."""

@@ -174,9 +174,9 @@ async def pause(service: GateService, _: Parameters, body: views.PauseRequest, b
 
 
 @route("POST /v1/resume", ADMIN, views.Status)
-async def resume(service: GateService, _: Parameters, __: None, by: Caller) -> object:
-    """End a pause that waits for an admin."""
-    return await service.commands.resume(by)
+async def resume(service: GateService, _: Parameters, body: views.ResumeRequest, by: Caller) -> object:
+    """End a pause that waits for an admin: the one named, or else the newest if it outlasted no resume."""
+    return await service.commands.resume(by, body.pause, confirm=body.confirm)
 
 
 @route("POST /v1/take-over", ADMIN, views.Status)

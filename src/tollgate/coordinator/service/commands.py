@@ -64,9 +64,11 @@ class Commands:
                         await self._lander.outcome_known.wait()
             return self._views.status()
 
-    async def resume(self, by: Caller = THE_GATE) -> Status:
+    async def resume(
+        self, by: Caller = THE_GATE, pause: int | None = None, *, confirm: bool = False
+    ) -> Status:
         async with self._guard.confirmed():
-            self._engine.request(Requests.resume, by.name)
+            self._engine.request(Requests.resume, by.name, pause, confirm=confirm)
             return self._views.status()
 
     async def take_over(self) -> Status:

@@ -37,11 +37,14 @@ class Views:
         other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
         state, fix = self._engine.state, likely_fix(self._engine.state)
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
+        # Until a restored gate has caught up, its newest pause is yet to come.
+        pause_ids = [pause.id for pause in state.pauses.values() if self._takeover.may_answer]
         return Status(
             leader=self._term.name,
             paused=other_gate or pause_reason(self._config, self._engine.view),
             stalled=self._stall(),
             paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
+            pause_id=pause_ids[-1] if pause_ids else None,
             window=self._engine.view.policy.window,
             queued=len(state.queue),
             backlog=backlog(self._engine.view, self._forecast, self._engine.now()),

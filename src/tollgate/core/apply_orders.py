@@ -1,0 +1,38 @@
+"""The part of `apply` for an admin's orders: the pauses that wait for one, and when the last was given."""
+
+from msgspec.structs import replace
+
+from tollgate.core import records as r
+from tollgate.core.model import Pause
+from tollgate.core.state import State
+
+
+def note_order(state: State) -> None:
+    state.orders_index = state.event_index(state.index)
+
+
+def pause(state: State, record: r.Paused) -> None:
+    kind = record.kind
+    state.pauses.pop(kind, None)
+    state.pauses[kind] = Pause(kind, record.reason, record.change, record.by, state.event_index(state.index))
+    if kind == "admin":
+        note_order(state)
+
+
+def resume(state: State, record: r.Resumed) -> None:
+    kinds = list(state.pauses)
+    ended = record.ended or [kind for kind in kinds if kind != "restored" or kind == kinds[-1]]
+    state.pauses = {kind: replace(state.pauses[kind], outlasted=True) for kind in kinds if kind not in ended}
+    state.resumed_index = state.index
+    if "restored" in ended:
+        state.untraced.clear()
+    if "admin" in ended:
+        note_order(state)
+
+
+def begin_format_4(state: State) -> None:
+    """Earlier formats showed every ending, kept no orders on the origin, and stored no ids of pauses."""
+    state.unsaved.clear()
+    note_order(state)
+    numbered = enumerate(state.pauses.values(), 1)
+    state.pauses = {each.kind: replace(each, id=each.id or number) for number, each in numbered}
