@@ -8,7 +8,12 @@ import msgspec
 
 from tests.git.rig import run_git
 from tests.packs.rig import files_of
+from tests.worker.jobs import ISOLATED, run
+from tollgate.base.config import Job
 from tollgate.worker.checkout.workspace import Workspace
+from tollgate.worker.runner import Assignment
+from tollgate.worker.sandbox.sandbox import Sandbox
+from tollgate.worker.shell.runner import ShellRunner
 
 _WORKER = """
 import asyncio, msgspec, pathlib, sys
@@ -40,6 +45,15 @@ class Machine:
     async def check_out(self, supply, user=None):
         assert await self.workspace.check_out(supply, user) == supply.ticket.tree
         return supply.ticket.tree
+
+    async def run(self, command, *commits, isolation=ISOLATED):
+        """Returns the verdict and the output of a job, as a worker prepares and runs it."""
+        supply, folder, output = await self.supply(*commits), self.workspace.folder.parent, bytearray()
+        job, tree = Job(command=command), supply.ticket.tree
+        given = Assignment(build=1, attempt=1, tree=tree, supply=supply, job=job, shard=0, lease_seconds=60)
+        runner = ShellRunner(given, self.workspace, Sandbox(isolation, folder, folder / "tokens"))
+        await runner.prepare()
+        return await run(runner, output.extend), output.decode()
 
     async def command(self, *commits):
         """That of a new worker process which checks them out."""

@@ -1,13 +1,17 @@
 """What git in a job knows of main."""
 
 import asyncio
+import os
+import shutil
 import time
 
 import pytest
 
 from tests.worker.machine import Machine
 from tollgate.base.config import Checkout
+from tollgate.packs.faults import MachineFault
 from tollgate.packs.ticket import Supply
+from tollgate.worker.runner import Verdict
 
 
 async def test_the_difference_from_the_base_holds_every_change_that_has_not_landed(machine):
@@ -101,3 +105,21 @@ async def test_history_and_tags_follow_the_origin(machine):
     await machine.build(host.change("e"))
     assert machine.git("rev-list", "origin/main") == host.git("rev-list", "main")
     machine.git("fsck")
+
+
+async def test_a_job_gets_its_diff_when_the_cache_is_a_link_to_another_disk(machine, tmp_path):
+    for name in ("linked", "elsewhere"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "linked/cache").symlink_to(tmp_path / "elsewhere")
+    linked, command = Machine(machine.network, tmp_path / "linked"), "git diff --name-only origin/main...HEAD"
+    assert await linked.run(command, machine.host.change("a")) == (Verdict(True), "src/a.txt\n")
+
+
+async def test_no_job_starts_where_its_own_git_does_not_work(machine, tmp_path, monkeypatch):
+    (tmp_path / "tools").mkdir()
+    script = f'#!/bin/sh\ntest -z "$TOLLGATE_BUILD" && exec {shutil.which("git")} "$@"\n'
+    (tmp_path / "tools/git").write_text(script)
+    (tmp_path / "tools/git").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}/tools:{os.environ['PATH']}")
+    with pytest.raises(MachineFault, match="could not be started"):
+        await Machine(machine.network, tmp_path / "other").run("true", machine.host.change("a"))

@@ -70,3 +70,30 @@ async def test_what_main_already_names_needs_no_server(machine, server, tmp_path
     await machine.check_out(supply)
     await machine.workspace.confirm_sources(supply)
     assert server.requests == 0
+
+
+@pytest.mark.parametrize("moved", [False, True])
+async def test_a_dropped_lfs_object_of_a_submodule_is_unbuildable(machine, server, tmp_path, moved):
+    lib, main = Host(tmp_path / "lib.git"), None
+    old = with_lfs(lib, {"gone.bin": server.upload("lib.git", b"gone")})
+    if moved:
+        machine.host.set_main(main := with_submodule(machine.host, "../lib.git", old))
+        await machine.build()
+        server.objects.clear()
+    commit = with_lfs(lib, {"a.bin": server.upload("lib.git", b"a")})
+    supply = await machine.supply(with_submodule(machine.host, "../lib.git", commit, main))
+    await machine.check_out(supply)
+    server.objects.clear()
+    for check in (machine.workspace.confirm_sources, machine.check_out):
+        with pytest.raises(Unbuildable, match="has no LFS object"):
+            await check(supply)
+
+
+async def test_lfs_objects_that_move_to_another_server_must_be_there(machine, server, stranger):
+    machine.host.set_main(main := with_lfs(machine.host, {"a.bin": server.upload("origin.git", b"a")}))
+    stranger.upload("new.git", b"a")
+    moved = machine.host.commit(main, {".lfsconfig": f"[lfs]\nurl = {stranger.url}/new.git/info/lfs\n"})
+    await machine.build(moved)
+    stranger.objects.clear()
+    with pytest.raises(Unbuildable, match="has no LFS object"):
+        await machine.build(moved)

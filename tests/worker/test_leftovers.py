@@ -1,12 +1,13 @@
 """What a job leaves behind never disables its worker."""
 
 import contextlib
+import mmap
 import os
 import subprocess
 
 import pytest
 
-from tests.worker.machine import Machine
+from tests.worker.machine import Machine, next_second
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
@@ -109,3 +110,37 @@ async def test_a_tree_that_does_not_fit_on_the_disk_blames_nobody(machine, tmp_p
         with pytest.raises(MachineFault):
             await small.build(machine.host.commit(machine.host.first, {"large": "x" * 2**24}))
         small.require_exactly(await small.build(machine.host.change("a")))
+
+
+@needs_root
+@pytest.mark.parametrize("mess", ["chown nobody .", "chown -R nobody:nogroup .", "chgrp nogroup src"])
+async def test_a_reused_checkout_keeps_no_owner_that_a_job_gave_it(machine, mess):
+    await machine.build(machine.host.change("a"))
+    shell(mess, machine.workdir)
+    machine.require_exactly(await machine.build(machine.host.change("b")))
+    found = (path.lstat() for path in (machine.workdir, *machine.workdir.rglob("*")))
+    assert {(each.st_uid, each.st_gid) for each in found} == {(0, 0)}
+
+
+async def test_a_reused_checkout_keeps_no_attribute_of_a_folder(machine):
+    await machine.build(machine.host.change("a"))
+    os.setxattr(machine.workdir / "src", "user.left", b"by a job")
+    await machine.build(machine.host.change("b"))
+    assert "user.left" not in os.listxattr(machine.workdir / "src")
+
+
+@pytest.mark.parametrize("in_memory", [False, pytest.param(True, marks=needs_root)])
+async def test_an_edit_through_a_mapping_does_not_reach_the_next_job(machine, tmp_path, in_memory):
+    host = machine.host
+    host.set_main(host.commit(host.first, {"data/limit": "100"}))
+    with small_disk(tmp_path / "disk") if in_memory else contextlib.nullcontext(tmp_path / "disk") as disk:
+        other = Machine(machine.network, disk)
+        for _ in range(2):
+            await other.build()
+            await next_second()
+        await other.build()
+        with (other.workdir / "data/limit").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
+            assert page[:] == b"100"
+            page[:] = b"999"
+        await other.build()
+        assert (other.workdir / "data/limit").read_text() == "100"

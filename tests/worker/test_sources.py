@@ -385,3 +385,27 @@ async def test_a_remote_origin_reads_local_submodules_only_where_the_operator_sa
     await machine.network.elect(Checkout(local_folders=(str(lib.path),)), url=server.origin)
     await machine.build(commit)
     assert (machine.workdir / "lib/README").exists()
+
+
+async def test_an_empty_lfs_file_needs_no_server(machine, server):
+    await machine.build(with_lfs(machine.host, {"a.bin": pointer(b"")}))
+    assert (machine.workdir / "a.bin").read_bytes() == b""
+
+
+async def test_a_lockable_lfs_file_is_read_only(machine, server):
+    files = {name: server.upload("origin.git", name.encode()) for name in ("a.bin", "locked/b.bin")}
+    commit = with_lfs(machine.host, files | {"locked/.gitattributes": "*.bin lockable\n"})
+    for _ in range(2):
+        await machine.build(commit)
+        assert [bool((machine.workdir / name).stat().st_mode & 0o222) for name in files] == [True, False]
+        assert machine.git("status", "--porcelain") == ""
+
+
+async def test_a_submodules_later_tag_reaches_a_machine_that_has_its_commit(machine, tmp_path):
+    lib = Host(tmp_path / "lib.git")
+    await machine.network.elect(Checkout(history=True))
+    commit = with_submodule(machine.host, "../lib.git", lib.first)
+    await machine.build(commit)
+    lib.git("tag", "v1", lib.first)
+    await machine.build(commit)
+    assert machine.git("-C", "lib", "tag") == "v1"

@@ -147,6 +147,15 @@ async def test_a_damaged_base_can_not_hide_a_change_from_git_diff(machine):
     assert machine.git("diff", "--name-only", "origin/main...HEAD") == "lib/a.py"
 
 
+async def test_nor_can_a_damaged_blob_of_the_base(machine):
+    host = machine.host
+    host.set_main(base := host.commit(host.first, {"a.py": "old\n", "twin.py": "new\n"}))
+    supply = await machine.supply(host.commit(base, {"a.py": "new\n"}))
+    redirect(machine.cache.git_dir / "objects", *host.git("rev-parse", "main:a.py", "main:twin.py").split())
+    await machine.check_out(supply)
+    assert machine.git("diff", "origin/main...HEAD").endswith("-old\n+new")
+
+
 async def test_a_failure_counts_only_if_the_borrowed_objects_are_sound(machine):
     commit = machine.host.change("a")
     await machine.build(commit)

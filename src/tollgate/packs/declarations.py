@@ -1,5 +1,6 @@
 """What a tree says of content that lives elsewhere: its submodules, its LFS server and its LFS pointers."""
 
+import hashlib
 import os
 import re
 from collections.abc import Mapping
@@ -9,6 +10,7 @@ from tollgate.packs.requests import Pointer
 
 # Git-lfs takes nothing longer for a pointer.
 POINTER_BYTES = 1024
+EMPTY = Pointer(hashlib.sha256().hexdigest(), 0)
 # Lists a file of settings, which is named next, for `parse_config`.
 LIST_CONFIG = ("config", "--null", "--list", "--no-includes")
 _POINTER = re.compile(
@@ -31,6 +33,9 @@ def parse_pointer(content: bytes) -> PointerFile | None:
     if len(content) >= POINTER_BYTES or not (match := _POINTER.fullmatch(_EXTENSION.sub(b"", content))):
         return None
     stored, steps = Pointer(match[1].decode(), int(match[2])), sorted(_EXTENSION.findall(content))
+    if not stored.size:
+        # Git-lfs makes an empty file of it, and no server holds that.
+        return PointerFile(EMPTY, (), EMPTY.oid)
     # Each extension's line has the hash of its input.
     oid = steps[0][2].decode() if steps else stored.oid
     return PointerFile(stored, () if oid == stored.oid else tuple(name.decode() for _, name, _ in steps), oid)

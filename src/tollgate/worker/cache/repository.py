@@ -97,8 +97,8 @@ class Downloads:
 
 class SharedRepository:
     def __init__(self, folder: Path, downloads: Downloads) -> None:
-        # A bare repository with no refs.
-        self.git_dir = folder.absolute()
+        # A bare repository with no refs. Jobs read it, and a link on the way may be hidden from them.
+        self.git_dir = folder.resolve()
         self.packs = PackFolder(self.git_dir / "objects" / "pack")
         self.downloads = downloads
         # As this process last saw it.

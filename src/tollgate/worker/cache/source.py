@@ -8,6 +8,7 @@ from pathlib import Path
 import aiohttp
 
 from tollgate.base.errors import NotFound
+from tollgate.packs.declarations import EMPTY
 from tollgate.packs.disk import LfsStore, folder_for, tidy
 from tollgate.packs.format import Damaged
 from tollgate.packs.requests import (
@@ -78,7 +79,7 @@ class Source(SharedRepository):
         if not held(self._read()):
             await self.fill(cell_url, f"the history of {commit}", fetch)
 
-    async def ensure_lfs(self, lfs_url: str | None, pointers: Iterable[Pointer], cell_url: str) -> None:
+    async def ensure_lfs(self, lfs_url: str | None, pointers: Sequence[Pointer], cell_url: str) -> None:
         async def fetch(batch: Sequence[Pointer], url: str, _: CacheManifest, fresh: bool) -> None:
             if missing := tuple(pointer for pointer in batch if not self.lfs.has(pointer)):
                 question = LfsObjects(via=self._via, url=lfs_url, pointers=missing)
@@ -88,10 +89,13 @@ class Source(SharedRepository):
 
         for batch in batches(pointer for pointer in pointers if not self.lfs.has(pointer)):
             await self.fill(cell_url, "LFS content", functools.partial(fetch, batch))
+        if EMPTY in pointers:
+            await self.lfs.put(EMPTY, _nothing())
 
 
 def batches(pointers: Iterable[Pointer]) -> list[tuple[Pointer, ...]]:
-    ordered = tuple(sorted(set(pointers)))
+    """Those that a server must hold."""
+    ordered = tuple(sorted(set(pointers) - {EMPTY}))
     return [ordered[first : first + POINTERS_AT_ONCE] for first in range(0, len(ordered), POINTERS_AT_ONCE)]
 
 
@@ -116,6 +120,10 @@ _source = functools.lru_cache(maxsize=1024)(Source)
 
 def _address(url: str, question: Question) -> str:
     return f"{url}/{SourceRequest.of(question).path}"
+
+
+async def _nothing() -> AsyncIterator[bytes]:
+    yield b""
 
 
 async def _next_bytes(body: aiohttp.StreamReader, size: int) -> AsyncIterator[bytes]:

@@ -7,10 +7,12 @@ Adding, removing or renaming an entry changes its directory's ctime, which no jo
 directory is listed only if its ctime or its tree differs from the last checkout's.
 """
 
+import contextlib
 import os
 import stat
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from tollgate.git.trees import SUBMODULE
 from tollgate.worker.checkout.leftovers import remove
@@ -50,15 +52,43 @@ class Folder:
                 yield folder.settle(root, f"{path}{name}/", handed_over_ns)
 
 
-class Sweep:
-    """`handed_over_ns` is when the last job got the checkout, and `mode` is that of a new directory."""
+class Permissions(NamedTuple):
+    """All that a job can change of a directory, but for its entries."""
 
-    def __init__(self, trees: Trees, handed_over_ns: int, mode: int) -> None:
+    mode: int
+    owner: tuple[int, int]
+    # Access control lists are among them.
+    attributes: dict[str, bytes]
+
+    @classmethod
+    def of(cls, folder: Path | int) -> "Permissions":
+        found, attributes = os.stat(folder), {}  # noqa: PTH116
+        # Some file systems have none.
+        with contextlib.suppress(OSError):
+            names = (name for name in os.listxattr(folder) if not name.startswith("security."))
+            attributes = {name: os.getxattr(folder, name) for name in names}
+        return cls(stat.S_IMODE(found.st_mode), (found.st_uid, found.st_gid), attributes)
+
+    def restore(self, descriptor: int) -> None:
+        if (found := self.of(descriptor)) == self:
+            return
+        os.fchown(descriptor, *self.owner)
+        os.fchmod(descriptor, self.mode)
+        for name in found.attributes.keys() - self.attributes.keys():
+            os.removexattr(descriptor, name)
+        for name, value in self.attributes.items():
+            os.setxattr(descriptor, name, value)
+
+
+class Sweep:
+    """`handed_over_ns` is when the last job got the checkout. `permissions` are those of a new directory."""
+
+    def __init__(self, trees: Trees, handed_over_ns: int, permissions: Permissions) -> None:
         self.attributes_changed = False
         self.removed_any = False
         self._trees = trees
         self._handed_over_ns = handed_over_ns
-        self._mode = mode
+        self._permissions = permissions
 
     def plan(self, last: Folder | None, tree: bytes) -> Folder:
         return run_recursive(self._plan(last, tree))
@@ -97,8 +127,8 @@ class Sweep:
         # Going by descriptors, a link swapped in by a job can't lead the worker out of the checkout.
         descriptor = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
         try:
-            if found.st_mode != self._mode:
-                os.fchmod(descriptor, stat.S_IMODE(self._mode))
+            if not folder.stamp:
+                self._permissions.restore(descriptor)
             for below in folder.folders if folder.stamp else self._clear(descriptor, folder):
                 yield self._sweep(below, descriptor, folder.folders[below])
         finally:

@@ -15,7 +15,7 @@ from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.packs.declarations import LIST_CONFIG, lfs_url, parse_config, submodule_urls
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import Unbuildable
-from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Pointer, Via
+from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Via
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
@@ -78,8 +78,8 @@ class Contents:
             read = partial(_read_config, work, trees, tree)
             if pointers and self._settings.lfs:
                 await self._fill_lfs(work, root, pointers, via, await read(".lfsconfig"))
-            if not via and (added := self._added_lfs(memory)):
-                await self._confirm_lfs(lfs_url(await read(".lfsconfig")), added)
+            if memory.lfs_pointers and (is_new or not via):
+                await self._confirm_lfs(work, trees, tree, via)
             wanted = folder.submodules if self._settings.submodules else {}
             urls = submodule_urls(await read(".gitmodules")) if wanted else {}
             if via or not urls:
@@ -95,12 +95,18 @@ class Contents:
         await self._through_cell(partial(confirm, self._cache, question))
         self.confirmations.append(question)
 
-    def _added_lfs(self, memory: Memory) -> list[Pointer]:
-        return [memory.lfs_pointers[entry.id] for entry in self._added if entry.id in memory.lfs_pointers]
-
-    async def _confirm_lfs(self, url: str | None, pointers: list[Pointer]) -> None:
-        for batch in batches(pointers):
-            await self._confirm(ConfirmLfs(url=url, pointers=batch))
+    async def _confirm_lfs(self, work: WorkTree, trees: Trees, tree: bytes, via: Via) -> None:
+        """Those that the tree adds. In a new submodule, or on a new server, that may be any of them."""
+        filled = work.memory.lfs_pointers
+        if via or trees.entry_at(tree, ".lfsconfig") != trees.entry_at(self._base_tree, ".lfsconfig"):
+            paths = await to_the_end(lambda: [path for path in filled if _holds(trees, tree, path, filled)])
+        else:
+            added = {entry.id for entry in self._added}
+            paths = [path for path, (blob, _) in filled.items() if blob in added]
+        if paths:
+            url = lfs_url(await _read_config(work, trees, tree, ".lfsconfig"))
+            for batch in batches(filled[path][1] for path in paths):
+                await self._confirm(ConfirmLfs(via=via, url=url, pointers=batch))
 
     async def _new_submodules(
         self, work: WorkTree, trees: Trees, commits: Mapping[str, str], urls: Mapping[str, str]
@@ -121,10 +127,7 @@ class Contents:
         tags = None
         if self._settings.history:
             lenders.append(source := await source_in(self._cache, via, "history"))
-            # A submodule's tags are those at the time when its commit was fetched.
-            await self._through_cell(
-                partial(source.ensure_history, commit, 0 if via else self._ticket.planned_at)
-            )
+            await self._through_cell(partial(source.ensure_history, commit, self._ticket.planned_at))
             tags = source.tags
         elif via:
             lenders.append(source := await source_in(self._cache, via, "commits"))
@@ -174,9 +177,10 @@ class Contents:
             raise Unbuildable(f"can't fill {min(paths or pointers)!r}: {error}") from None
         await lfs_files.fill(work.git, root, pointers, source.lfs)
         await to_the_end(partial(lfs_files.verify, root, pointers, source.lfs))
+        await lfs_files.protect_lockable(work.git, root, pointers, config)
         work.memory.lfs_objects = source.git_dir / "objects"
         work.memory.lfs_pointers |= {
-            object_id(b"blob", written[path]): pointers[path].stored for path in pointers
+            path: (object_id(b"blob", written[path]), pointers[path].stored) for path in pointers
         }
 
     async def _fill_submodules(
@@ -213,6 +217,10 @@ async def _read_config(work: WorkTree, trees: Trees, tree: bytes, name: str) -> 
             raise Unbuildable(f"{name}: {error}") from None
         raise
     return parse_config(listing)
+
+
+def _holds(trees: Trees, tree: bytes, path: str, filled: Mapping[str, tuple[bytes, object]]) -> bool:
+    return bool((entry := trees.entry_at(tree, path)) and entry.id == filled[path][0])
 
 
 def _limit_urls(urls: Via) -> None:

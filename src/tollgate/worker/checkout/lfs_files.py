@@ -40,8 +40,7 @@ def job_config() -> str:
 async def wanted(git: Run, written: Mapping[str, bytes], config: Mapping[str, str]) -> dict[str, PointerFile]:
     """Those of the `written` files that a developer's clone would fill. `config` is from `.lfsconfig`."""
     pointers = {path: found for path, content in written.items() if (found := parse_pointer(content))}
-    fields = _split(await git("check-attr", "-z", "--stdin", "filter", stdin=_joined(pointers)))
-    paths = {path for path, value in zip(fields[::3], fields[2::3], strict=True) if value == "lfs"}
+    paths = await _with_attribute(git, pointers, "filter", "lfs")
     if included := config.get("lfs.fetchinclude"):
         paths &= await _matching(git, included)
     if excluded := config.get("lfs.fetchexclude"):
@@ -61,6 +60,21 @@ async def fill(git: Run, root: int, pointers: Mapping[str, PointerFile], store: 
         smudge = " | ".join(steps) + ("; true" if extensions else "")
         options = ("-c", f"filter.lfs.smudge={smudge}", "-c", "filter.lfs.required=true")
         await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=_joined(paths))
+
+
+async def protect_lockable(
+    git: Run, root: int, pointers: Mapping[str, PointerFile], config: Mapping[str, str]
+) -> None:
+    """Git-lfs makes them read-only for whoever has not locked them."""
+    if config.get("lfs.setlockablereadonly", "").lower() not in ("false", "no", "off", "0"):
+        for path in await _with_attribute(git, pointers, "lockable", "set"):
+            with opened(path, root, 0) as descriptor:
+                os.fchmod(descriptor, os.fstat(descriptor).st_mode & ~0o222)
+
+
+async def _with_attribute(git: Run, paths: Mapping[str, object], name: str, value: str) -> set[str]:
+    fields = _split(await git("check-attr", "-z", "--stdin", name, stdin=_joined(paths)))
+    return {path for path, found in zip(fields[::3], fields[2::3], strict=True) if found == value}
 
 
 async def _smudge_command(store: LfsStore, extension: str, path: str) -> str:

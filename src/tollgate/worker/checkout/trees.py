@@ -10,6 +10,8 @@ from tollgate.worker.cache.loan import Loan
 
 _ENCODING = sys.getfilesystemencoding()
 KEPT_TREES = 8192
+# Checking a blob holds all of it in memory.
+LARGEST_CHECKED_BLOB = 16 * 2**20
 
 
 class Trees:
@@ -45,11 +47,11 @@ class Trees:
             }
 
     def read_difference(self, one: bytes, other: bytes) -> set[Entry]:
-        """Reads the trees that `git diff` would, and returns the entries that `other` adds or changes.
+        """Reads the objects that `git diff` would, and returns the entries that `other` adds or changes.
 
-        Given a wrong tree, a job may find nothing to test.
+        Given a wrong one, a job may find nothing to test.
         """
-        added = set()
+        added, removed = set(), set()
         level: set[tuple[bytes | None, bytes | None]] = {(one, other)}
         while level:
             self.read_ahead({tree for pair in level for tree in pair})
@@ -58,9 +60,22 @@ class Trees:
                 before, after = self.entries(old), self.entries(new)
                 names = {name for name, _ in before.items() ^ after.items()}
                 added |= {after[name] for name in names if name in after}
+                removed |= {before[name] for name in names if name in before}
                 below |= {(_subtree(before.get(name)), _subtree(after.get(name))) for name in names}
             level = below - {(None, None)}
+        self._check_blobs({entry.id for entry in added | removed if entry.is_file})
         return added
+
+    def _check_blobs(self, ids: set[bytes]) -> None:
+        for id in ids:
+            if not (header := self._reader.header(id)) or header.size <= LARGEST_CHECKED_BLOB:
+                self.blob(id)
+
+    def entry_at(self, tree: bytes, path: str) -> Entry | None:
+        found: Entry | None = Entry(stat.S_IFDIR, tree)
+        for name in path.split("/"):
+            found = self.entries(_subtree(found)).get(name)
+        return found
 
 
 def _subtree(entry: Entry | None) -> bytes | None:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tollgate.git.command import GitFailed, environment, git
 from tollgate.packs.requests import Pointer
-from tollgate.worker.checkout.clean import Folder, Sweep
+from tollgate.worker.checkout.clean import Folder, Permissions, Sweep
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
 from tollgate.worker.checkout.recursion import run_recursive
@@ -44,8 +44,8 @@ class Memory:
     handed_over_ns: int = 0
     # The object directory of the source that last gave it LFS content.
     lfs_objects: Path | None = None
-    # The LFS object of each pointer that it has filled, by the id of the pointer's blob.
-    lfs_pointers: dict[bytes, Pointer] = field(default_factory=dict)
+    # By path: the id of the pointer's blob and its LFS object, when the file was last filled.
+    lfs_pointers: dict[str, tuple[bytes, Pointer]] = field(default_factory=dict)
     # By path and URL.
     submodules: dict[tuple[str, str], "Memory"] = field(default_factory=dict)
 
@@ -117,7 +117,8 @@ class WorkTree:
     def _sweep(self, trees: Trees, tree: bytes) -> tuple[Folder, bool]:
         memory = self.memory
         self._index.with_suffix(".lock").unlink(missing_ok=True)
-        sweep = Sweep(trees, memory.handed_over_ns, self.git_dir.stat().st_mode)
+        self._give_away(self.git_dir)
+        sweep = Sweep(trees, memory.handed_over_ns, Permissions.of(self.git_dir))
         root = sweep.plan(memory.root, tree)
         # Half a sweep leaves nothing to go by.
         memory.root = None

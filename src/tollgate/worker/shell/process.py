@@ -36,11 +36,12 @@ def _take() -> _Reaper:
 
 
 class JobProcess:
-    """Starts `command` as `launch` says. Whatever follows, the caller must await `end`."""
+    """Starts `command` as `launch` says, if `check` passes there. The caller must always await `end`."""
 
     def __init__(
         self,
         launch: Launch,
+        check: str,
         command: str,
         env: dict[str, str],
         lease_seconds: float,
@@ -52,6 +53,7 @@ class JobProcess:
             "launcher": launch.launcher,
             "steps": launch.steps,
             "cwd": str(launch.checkout),
+            "check": check,
             "command": command,
             "env": env,
             "lease_seconds": lease_seconds,

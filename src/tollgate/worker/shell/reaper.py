@@ -33,8 +33,8 @@ PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"
 PORT_TAKEN = b"t"
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
-# Says on its standard input that the launcher has worked, so that a launcher's failure blames no change.
-SHELL = ("/bin/sh", "-c", 'echo >&0 && exec /bin/sh -c "$0" </dev/null')
+# Says on its standard input that the launcher and the check have worked. Their failure blames no change.
+SHELL = ("/bin/sh", "-c", '(eval "$1") </dev/null && echo >&0 && exec /bin/sh -c "$0" </dev/null')
 
 
 def listen(
@@ -103,7 +103,7 @@ def start(
     with ours:
         with its_input, theirs:
             job = subprocess.Popen(
-                [*given["launcher"], *SHELL, given["command"]],
+                [*given["launcher"], *SHELL, given["command"], given["check"]],
                 stdin=its_input.fileno(),
                 stdout=output,
                 stderr=output,

@@ -34,6 +34,10 @@ MATCH_SECONDS = 60.0
 PORT_POLL_SECONDS = 0.05
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
+# The job's own git, as its user and in its sandbox. One whose diff failed might select no test, and pass.
+SEES_ITS_TREE = """test "$(git rev-parse HEAD^{tree})" = "$TOLLGATE_TREE" &&
+git diff-tree -r --name-only "$TOLLGATE_BASE" HEAD -- >/dev/null ||
+! echo '[tollgate: git does not find the tree under test where the job would run]'"""
 SLOW_PATTERN = (
     b"\n[tollgate: test_pattern or failure_pattern took too long over some lines, and skipped them]\n"
 )
@@ -51,6 +55,7 @@ class ShellRunner(Runner):
         # Those that it found taken by another job.
         self._ports: set[int] = set()
         self._claims: BinaryIO | None = None
+        self._check = ""
 
     @property
     def _checkout(self) -> Path:
@@ -63,6 +68,7 @@ class ShellRunner(Runner):
     async def prepare(self) -> str:
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self.workspace.folder)
+        self._check = SEES_ITS_TREE
         return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
 
     @contextlib.asynccontextmanager
@@ -127,6 +133,7 @@ class ShellRunner(Runner):
                 pipe.callback(transport.close)
                 job = JobProcess(
                     launch,
+                    self._check,
                     given.job.command,
                     watch.preset.adapt(environment) if watch.preset else environment,
                     given.lease_seconds,
