@@ -147,13 +147,6 @@ LISTED = (
         "        if is_new:",
         "        if False:",
     ),
-    (
-        "worker/checkout/contents.py",
-        DROPPED,
-        "new LFS content is confirmed",
-        "if not via and (added",
-        "if False and (added",
-    ),
     ("packs/publish/clone.py", DROPPED, "a ref must hold the commit", " and await self.git(*holders)", ""),
     (
         "worker/shard.py",
@@ -183,6 +176,36 @@ LISTED = (
         "redact(super().__str__())",
         "super().__str__()",
     ),
+    (
+        "worker/checkout/clean.py",
+        LEFTOVERS,
+        "a directory's owner is restored",
+        "os.fchown(descriptor, *self.owner)",
+        "pass",
+    ),
+    (
+        "worker/checkout/file_times.py",
+        LEFTOVERS,
+        "times must show every edit",
+        ".st_ctime_ns != before",
+        ".st_ctime_ns > 0",
+    ),
+    (
+        "worker/checkout/trees.py",
+        DAMAGE,
+        "the diff's blobs are hashed",
+        "in added | removed if",
+        "in added if",
+    ),
+    (
+        "worker/shell/runner.py",
+        "tests/worker/test_base.py",
+        "a job's own git must work",
+        "self._check = SEES_ITS_TREE",
+        "pass",
+    ),
+    ("worker/checkout/contents.py", DROPPED, "new LFS content is confirmed", "(is_new or not via)", "is_new"),
+    ("worker/checkout/contents.py", DROPPED, "and so is a submodule's", "(is_new or not via)", "not via"),
 )
 
 MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

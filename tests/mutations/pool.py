@@ -239,7 +239,7 @@ LISTED = {
         ("a touched file goes", " or self._touched(entry)", ""),
         ("a stray goes", " or entry.name not in files", ""),
         ("a link is no directory", "entry.is_dir(follow_symlinks=False)", "entry.is_dir()"),
-        ("a directory's mode is restored", "if found.st_mode != self._mode:", "if False:"),
+        ("a directory's mode is restored", "os.fchmod(descriptor, self.mode)", "pass"),
     ),
     "worker/cache/folder.py": (
         "tests/packs",
