@@ -1,5 +1,7 @@
 """What people ask of the gate. A request that is refused raises, and changes nothing."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from tollgate.base.errors import Conflict
@@ -83,14 +85,45 @@ class Requests:
 
 
 def queued_as(state: State, commit: str) -> Change | None:
-    """The queued change of exactly this commit. Raises if the commit is inside another."""
+    """The queued change of exactly this commit. Raises if it is inside another that may land."""
     holders = [state.changes[id] for id in state.holders.get(commit, ())]
     for change in holders:
         if change.commit == commit:
             return change
-    if holders:
-        raise Conflict(f"commit {commit} is already inside queued change {holders[0].id}")
+    if bringing := not_doomed(state, holders):
+        raise Conflict(f"commit {commit} is already inside queued change {bringing[0].id}")
     return None
+
+
+def is_doomed(state: State, change: Change) -> bool:
+    """Whether a queued change can only fail, since one that it needs has not landed and never will."""
+    return not not_doomed(state, [change])
+
+
+def not_doomed(state: State, changes: Iterable[Change]) -> list[Change]:
+    """Those of the queued `changes` that may land. A deep stack is gone through only once."""
+    asked = {change.id: change for change in changes}
+    found, pending = dict(asked), list(asked.values())
+    while pending:
+        for need in set(pending.pop().needs).difference(found):
+            if (parent := state.changes.get(need)) and parent.state == "queued":
+                found[need] = parent
+                pending.append(parent)
+    may_land: set[int] = set()
+    for change in sorted(found.values(), key=lambda each: each.place):
+        if may_land.issuperset(change.needs):
+            may_land.add(change.id)
+    return [change for id, change in asked.items() if id in may_land]
+
+
+def require_after(change: Change, parent: Change | None) -> None:
+    """A repeat can add no condition to an approval, so it must name none that the change lacks."""
+    if parent and parent.state != "merged" and parent.id not in (change.after, *change.needs):
+        remedy = "withdraw it, and approve the commit" if change.state == "queued" else "approve it"
+        raise Conflict(
+            f"that commit was approved as change {change.id}, which does not wait for change {parent.id}:"
+            f" {remedy} again with a new key"
+        )
 
 
 def needs_of(state: State, approval: Approval) -> tuple[int, ...]:

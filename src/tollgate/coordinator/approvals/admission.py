@@ -2,12 +2,13 @@
 
 import asyncio
 import time
+from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
 
 import msgspec
 
 from tollgate.api.schemas import ApprovalRequest
-from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
@@ -16,7 +17,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
-from tollgate.core.requests import Requests, needs_of, queued_as, same_approval
+from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Mirror
@@ -34,14 +35,29 @@ MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
 
 
+@dataclass(eq=False, frozen=True)
+class _Moment:
+    """The queue as it was when some requests came."""
+
+    queue: tuple[int, ...]
+    next_change: int
+
+
 @dataclass(eq=False)
 class _Applicant:
     request: ApprovalRequest
     by: str
     pull: int | None
+    needs: Sequence[int]
+    joins: int | None
+    within: Set[str] | None
+    came: _Moment
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
-    parent: Change | None = None
+    # The changes that its `after` and `needs` name, as far as they exist.
+    named: dict[int, Change] = field(default_factory=dict)
+    # By commit: the changes that have been withdrawn since it came. It must not bring them back.
+    withdrawn: dict[str, Change] = field(default_factory=dict)
     # The change that its commit is already queued as, under another key.
     queued_as: Change | None = None
     # Why it can't be compared with the origin's main. A repeat of a known key is answered all the same.
@@ -98,17 +114,37 @@ class Admission:
         self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
+        self._moment = _Moment((), 0)
 
-    async def submit(self, request: ApprovalRequest, by: str, pull: int | None) -> tuple[Change, bool]:
-        """The answer is no acknowledgement until the engine has stored it."""
+    async def submit(
+        self,
+        request: ApprovalRequest,
+        by: str,
+        pull: int | None,
+        *,
+        needs: Sequence[int] = (),
+        joins: int | None = None,
+        within: Set[str] | None = None,
+    ) -> tuple[Change, bool]:
+        """The answer is no acknowledgement until the engine has stored it.
+
+        It lands only after each of `needs`, whatever has become of them. With `joins`, it can only add its
+        key to that queued change. With `within`, it is refused if it would cover any other commit.
+        """
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        self._unanswered.add(applicant := _Applicant(request, by, pull))
+        self._unanswered.add(applicant := _Applicant(request, by, pull, needs, joins, within, self._now()))
         self._to_fetch.join([applicant])
         try:
             return await applicant.answer
         finally:
             self._unanswered.discard(applicant)
+
+    def _now(self) -> _Moment:
+        queue, next_change = self._state.queue, self._state.next_change
+        if (len(self._moment.queue), self._moment.next_change) != (len(queue), next_change):
+            self._moment = _Moment(tuple(queue), next_change)
+        return self._moment
 
     async def run(self) -> None:
         try:
@@ -200,6 +236,7 @@ class Admission:
         if unanswered and len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._mirror.inspect([each.request.commit for each in unanswered], main)
+        await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
         commits: set[str] = set()
@@ -209,6 +246,8 @@ class Admission:
                 continue
             if isinstance(result, TollgateError):
                 applicant.refuse(result)
+            elif objection := _objection(applicant, result):
+                applicant.refuse(objection)
             elif result.paths is None and applicant.paths is None:
                 batch.remove(applicant)
                 self._aside.start(self._survey(applicant, result.base))
@@ -220,26 +259,56 @@ class Admission:
 
     async def _answer_from_record(self, batch: list[_Applicant]) -> None:
         earlier = await self._archive.by_keys([each.request.key for each in batch])
-        named = [each.request.after for each in batch if each.request.after is not None]
-        parents = {change.id: change for change in await self._archive.changes(named)}
+        ids = {id for each in batch for id in _named_by(each)}
+        named = {change.id: change for change in await self._archive.changes(sorted(ids))}
         for applicant in batch:
             request = applicant.request
+            applicant.named = {id: named[id] for id in _named_by(applicant) if id in named}
+            parent = named.get(request.after or 0)
             try:
                 if change := earlier.get(request.key):
-                    applicant.accept(same_approval(change, request.commit), created=False)
-                elif request.after is not None and request.after not in parents:
+                    require_after(same_approval(change, request.commit), parent)
+                    applicant.accept(change, created=False)
+                    continue
+                if request.after is not None and not parent:
                     raise TollgateError(f"`after` names change {request.after}, which does not exist")
-                else:
-                    applicant.queued_as = queued_as(self._state, request.commit)
-                    if applicant.obstacle:
-                        raise applicant.obstacle
+                change = applicant.queued_as = queued_as(self._state, request.commit)
+                if applicant.joins not in (None, change and change.id):
+                    raise Conflict(f"change {applicant.joins} is no longer queued")
+                if change:
+                    require_after(change, parent)
+                if applicant.obstacle:
+                    raise applicant.obstacle
             except TollgateError as error:
                 applicant.refuse(error)
-            applicant.parent = parents.get(request.after or 0)
+
+    async def _note_withdrawals(self, batch: list[_Applicant]) -> None:
+        """Returns with none missed: a change that has not been looked at is still queued."""
+        state, moments = self._state, {each.came for each in batch}
+        seen: dict[int, Change | None] = {}
+        while True:
+            queued = set(state.queue)
+            left = {
+                moment: {*moment.queue, *range(moment.next_change, state.next_change)} - queued
+                for moment in moments
+            }
+            if not (unseen := {id for ids in left.values() for id in ids if id not in seen}):
+                break
+            seen |= dict.fromkeys(unseen) | {c.id: c for c in await self._archive.changes(sorted(unseen))}
+        withdrawn = {
+            moment: {c.commit: c for c in map(seen.get, ids) if c and c.state == "withdrawn"}
+            for moment, ids in left.items()
+        }
+        for applicant in batch:
+            applicant.withdrawn = withdrawn[applicant.came]
 
     def _approval(self, applicant: _Applicant, found: Inspected) -> Approval:
         request, id = applicant.request, max(self._next_id, self._state.next_change)
         self._next_id = id + 1
+        # One that has been approved anew is needed as that change.
+        gone = (commit for commit in found.covers if commit in applicant.withdrawn)
+        lost = [applicant.withdrawn[commit].id for commit in gone if not self._is_queued(commit)]
+        unmet = [id for id in _named_by(applicant) if not _has_merged(applicant.named.get(id))]
         return Approval(
             id=id,
             commit=request.commit,
@@ -252,11 +321,14 @@ class Admission:
             pull=applicant.pull,
             covers=found.covers,
             paths=found.paths or applicant.paths or (),
-            needs=_unmet(applicant.parent),
+            needs=(*unmet, *lost),
         )
 
+    def _is_queued(self, commit: str) -> bool:
+        return any(self._state.changes[id].commit == commit for id in self._state.holders.get(commit, ()))
+
     def _with_needs(self, approvals: list[Approval]) -> list[Approval]:
-        """For the pins. After a restore, only they can tell that a child's parent did not land."""
+        """Settled before the pins are pushed, since a parent may end meanwhile. The pins hold them too."""
         ids = {approval.commit: approval.id for approval in approvals}
         return [
             msgspec.structs.replace(
@@ -269,17 +341,36 @@ class Admission:
         self, accepted: list[tuple[_Applicant, Approval]], repeats: list[_Applicant]
     ) -> None:
         other_keys = [(each.queued_as, each.request.key) for each in repeats if each.queued_as]
-        await self._pins.add(self._with_needs([approval for _, approval in accepted]), other_keys)
+        approvals = self._with_needs([approval for _, approval in accepted])
+        # The archive may take a parent from the state while the pins are pushed.
+        parents = {id: self._state.changes.get(id) for approval in approvals for id in approval.needs}
+        await self._pins.add(approvals, other_keys)
         for applicant, (change, key) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
             if change.state == "queued":
                 self._engine.request(Requests.repeat, change.commit, key, applicant.by)
                 applicant.accept(change, created=False)
-        for applicant, approval in accepted:
-            # The parent may have landed while the pins were pushed.
-            current = msgspec.structs.replace(approval, needs=_unmet(applicant.parent))
+        for (applicant, _), approval in zip(accepted, approvals, strict=True):
+            unmet = tuple(id for id in approval.needs if not _has_merged(parents[id]))
+            current = msgspec.structs.replace(approval, needs=unmet)
             applicant.accept(self._engine.request(Requests.approve, current), created=True)
 
 
-def _unmet(parent: Change | None) -> tuple[int, ...]:
-    return (parent.id,) if parent and parent.state != "merged" else ()
+def _named_by(applicant: _Applicant) -> list[int]:
+    return [*applicant.needs, *filter(None, [applicant.request.after])]
+
+
+def _has_merged(change: Change | None) -> bool:
+    return change is not None and change.state == "merged"
+
+
+def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
+    if change := applicant.withdrawn.get(found.commit):
+        return Conflict(f"that commit was withdrawn, as change {change.id}, after this request was made")
+    within = applicant.within
+    if within is not None and (more := [commit for commit in found.covers if commit not in within]):
+        return Conflict(
+            f"it would bring back commit {more[0][:12]}, which was taken off main: rebase it, or approve it"
+            " anew if that commit is to land"
+        )
+    return None

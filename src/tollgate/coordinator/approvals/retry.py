@@ -3,16 +3,28 @@
 import asyncio
 import graphlib
 from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
 
 from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
+from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
 
-# Takes the approval, and the pull request that the commit's last change was held to.
-Approve = Callable[[ApprovalRequest, int | None], Awaitable[tuple[ChangeView, bool]]]
+
+class Renewal(NamedTuple):
+    """An approval that may bring no more than the one that it renews. See `Admission.submit`."""
+
+    request: ApprovalRequest
+    # The pull request that the commit's last change was held to.
+    pull: int | None
+    needs: tuple[int, ...]
+    within: frozenset[str]
+
+
+Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
 
 
 class Retry:
@@ -27,6 +39,9 @@ class Retry:
         self._made: dict[str, ChangeView] = {}
         self._refusals: list[TollgateError] = []
         self._read: dict[int, Change] = {}
+        # By commit: the change that is to bring it into main, as far as that is known.
+        self._bringers: dict[str, int] = {}
+        self._earlier: dict[str, Change] = {}
 
     async def choose(self) -> None:
         """Raises if a change that was named can't be retried. Nothing has been approved by then."""
@@ -45,20 +60,26 @@ class Retry:
         await self._add_parents()
         if not self._request.alone:
             await self._add_children()
+        self._earlier = await self._archive.by_keys(list(map(self._key, self._chosen.values())))
+        self._bringers |= {change.commit: change.id for change in self._earlier.values()}
 
     async def approve(self, approve: Approve, *, vetted: bool) -> Retried:
         """They go side by side, except that one waits for the id of the change that it names as `after`.
 
         If they are `vetted`, one also waits for those that it is built on, which must be queued by then.
         """
-        wave: dict[str, ApprovalRequest] = {}
+        wave: dict[str, Renewal] = {}
+        # Main held these once. If it no longer does, somebody took them off.
+        landed = await self._history.merged({c for change in self._chosen.values() for c in change.covers})
         for change in await self._parents_first():
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
             if not awaited.isdisjoint(wave):
                 await self._send(wave, approve)
             try:
-                wave[change.commit] = await self._approval(change, *parents)
+                request, within = await self._approval(change, *parents), frozenset(change.covers) - landed
+                needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
+                wave[change.commit] = Renewal(request, change.pull, needs, within)
             except Conflict as error:
                 self._refusals.append(error)
         await self._send(wave, approve)
@@ -93,6 +114,11 @@ class Retry:
                     raise Conflict(
                         f"change {child.id} depends on change {parent.id}, which was withdrawn:"
                         " name that one too, if it is to land"
+                    )
+                if parent.state == "queued":
+                    raise Conflict(
+                        f"change {child.id} depends on change {parent.id}, which is bound to fail for its own"
+                        " parent: retry once it has ended"
                     )
                 self._choose(parent, waiting)
 
@@ -137,8 +163,13 @@ class Retry:
         )
 
     async def _is_met(self, change: Change) -> bool:
-        """Whether its commit is queued or has merged, by itself or inside another change."""
-        return change.commit in self._state.holders or bool(await self._merged_in(change))
+        """Whether its commit has merged or may yet land, by itself or inside another change."""
+        if change.commit not in self._bringers:
+            holders = map(self._state.changes.__getitem__, self._state.holders.get(change.commit, ()))
+            if not (bringing := not_doomed(self._state, holders)):
+                return bool(await self._merged_in(change))
+            self._bringers[change.commit] = min(bringing, key=lambda each: each.place).id
+        return True
 
     def _key(self, change: Change) -> str:
         return f"retry-{self._request.key}-{change.commit}"
@@ -151,11 +182,11 @@ class Retry:
         after = None
         # An `after` that names an earlier approval of the same commit has no more to say.
         parent = parent if parent and parent.commit != change.commit else None
-        if parent and parent.commit in self._made:
-            after = self._made[parent.commit].id
-        elif parent and parent.commit in self._state.holders:
-            after = self._state.holders[parent.commit][0]
-        elif parent and not await self._merged_in(parent):
+        if earlier := self._earlier.get(self._key(change)):
+            after = earlier.after
+        elif parent and await self._is_met(parent):
+            after = self._bringers.get(parent.commit)
+        elif parent:
             raise Conflict(f"change {change.id} was not retried: it must land after change {parent.id}")
         return ApprovalRequest(
             commit=change.commit,
@@ -166,12 +197,11 @@ class Retry:
             after=after,
         )
 
-    async def _send(self, wave: dict[str, ApprovalRequest], approve: Approve) -> None:
-        asking = (approve(approval, self._chosen[commit].pull) for commit, approval in wave.items())
-        answers = await asyncio.gather(*asking, return_exceptions=True)
+    async def _send(self, wave: dict[str, Renewal], approve: Approve) -> None:
+        answers = await asyncio.gather(*map(approve, wave.values()), return_exceptions=True)
         for commit, answer in zip(wave, answers, strict=True):
             if not isinstance(answer, BaseException):
-                self._made[commit] = answer[0]
+                self._made[commit], self._bringers[commit] = answer[0], answer[0].id
             elif isinstance(answer, TollgateError) and not isinstance(answer, Unavailable):
                 self._refusals.append(
                     type(answer)(f"change {self._chosen[commit].id} was not retried: {answer}")

@@ -1,7 +1,8 @@
 """The leader's answers about the history. Each brings the catalog up to date first."""
 
+import json
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import NamedTuple, TypeVar
 
 from tollgate.api.schemas import Delay, Flakes, Report
@@ -73,6 +74,19 @@ class HistoryQueries:
             children = db.execute(f"SELECT change FROM children WHERE parent IN ({','.join(map(str, ids))})")
             merged_in = next((id for id, _, state in rows if state == "merged"), None)
             return Attempts(ids, merged_in, [id for (id,) in children])
+
+        return await self._read(query)
+
+    async def merged(self, commits: Set[str]) -> set[str]:
+        """Those that a merged change covered."""
+
+        def query(db: sqlite3.Connection) -> set[str]:
+            covered = (
+                "SELECT digits FROM commits JOIN endings ON id = change"
+                " WHERE state = 'merged' AND digits IN (SELECT value FROM json_each(?))"
+            )
+            found = {row[0] for row in db.execute(covered, [json.dumps([c[:DIGITS] for c in commits])])}
+            return {commit for commit in commits if commit[:DIGITS] in found}
 
         return await self._read(query)
 

@@ -1,11 +1,11 @@
 """The requests that put a commit in the queue: approve, retry and revert."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence, Set
 from dataclasses import dataclass
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.coordinator.approvals.admission import Admission
-from tollgate.coordinator.approvals.retry import Retry
+from tollgate.coordinator.approvals.retry import Renewal, Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.coordinator.service.guard import AnswerGuard
@@ -28,29 +28,49 @@ class Approvals:
     _vet: ApprovalCheck | None
 
     async def approve(
-        self, request: ApprovalRequest, by: Caller = THE_GATE, pull: int | None = None
+        self,
+        request: ApprovalRequest,
+        by: Caller = THE_GATE,
+        pull: int | None = None,
+        *,
+        needs: Sequence[int] = (),
+        within: Set[str] | None = None,
     ) -> tuple[ChangeView, bool]:
         """An admin's approval is not vetted. It is held to a pull request only if it names one."""
         if self._vet and by.right != "admin" and not await self._queries.by_key(request.key):
             pull = await self._vet(request)
-        return await self._admit(request, by.name, pull)
+        return await self._admit(request, by.name, pull, needs=needs, within=within)
 
     async def approve_pull_request(self, request: ApprovalRequest, by: str, pull: int) -> ChangeView:
         """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
         return (await self._admit(request, by, pull))[0]
 
-    async def _admit(self, request: ApprovalRequest, by: str, pull: int | None) -> tuple[ChangeView, bool]:
+    async def _admit(
+        self,
+        request: ApprovalRequest,
+        by: str,
+        pull: int | None,
+        *,
+        needs: Sequence[int] = (),
+        joins: int | None = None,
+        within: Set[str] | None = None,
+    ) -> tuple[ChangeView, bool]:
         async with self._guard.confirmed():
-            change, created = await self._admission.submit(request, by, pull)
+            change, created = await self._admission.submit(
+                request, by, pull, needs=needs, joins=joins, within=within
+            )
             await self._guard.until_saved(change)
             return self._views.change(change), created
 
     async def retry(self, request: RetryRequest, by: Caller) -> Retried:
+        def renew(each: Renewal) -> Awaitable[tuple[ChangeView, bool]]:
+            return self.approve(each.request, by, each.pull, needs=each.needs, within=each.within)
+
         retry = self._make_retry(request)
         async with self._guard.confirmed():
             await retry.choose()
             vetted = bool(self._vet) and by.right != "admin"
-            return await retry.approve(lambda each, pull: self.approve(each, by, pull), vetted=vetted)
+            return await retry.approve(renew, vetted=vetted)
 
     async def revert(self, id: int, by: Caller) -> tuple[ChangeView, bool]:
         if self._vet and by.right != "admin":

@@ -1,0 +1,141 @@
+"""A request brings in only what was asked for, whatever becomes of the changes around it."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.rig import until
+from tollgate.api.schemas import ApprovalRequest, RetryRequest
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.service.commands import THE_GATE
+
+
+async def retry(site, *ids, key="once"):
+    request = RetryRequest(changes=list(ids), key=key)
+    return (await site.ask(lambda service: service.retry(request, THE_GATE))).changes
+
+
+async def withdraw(site, *changes):
+    for change in changes:
+        await site.ask(lambda service, id=change.id: service.withdraw(id))
+
+
+@pytest.fixture
+async def held(site):
+    """Its first change holds up the queue until the farm is let go."""
+    await site.elect()
+    site.farm.held = True
+    await site.approve(site.host.change("First"))
+    return site
+
+
+async def drain(site) -> list[str]:
+    site.farm.held = False
+    await site.check()
+    return site.titles()[1:]
+
+
+async def stack(site, names: str):
+    changes = []
+    for name in names:
+        changes.append(await site.approve(site.host.change(name, changes[-1].commit if changes else None)))
+    return changes
+
+
+async def test_a_doomed_sibling_does_not_stand_for_a_withdrawn_parent(held):
+    parent, child = await stack(held, "AB")
+    await held.approve(held.host.change("C", parent.commit))
+    await withdraw(held, child, parent)
+    with pytest.raises(Conflict, match=f"change {parent.id}, which was withdrawn"):
+        await retry(held, child.id)
+    assert await drain(held) == []
+
+
+async def test_a_retried_child_depends_on_whichever_change_is_to_bring_its_parent(held):
+    parent, child = await stack(held, "AB")
+    await withdraw(held, child, parent)
+    bringer = await held.approve(held.host.change("C", parent.commit))
+    await retry(held, child.id)
+    await withdraw(held, bringer)
+    assert await drain(held) == []
+
+
+async def test_a_doomed_child_does_not_block_its_parents_retry(held):
+    parent, _, grandchild = await stack(held, "ABC")
+    await withdraw(held, parent)
+    await retry(held, parent.id)
+    assert await drain(held) == ["A"]
+    assert (await held.change(grandchild.id)).reason == "parent"
+
+
+async def test_a_retry_does_not_bring_back_what_was_forced_off_main(site):
+    await site.elect()
+    host = site.host
+    secret = await site.verdict((await site.approve(host.change("Secret"))).id)
+    failed = await site.verdict((await site.approve(host.change("broken", host.main))).id)
+    host.set_main(host.first)
+    with pytest.raises(Conflict, match=f"bring back commit ({secret.merged_as[:12]})"):
+        await retry(site, failed.id)
+
+
+async def test_a_retry_does_not_bring_back_a_parent_that_landed_and_was_forced_off_main(held):
+    parent, child = await stack(held, "AB")
+    await withdraw(held, child)
+    await drain(held)
+    held.host.set_main(held.host.first)
+    with pytest.raises(Conflict, match=f"bring back commit {parent.commit[:12]}"):
+        await retry(held, child.id)
+
+
+@pytest.mark.parametrize("key", [None, "another"])
+async def test_a_condition_that_a_queued_commit_lacks_is_refused(held, key):
+    other, change = [await held.approve(held.host.change(name)) for name in "AB"]
+    with pytest.raises(Conflict, match=f"does not wait for change {other.id}"):
+        await held.approve(change.commit, key, after=other.id)
+
+
+async def test_a_condition_that_holds_anyway_may_be_repeated(held):
+    parent, child = await stack(held, "AB")
+    later = await held.approve(held.host.change("C"), after=child.id)
+    assert (await held.approve(child.commit, "again", after=parent.id)).id == child.id
+    assert (await held.approve(later.commit, after=child.id)).id == later.id
+
+
+async def test_a_parent_that_is_withdrawn_while_its_child_is_pinned_does_not_land_inside_it(held):
+    [parent] = await stack(held, "A")
+    trap = held.current.trap("before push pin", alone=True)
+    child = asyncio.create_task(held.approve(held.host.change("B", parent.commit)))
+    await until(lambda: trap.sprung)
+    await withdraw(held, parent)
+    trap.go_on.set()
+    child = await child
+    assert await drain(held) == []
+    assert (await held.change(child.id)).because_of == (parent.id,)
+
+
+async def test_requests_from_before_a_withdrawal_do_not_queue_its_commit_again(held):
+    [parent] = await stack(held, "A")
+    leader = held.current.leader
+    async with leader._lander.main_lock:
+        child = asyncio.create_task(held.approve(held.host.change("B", parent.commit)))
+        repeat = asyncio.create_task(held.approve(parent.commit, "another"))
+        await until(lambda: len(leader._admission._unanswered) == 2)
+        await withdraw(held, parent)
+        await until(lambda: parent.id not in leader.engine.state.queue)
+    with pytest.raises(Conflict, match="was withdrawn"):
+        await repeat
+    child = await child
+    assert await drain(held) == []
+    assert (await held.change(child.id)).reason == "parent"
+
+
+async def test_named_needs_hold_whatever_has_become_of_them(held):
+    [gone], submit = await stack(held, "A"), held.current.leader._admission.submit
+    await withdraw(held, gone)
+    await drain(held)
+    requests = [ApprovalRequest(commit=held.host.change(name), key=name) for name in "BC"]
+    await submit(requests[0], "", None, needs=[gone.id])
+    await submit(requests[1], "", None, needs=[1])
+    with pytest.raises(Conflict, match="no longer queued"):
+        await submit(ApprovalRequest(commit=gone.commit, key="twin"), "", None, joins=gone.id)
+    assert await drain(held) == ["C"]
