@@ -6,6 +6,7 @@ import json
 import os
 import pwd
 import shutil
+import sqlite3
 import subprocess
 import tempfile
 import urllib.error
@@ -114,6 +115,11 @@ class GiteaServer:
         details = {"email": f"{name}@example.com", "password": PASSWORD, "must_change_password": False}
         self.owner.call("POST", "/admin/users", {"username": name} | details)
         return Account(self.url, name)
+
+    def run_sql(self, statement: str) -> None:
+        """For what only another release of Gitea would have written."""
+        with contextlib.closing(sqlite3.connect(self._folder / "data" / "gitea.db", timeout=30)) as db, db:
+            db.execute(statement)
 
     def _answers(self) -> bool:
         assert self._process and self._process.poll() is None, self.log

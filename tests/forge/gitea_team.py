@@ -79,7 +79,7 @@ class GiteaPullRequest(PullRequest):
 
     def status(self, commit: str | None = None) -> dict:
         combined = self._team.call(self._team.owner, "GET", f"/commits/{commit or self.commit}/status")
-        found = [each for each in combined["statuses"] or () if each["context"] == "tollgate"]
+        found = [each for each in combined["statuses"] or () if each["context"] == self.context]
         return found[0] if found else {"description": ""}
 
     def state(self) -> str:
@@ -149,8 +149,8 @@ class GiteaTeam(Team):
     def protect(self, **rules: Any) -> None:
         self.call(self.owner, "PATCH", "/branch_protections/main", rules)
 
-    def open(self, branch: str, files: dict[str, str] | None = None, on: str | None = None, **details: Any):
-        return GiteaPullRequest(self, branch, self.project.branch(branch, files, on), self.author, **details)
+    def propose(self, branch: str, commit: str, **details: Any) -> GiteaPullRequest:
+        return GiteaPullRequest(self, branch, commit, self.author, **details)
 
     def open_from_fork(
         self, branch: str, files: dict[str, str] | None = None, on: str | None = None

@@ -13,12 +13,16 @@ class PullRequest(ABC):
     """By default ann opens and edits it, and rob reviews it."""
 
     number: int
+    # The name of the status that is read.
+    context = "tollgate"
 
     def __init__(self, team: Any, branch: str, commit: str) -> None:
         self._team, self.branch, self.commit = team, branch, commit
 
     @abstractmethod
-    def review(self, by: Any = None, event: str = "APPROVED", commit_id: str | None = None) -> Any:
+    def review(
+        self, by: Any = None, event: str = "APPROVED", commit_id: str | None = None, body: str = ""
+    ) -> Any:
         """The other events are REQUEST_CHANGES and COMMENT."""
 
     @abstractmethod
@@ -91,11 +95,19 @@ class Team(ABC):
     def __init__(self, folder: Path, project: Project) -> None:
         self.project, self.gate = project, Gate(folder, project)
 
-    @abstractmethod
     def open(
         self, branch: str, files: dict[str, str] | None = None, on: str | None = None, **details: str
     ) -> Any:
-        """Takes `title` and `body`."""
+        """Takes `title`, `body` and `base`."""
+        return self.propose(branch, self.project.branch(branch, files, on), **details)
+
+    def open_at(self, branch: str, commit: str, **details: str) -> Any:
+        self.project.git("push", "origin", f"{commit}:refs/heads/{branch}")
+        return self.propose(branch, commit, **details)
+
+    @abstractmethod
+    def propose(self, branch: str, commit: str, **details: str) -> Any:
+        """Opens a pull request for a commit that is on that branch already."""
 
     @abstractmethod
     def open_from_fork(self, branch: str, files: dict[str, str] | None = None, on: str | None = None) -> Any:

@@ -5,7 +5,7 @@ import json
 import urllib.error
 import urllib.request
 
-from tests.cluster.harness import until
+from tests.cluster.harness import tollgate, until
 from tests.forge.gitea_server import OPENER
 from tollgate.local.ports import reserve_url
 
@@ -156,3 +156,26 @@ def test_a_dry_run_writes_nothing_on_a_pull_request(new_team):
     pull.say("/merge")
     pull.queued()
     assert (pull.status()["description"], pull.comments()) == ("", [])
+
+
+def test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button(new_team):
+    team = new_team
+    team.start(connected=True)
+    config = team.gate.folder / "release.toml"
+    text = (team.gate.folder / "tollgate.toml").read_text()
+    config.write_text(text.replace("[repo]", '[repo]\nbranch = "release"'))
+    tollgate(team.forge, "connect", "--config", config, status=None)
+    team.connect()
+    team.gate.kill("coordinator-1")
+    team.gate.cli("up")
+    fix = team.open("fix")
+    backport = team.propose("fix", fix.commit, base="release")
+    fix.review()
+    until(lambda: fix.state() == "merged")
+    fix.context = "tollgate/main"
+    until(lambda: "success" in (fix.status().get("status"), backport.status().get("status")))
+    assert backport.status()["description"] == ""
+    if team.forge == "gitea":
+        checks = {"enable_status_check": True, "status_check_contexts": ["tollgate"]}
+        team.call(team.owner, "POST", "/branch_protections", {"rule_name": "release"} | checks)
+        assert "Not all required status checks" in backport.press_merge()

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 import pytest
 
 from tollgate.base.config import Gitea
-from tollgate.forge.gitea.rules import beyond_judging, refusal, unmet_checks
+from tollgate.forge.gitea.rules import beyond_judging, opened_by_other_gates, refusal, unmet_checks
 from tollgate.forge.gitea.wire import Check, End, Protection, PullRequest, Review
 
 HEAD = "b" * 40
@@ -76,7 +76,7 @@ def review(state, *, official=True, stale=False):
     ],
 )
 def test_the_branch_rules_block_what_the_merge_button_would(rule, reviews, checks, expected):
-    found = refusal(PULL, rule, reviews) or "".join(unmet_checks(rule, checks))
+    found = refusal(PULL, rule, reviews) or "".join(unmet_checks(rule, checks, {"main"}))
     assert expected in found if expected else found == ""
 
 
@@ -96,10 +96,32 @@ def test_the_branch_rules_block_what_the_merge_button_would(rule, reviews, check
 )
 def test_a_required_check_is_matched_as_gitea_does(pattern, context, met):
     rule = Protection(enable_status_check=True, status_check_contexts=[pattern])
-    assert (unmet_checks(rule, [Check(context, "success")]) == ("", "")) == met
+    assert (unmet_checks(rule, [Check(context, "success")], {"main"}) == ("", "")) == met
 
 
 def test_a_check_that_has_failed_is_told_from_one_that_has_not_ended():
     rule = Protection(enable_status_check=True, status_check_contexts=["absent", "ci/*"])
-    failed, pending = unmet_checks(rule, [Check("ci/a", "pending"), Check("ci/b", "warning")])
+    failed, pending = unmet_checks(rule, [Check("ci/a", "pending"), Check("ci/b", "warning")], {"main"})
     assert "ci/b" in failed and "absent" in pending
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_checks_of_one_name_must_both_pass(order):
+    rule = Protection(enable_status_check=True, status_check_contexts=["ci"])
+    checks = [Check("ci", "failure"), Check("ci", "success")][::order]
+    assert "ci" in unmet_checks(rule, checks, {"main"})[0]
+
+
+def test_no_gate_waits_for_a_gates_status():
+    rule = Protection(enable_status_check=True, status_check_contexts=["tollgate", "tollgate/main", "*"])
+    assert unmet_checks(rule, [Check("tollgate/release", "failure")], {"main", "release"}) == ("", "")
+
+
+@pytest.mark.parametrize(
+    ("patterns", "opened"),
+    [(["tollgate"], False), (["tollgate/main", "*"], False), (["tollgate*", "lint"], True), ([], True)],
+)
+def test_a_pattern_that_another_gates_status_meets_is_noticed(patterns, opened):
+    rule = Protection(enable_status_check=True, status_check_contexts=patterns)
+    assert opened_by_other_gates(rule, "main", {"main", "release"}) == opened
+    assert not opened_by_other_gates(rule, "main", {"main"})

@@ -4,13 +4,15 @@ import copy
 import time
 
 import pytest
+from yarl import URL
 
 from tests.cluster.harness import Gate, tollgate, until
 from tests.forge.gitea_team import GiteaTeam
-from tollgate.base.config import Gitea, Security
-from tollgate.forge.gitea import wire
+from tollgate.base.config import Gitea, Security, parse_config
+from tollgate.forge.gitea import rights, timeline, wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeError
+from tollgate.forge.registry import open_forge
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
 
@@ -232,6 +234,80 @@ async def test_a_timeline_read_in_pages_goes_on_past_empty_ones(gitea_team, api)
     assert paged == await api.all(path, kind) and paged[-1].body == "/cancel"
 
 
+@pytest.mark.parametrize("last", ["comment", "close", "review"])
+async def test_any_number_of_line_comments_hides_nothing_behind_them(gitea_team, api, last):
+    pull = gitea_team.open("longer", {"long": "line\n" * 40})
+    remarks = [{"path": "long", "body": "Hm.", "new_position": line} for line in range(1, 41)]
+    # The gate is shown nothing of a review that is still a draft.
+    pull.review(event="REQUEST_CHANGES" if last == "review" else "PENDING", comments=remarks)
+    if last == "comment":
+        pull.say("/cancel")
+    elif last == "close":
+        pull.edit(state="closed")
+    api.version = "1.26.0"
+    entries, _ = await timeline.read(api, await api.get(f"{api.repo}/pulls/{pull.number}", wire.PullRequest))
+    assert entries[-1].type == last
+
+
+async def test_a_team_from_an_old_release_that_may_not_write_code_may_not_merge(gitea, tmp_path):
+    gitea.owner.call("POST", "/orgs", {"username": "old"})
+    team = GiteaTeam(gitea, tmp_path, "old")
+    for name, code in (("triage", "none"), ("hackers", "write")):
+        details = {
+            "name": name,
+            "permission": "read",
+            "units_map": {"repo.code": code, "repo.pulls": "write"},
+        }
+        id = gitea.owner.call("POST", "/orgs/old/teams", details)["id"]
+        gitea.run_sql(f"UPDATE team SET authorize = 2 WHERE id = {id}")
+        for member in (gitea.account(f"{name}-1").name, "gate"):
+            gitea.owner.call("PUT", f"/teams/{id}/members/{member}")
+        team.call(team.owner, "PUT", f"/teams/{name}")
+    assert team.call(team.owner, "GET", "/collaborators/triage-1/permission")["permission"] == "write"
+    team._prepare(tmp_path)
+    async with client_session() as session:
+        api = GiteaApi(Gitea(url=gitea.url, repo=team.repo), Security(), Tokens(tmp_path), session)
+        for name, may in {"triage-1": False, "hackers-1": True, "ann": True, "eve": False}.items():
+            assert await rights.may_merge(api, name, wire.Protection()) == may, name
+
+
+async def test_a_close_between_two_pages_hides_no_open_pull_request(gitea_team, tmp_path, monkeypatch):
+    team, get = gitea_team, GiteaApi.get
+    pulls = [team.open(f"listed-{number}") for number in range(7)]
+
+    async def close_one_after_the_first_page(api, path, kind):
+        if "state=open&page=1" in path and len(pulls) == 7:
+            page = await get(api, path, kind)
+            pulls.pop(page[0].number - 1).edit(state="closed")
+            return page
+        return await get(api, path, kind)
+
+    monkeypatch.setattr(GiteaApi, "get", close_one_after_the_first_page)
+    repo, table = team._prepare(tmp_path)
+    config = parse_config(f'jobs = [{{command = "x"}}]\n[repo]\n{repo}\n[gitea]\n{table}', "test")
+    async with client_session() as session:
+        forge = open_forge(config, Tokens(tmp_path), session)
+        await forge.updated(None)
+    assert len(pulls) == 6 and forge.heads.keys() >= {pull.number for pull in pulls}
+
+
+def test_connecting_again_forgets_no_request_that_waits(gitea_team):
+    team = gitea_team
+    team.require(checks=("lint",))
+    team.start(connected=True)
+    pull = team.open("rotated")
+    pull.review()
+    pull.shows("lint has not passed")
+    for _ in range(2):
+        second = int(time.time())
+        until(lambda second=second: int(time.time()) > second)
+        team.connect()
+    team.gate.kill("coordinator-1")
+    team.gate.cli("up")
+    team.report(pull.commit, "lint", "success")
+    pull.merged()
+
+
 async def test_a_renamed_repository_is_named(gitea_team, api):
     gitea_team.call(gitea_team.owner, "PATCH", "", {"name": "renamed"})
     with pytest.raises(ForgeError, match=r"it is at \S*owner/renamed now"):
@@ -249,7 +325,7 @@ def test_gates_for_two_branches_keep_their_own_webhooks(gitea_team):
     for _ in range(2):
         tollgate("gitea", "connect", "--config", config)
     urls = sorted(hook["config"]["url"] for hook in team.call(team.owner, "GET", "/hooks"))
-    assert [url.partition("?")[2] for url in urls] == ["branch=main", "branch=release"]
+    assert [URL(url).query["branch"] for url in urls] == ["main", "release"]
 
 
 def test_the_webhook_that_the_first_release_made_still_counts(gitea_team):

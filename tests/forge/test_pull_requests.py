@@ -61,6 +61,8 @@ UNDOINGS = {
     "dismissed": (lambda pull, review: pull.dismiss(review), "rob's review was dismissed"),
     "rejected": (lambda pull, _: pull.review(event="REQUEST_CHANGES"), "rob"),
     "cancelled": (lambda pull, _: pull.say("/cancel"), "rob cancelled it"),
+    "explained": (lambda pull, _: pull.say("/cancel until Monday"), "rob cancelled it"),
+    "in-a-review": (lambda pull, _: pull.review(event="COMMENT", body="/cancel"), "rob cancelled it"),
     "drafted": (lambda pull, _: pull.edit(draft=True), "work in progress"),
 }
 
@@ -94,6 +96,15 @@ def test_a_review_of_an_older_commit_queues_nothing(team):
     pull.shows(f"Not queued: rob's approval is not of {head[:10]}", head)
     assert pull.changes() == []
     pull.say(f"/merge {head[:10]}")
+    assert pull.queued()["commit"] == head
+
+
+def test_a_command_in_a_review_is_about_the_commit_that_was_reviewed(team):
+    pull = team.open("in-review")
+    head = pull.push({"later": "1"}, on=pull.commit)
+    pull.review(event="COMMENT", commit_id=pull.commit, body="/merge")
+    pull.is_told(f"rob's approval is not of {head[:10]}")
+    pull.review(event="COMMENT", commit_id=head, body="/merge")
     assert pull.queued()["commit"] == head
 
 

@@ -161,8 +161,8 @@ LISTED = (
     (
         "forge/github/checks.py",
         "runs of two suites both count",
-        "{(each.name, each.suite): each",
-        "{(each.name, each.app): each",
+        "{(each.key, each.suite): each",
+        "{(each.key, each.app): each",
         f"{RULES}two_runs_of_one_name_must_both_pass",
     ),
     (

@@ -1,6 +1,6 @@
 """What the bridge needs from a forge, and from the gate."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
 from typing import Any, Literal, Protocol
 
 from msgspec import Struct
@@ -8,12 +8,22 @@ from msgspec import Struct
 from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status, Story
 from tollgate.base.errors import Unavailable
 
-# The name of the gate's own status or check run.
+# The name of the gate's own status or check run, in a repository with one gate.
 CONTEXT = "tollgate"
 WEBHOOKS = "/v1/webhooks"
 
 # Takes a fork and a commit of it, and brings the LFS content that the commit adds to the origin.
 CopyLfs = Callable[[str, str], Awaitable[None]]
+
+
+def context_of(branch: str, gated: Set[str]) -> str:
+    """A status belongs to a commit. Under a shared name, one gate's would open another's merge button."""
+    return f"{CONTEXT}/{branch}" if len(gated) > 1 else CONTEXT
+
+
+def own_contexts(branch: str) -> tuple[str, str]:
+    """A rule may require either. The gate's status passes only after the landing, so it is not waited for."""
+    return CONTEXT, f"{CONTEXT}/{branch}"
 
 
 class ForgeError(Unavailable):

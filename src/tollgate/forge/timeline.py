@@ -4,13 +4,15 @@ import re
 from collections.abc import Sequence, Set
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.config import ForgeSettings
 from tollgate.forge.interface import Event, Pull
 
 _MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)
 _MERGE = re.compile(r"\s*/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M | re.I)
-_CANCEL = re.compile(r"\s*/cancel[ \t\r]*$", re.M | re.I)
+# Whatever follows it, such as a reason: a doubt must not land a commit.
+_CANCEL = re.compile(r"\s*/cancel(?![\w/-])", re.I)
 
 
 class Signal(Struct, frozen=True):
@@ -32,6 +34,11 @@ def is_the_label(settings: ForgeSettings, name: str) -> bool:
 
 def addresses_the_gate(comment: str) -> bool:
     return bool(_MERGE_ATTEMPT.match(comment) or _CANCEL.match(comment))
+
+
+def commands_in_review(text: Event) -> list[Event]:
+    """A review's text counts as a comment that follows it."""
+    return [replace(text, id=f"{text.id}-text")] if addresses_the_gate(text.text) else []
 
 
 def hidden_after(earlier: Sequence[Event]) -> Event:
@@ -101,7 +108,9 @@ class Timeline:
                 return f"{event.by}'s /merge was edited: write a new one"
             if not (command := _MERGE.match(event.text)):
                 return "/merge goes on a line of its own, with nothing after it but a commit's id"
-            named = (command["commit"] or "").lower()
+            # In a review's text it is about the commit that was reviewed.
+            if named in ("", head):
+                named = (command["commit"] or named).lower()
         if named == head:
             return ""
         # Without the full id, only the order of events ties a request to a commit. A forge records a push a

@@ -183,12 +183,12 @@ class Query:
         ] + [
             {
                 "__typename": "StatusContext",
-                "context": context,
+                "context": status["context"],
                 "state": status["state"].upper(),
                 "creator": actor(status["creator"]["login"]),
             }
-            for context, status in {
-                each["context"]: each for each in self._repo.statuses.get(commit, ())
-            }.items()
+            for status in {
+                each["context"].casefold(): each for each in self._repo.statuses.get(commit, ())
+            }.values()
         ]
         return {"commit": {"oid": commit}, "contexts": self._lister(lambda: checks)} if checks else None

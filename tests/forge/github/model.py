@@ -121,15 +121,20 @@ class Repository:
         head = run(["git", "rev-parse", "FETCH_HEAD"], self.path).stdout.strip()
         return self.open(author, branch, head=head, title="From outside", fork=f"{author}/shop")
 
-    def review(self, pull: PullRequest, by: str, state: str, commit: str | None = None) -> dict:
+    def review(
+        self, pull: PullRequest, by: str, state: str, commit: str | None = None, body: str = ""
+    ) -> dict:
         with self.lock:
             facts = {
                 "state": state,
+                "body": body,
                 "submittedAt": self.clock.stamp(),
                 "commit": {"oid": commit or pull.head},
             }
             review = self._record(pull, "PullRequestReview", by, **facts)
-            self._changed(pull, by, "submitted", "pull_request_review", review={"state": state.lower()})
+            self._changed(
+                pull, by, "submitted", "pull_request_review", review={"state": state.lower(), "body": body}
+            )
             return review
 
     def dismiss(self, pull: PullRequest, review: dict) -> None:

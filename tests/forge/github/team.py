@@ -45,8 +45,10 @@ class GitHubPullRequest(PullRequest):
         super().__init__(team, pull.branch, pull.head)
         self.model, self.number, self._repo = pull, pull.number, team.repo
 
-    def review(self, by: str | None = None, event: str = "APPROVED", commit_id: str | None = None) -> dict:
-        return self._repo.review(self.model, by or "rob", REVIEWS[event], commit_id)
+    def review(
+        self, by: str | None = None, event: str = "APPROVED", commit_id: str | None = None, body: str = ""
+    ) -> dict:
+        return self._repo.review(self.model, by or "rob", REVIEWS[event], commit_id, body)
 
     def dismiss(self, review: dict) -> None:
         self._repo.dismiss(self.model, review)
@@ -72,7 +74,7 @@ class GitHubPullRequest(PullRequest):
         return self.model.state
 
     def runs(self, commit: str | None = None) -> list[dict]:
-        wanted = (commit or self.commit, "tollgate")
+        wanted = (commit or self.commit, self.context)
         return [run for run in [*self._repo.runs.values()] if (run["head_sha"], run["name"]) == wanted]
 
     def status(self, commit: str | None = None) -> dict:
@@ -112,10 +114,7 @@ class GitHubTeam(Team):
         self.project.git("remote", "set-url", "origin", self.server.git_url("ann"))
         self.require()
 
-    def open(
-        self, branch: str, files: dict[str, str] | None = None, on: str | None = None, **details: str
-    ) -> GitHubPullRequest:
-        self.project.branch(branch, files, on)
+    def propose(self, branch: str, commit: str, **details: str) -> GitHubPullRequest:
         return GitHubPullRequest(self, self.repo.open("ann", branch, **{"title": f"Add {branch}"} | details))
 
     def open_from_fork(

@@ -1,6 +1,8 @@
 """What only GitHub has: its App, its two kinds of rules, its limits, and the trial of assumptions."""
 
 import json
+import time
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -10,7 +12,9 @@ from tests.cluster.harness import tollgate, until
 from tests.forge.github import model, schemas
 from tests.forge.github.team import checks_rule, next_second, reviews_rule, rule
 from tollgate.base.config import GitHub, Security, parse_config
+from tollgate.forge.github import app
 from tollgate.forge.github.client import Client, addresses
+from tollgate.forge.interface import ForgeError
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session
 
@@ -203,6 +207,20 @@ def test_tokens_are_renewed_and_retry_after_is_obeyed(github_team):
     until(lambda: "slow down" in team.notices())
     pull.merged()
     assert all(server.tokens[each] < server.clock.now() for each in first)
+
+
+async def test_git_keeps_its_token_while_the_api_is_down_until_it_expires(github_team, tmp_path, monkeypatch):
+    server = github_team.server
+    (tmp_path / "github.pem").write_bytes(server.private_key)
+    settings = GitHub(url=server.url, repo=model.REPO, app_id=model.APP_ID)
+    signed_in = app.App(settings, Security(tokens_dir=str(tmp_path)))
+    first, began = await signed_in.for_git(), time.time()
+    server.api_is_down = True
+    monkeypatch.setattr(app, "time", SimpleNamespace(time=lambda: began + 3000))
+    assert await signed_in.for_git() == first
+    monkeypatch.setattr(app, "time", SimpleNamespace(time=lambda: began + 3700))
+    with pytest.raises(ForgeError):
+        await signed_in.for_git()
 
 
 def test_when_the_quota_is_short_progress_gives_way_and_verdicts_do_not(team):

@@ -135,6 +135,16 @@ def test_a_request_for_changes_blocks_every_pull_request_with_that_head(team):
     twin.queued()
 
 
+def test_a_commit_statuss_name_ignores_case(team):
+    require_check(team, "CI")
+    pull = team.open("any-case")
+    team.report(pull.commit, "ci", "success")
+    pull.review()
+    pull.queued()
+    team.report(pull.commit, "Ci", "failure")
+    assert "the required check CI" in pull.is_told("**Withdrawn.**")
+
+
 def test_a_commit_status_counts_as_its_apps(team):
     require_check(team, "unit", PUBLIC)
     pull = team.open("status")

@@ -24,7 +24,7 @@ TOKEN_FILE = "gitea"
 TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 PAGE = 50
 MOST_PAGES = 10_000
-# In a filtered list, this many empty pages in a row are taken for its end.
+# In a filtered list, this many empty pages in a row are taken for its end, unless more is known to come.
 EMPTY_PAGES = 4
 
 
@@ -102,17 +102,19 @@ class GiteaApi:
         reply = await self.send("GET", path)
         return [] if reply.strip() == b"null" else _decode(reply, kind, path)
 
-    async def filtered(self, path: str, kind: type[list[Item]]) -> list[Item]:
-        """A list that Gitea filters after cutting it into pages, so that an empty page is not its end.
+    @property
+    def pages_every_list(self) -> bool:
+        """Version 1.25 sends all of a list if no page is named. Later ones send only the first page."""
+        return not self.version.startswith("1.25.")
 
-        Version 1.25 sends all of it if no page is named. Later ones would send only the first.
-        """
-        if self.version.startswith("1.25."):
+    async def filtered(self, path: str, kind: type[list[Item]], empty_pages: int = EMPTY_PAGES) -> list[Item]:
+        """A list that Gitea filters after cutting it into pages, so that an empty page is not its end."""
+        if not self.pages_every_list:
             return await self.all(path, kind)
         found, empty = list[Item](), 0
         for page in _pages(path, PAGE):
             found += (items := await self.all(page, kind))
-            if (empty := 0 if items else empty + 1) == EMPTY_PAGES:
+            if (empty := 0 if items else empty + 1) == empty_pages:
                 break
         return found
 

@@ -1,8 +1,6 @@
 """The forge interface over Gitea's API."""
 
 import asyncio
-import functools
-import itertools
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
@@ -11,10 +9,19 @@ import msgspec
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
-from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, wire
+from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, timeline, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi
-from tollgate.forge.interface import CONTEXT, CommitStatus, Event, ForgeRefused, Judged, Pull, Ruling, Setup
-from tollgate.forge.timeline import Timeline, hidden_after
+from tollgate.forge.interface import (
+    CommitStatus,
+    Event,
+    ForgeRefused,
+    Judged,
+    Pull,
+    Ruling,
+    Setup,
+    context_of,
+)
+from tollgate.forge.timeline import Timeline
 from tollgate.forge.webhooks import require_signature
 from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Tokens
@@ -45,6 +52,10 @@ class GiteaForge:
         self.heads: dict[int, str] = {}
         self._judging = asyncio.Semaphore(JUDGED_AT_ONCE)
 
+    @property
+    def _context(self) -> str:
+        return context_of(self._branch, self.standing.gated)
+
     async def require_access(self) -> None:
         await settings.require_admin(self._api)
         await settings.require_scopes(self._api)
@@ -63,6 +74,14 @@ class GiteaForge:
         return [subject.number] if subject else []
 
     async def updated(self, since: float | None) -> tuple[list[int], float]:
+        found, began = await self._list(since)
+        # Pages are cut by offset, so one that leaves the list of open pull requests hides another.
+        while since is None and (again := (await self._list(since))[0]).keys() - found.keys():
+            found |= again
+        return sorted(found, key=lambda number: (found[number], number)), began - OVERLAP_SECONDS
+
+    async def _list(self, since: float | None) -> tuple[dict[int, float], float]:
+        """When each was updated, and when the listing began."""
         # With the latest first, an update during the listing repeats an entry, and never hides one.
         path = f"{self._repo}/pulls?sort=recentupdate&state={'open' if since is None else 'all'}"
         found, began, size = {}, None, PAGE if since is None else RECENT_PAGE
@@ -71,18 +90,15 @@ class GiteaForge:
             if since is not None and pull.updated_at.timestamp() < since:
                 break
             self._note_head(pull.number, pull)
-            found[pull.number] = (pull.updated_at, pull.number)
-        return sorted(found, key=found.__getitem__), (began or self._api.clock) - OVERLAP_SECONDS
+            found[pull.number] = pull.updated_at.timestamp()
+        return found, began or self._api.clock
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         # The head is read first. A push after that shows in the timeline, or at the next look.
         pull = await self._read(number)
         if pull is None:
             return Pull(number=number, state="closed")
-        entries = await self._api.filtered(f"{self._repo}/issues/{number}/timeline", list[wire.Event | None])
-        reviews = []
-        if any(each and each.type.startswith("review") for each in entries):
-            reviews = await self._api.filtered(f"{self._repo}/pulls/{number}/reviews", list[wire.Review])
+        entries, reviews = await timeline.read(self._api, pull)
         state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
         return Pull(
             number=number,
@@ -93,7 +109,7 @@ class GiteaForge:
             target=pull.base.label,
             head=pull.head.sha,
             fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
-            events=_events(entries, reviews),
+            events=timeline.events(entries, reviews),
             reading=_Reading(pull, reviews),
         )
 
@@ -101,7 +117,7 @@ class GiteaForge:
         return await self._ruling(pull, people, await rights.read_protection(self._api, self._branch))
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
-        if not self._api.version:
+        if not hasattr(self, "standing"):
             await self.check()
         rule = await rights.read_protection(self._api, self._branch)
 
@@ -117,7 +133,9 @@ class GiteaForge:
     async def _ruling(self, pull: Pull, people: set[str], rule: wire.Protection) -> Ruling:
         reading: _Reading = pull.reading
         workflows = self._settings.required_workflows or ()
-        failed, pending = rules.unmet_checks(rule, await self._checks(pull.head), workflows)
+        failed, pending = rules.unmet_checks(
+            rule, await self._checks(pull.head), self.standing.gated, workflows
+        )
         refusal = (
             rules.refusal(reading.pull, rule, reading.reviews)
             or failed
@@ -139,13 +157,13 @@ class GiteaForge:
 
     async def status(self, pull: Pull) -> CommitStatus | None:
         for check in await self._checks(pull.head):
-            if check.context == CONTEXT:
+            if check.context == self._context:
                 return CommitStatus(check.state, check.description, check.target_url)
         return None
 
     async def set_status(self, commit: str, status: CommitStatus) -> None:
         body = {"state": status.state, "description": status.text, "target_url": status.link}
-        await self._api.send("POST", f"{self._repo}/statuses/{commit}", body | {"context": CONTEXT})
+        await self._api.send("POST", f"{self._repo}/statuses/{commit}", body | {"context": self._context})
 
     async def comment(self, number: int, text: str, *, minor: bool = False) -> None:
         await self._api.send("POST", f"{self._repo}/issues/{number}/comments", {"body": text})
@@ -205,32 +223,3 @@ class GiteaForge:
             if error.code != 404:
                 raise
         return ""
-
-
-def _events(entries: Sequence[wire.Event | None], reviews: Sequence[wire.Review]) -> tuple[Event, ...]:
-    """Gitea lists null for an entry that it fails to load. That keeps its place behind the one before it."""
-    ids = itertools.accumulate(entries, lambda last, each: each.id if each else last, initial=0)
-    by_id, events = {review.id: review for review in reviews}, list[Event]()
-    for _, entry in sorted(zip([*ids][1:], entries, strict=True), key=lambda pair: pair[0]):
-        if event := _event(entry, by_id) if entry else hidden_after(events):
-            events.append(event)
-    return tuple(events)
-
-
-def _event(entry: wire.Event, reviews: Mapping[int, wire.Review]) -> Event | None:
-    event = functools.partial(Event, id=str(entry.id), at=entry.created_at.timestamp(), by=entry.by)
-    review = reviews.get(entry.review_id)
-    match entry.type:
-        case "review" if review and review.state in ("APPROVED", "REQUEST_CHANGES"):
-            kind: Literal["approval", "rejection"] = "approval" if review.state == "APPROVED" else "rejection"
-            return event(kind=kind, commit=review.commit_id, dismissed=review.dismissed)
-        case "comment":
-            return event(kind="comment", text=entry.body, edited=entry.updated_at != entry.created_at)
-        case "label" if entry.label:
-            return event(kind="label" if entry.body else "unlabel", text=entry.label.name)
-        case "pull_push":
-            commits = msgspec.json.decode(entry.body, type=wire.Push).commit_ids
-            return event(kind="push", commit=commits[-1] if commits else "")
-        case "change_target_branch":
-            return event(kind="retarget", text=entry.new_ref)
-    return event(kind="close") if entry.type == "close" else None

@@ -6,7 +6,8 @@ from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi, segment
 from tollgate.forge.interface import ForgeError, ForgeRefused
 
-WRITE = ("write", "admin", "owner")
+ADMIN = ("admin", "owner")
+WRITE = ("write", *ADMIN)
 # The rest of a rule's fields, up to Gitea 28. They govern pushes, loosen a rule, or show in a review's own
 # flags. A branch that is behind main is what the gate makes up for.
 _NOT_FOR_THE_GATE = (
@@ -39,12 +40,21 @@ async def may_merge(api: GiteaApi, login: str, rule: wire.Protection) -> bool:
     path = f"{api.repo}/collaborators/{segment(login)}/permission"
     if not login or (access := await api.find(path, wire.Access)) is None:
         return False
-    # That answer leaves out a team's rights, if they are given section by section, as they are by default.
-    if access.permission not in WRITE and not await _in_any(api, login, _writers(await _teams(api))):
+    if not await _may_write_code(api, login, access.permission):
         return False
     if not rule.enable_merge_whitelist or login in (rule.merge_whitelist_usernames or ()):
         return True
     return await _in_any(api, login, _allowlisted(await _teams(api), rule))
+
+
+async def _may_write_code(api: GiteaApi, login: str, overall: str) -> bool:
+    """A collaborator's overall permission holds for every section. A team's may be higher or lower."""
+    if overall in ADMIN:
+        return True
+    if overall == "write" and await _shows(api, f"{api.repo}/collaborators/{segment(login)}"):
+        return True
+    teams = await _teams(api)
+    return (overall == "write" and not _any_overstated(teams)) or await _in_any(api, login, _writers(teams))
 
 
 async def is_in_team(api: GiteaApi, login: str, name: str) -> bool:
@@ -75,9 +85,19 @@ async def _teams(api: GiteaApi) -> list[wire.Team]:
         return []
 
 
+def _writes_code(team: wire.Team) -> bool:
+    return (team.units_map or {}).get("repo.code") in WRITE
+
+
+def _any_overstated(teams: list[wire.Team]) -> bool:
+    """Up to Gitea 1.23, a team's overall permission passed over the sections that it had no access to."""
+    return any(team.permission == "write" and not _writes_code(team) for team in teams)
+
+
 def _writers(teams: list[wire.Team]) -> list[wire.Team]:
-    by_section = (team for team in teams if team.permission not in WRITE)
-    return [team for team in by_section if (team.units_map or {}).get("repo.code") in WRITE]
+    """Those whose members' right to write code does not follow from their overall permission."""
+    telling = ADMIN if _any_overstated(teams) else WRITE
+    return [team for team in teams if team.permission not in telling and _writes_code(team)]
 
 
 def _allowlisted(teams: list[wire.Team], rule: wire.Protection) -> list[wire.Team]:

@@ -1,12 +1,12 @@
 """Which of a Gitea branch's rules forbid a merge, and whether the gate can judge them at all."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from tollgate.base.config import Gitea
 from tollgate.forge.gitea.globs import matches
 from tollgate.forge.gitea.wire import Check, Protection, PullRequest, Review
-from tollgate.forge.interface import CONTEXT
+from tollgate.forge.interface import context_of, own_contexts
 
 # After 1.27 came 28. The gate knows the rules of these, from their source.
 _KNOWN_VERSION = re.compile(r"v?(1\.(1?\d|2[0-7])|28)\.")
@@ -58,19 +58,34 @@ def protects(rule: Protection, path: str) -> bool:
     return any(matches(pattern.strip(), path.lower(), separators="./") for pattern in patterns)
 
 
-def unmet_checks(rule: Protection, checks: Sequence[Check], workflows: Sequence[str] = ()) -> tuple[str, str]:
-    """Why one that has failed blocks the merge, and why one that has yet to end does."""
-    patterns = (rule.status_check_contexts or ["*"]) if rule.enable_status_check else []
-    # The gate's own check passes only after the landing, so it counts as passed.
-    states = {check.context: check.state for check in checks} | {CONTEXT: "success"}
-    required: dict[str, str] = {}
-    for pattern in (*patterns, *workflows):
-        matching = {context: state for context, state in states.items() if matches(pattern, context)}
-        required |= matching or {pattern: "pending"}
-    unmet = {
-        f"the required check {name} has not passed": state
-        for name, state in required.items()
+def opened_by_other_gates(rule: Protection, branch: str, gated: Set[str]) -> bool:
+    """Whether a pattern takes another gate's status, and none insists on this gate's."""
+    others = [context_of(each, gated) for each in gated - {branch}]
+    own = [each for each in _patterns(rule) if any(matches(each, name) for name in own_contexts(branch))]
+    return bool(own) and all(any(matches(pattern, other) for other in others) for pattern in own)
+
+
+def _patterns(rule: Protection) -> list[str]:
+    return (rule.status_check_contexts or ["*"]) if rule.enable_status_check else []
+
+
+def unmet_checks(
+    rule: Protection, checks: Sequence[Check], gated: Set[str], workflows: Sequence[str] = ()
+) -> tuple[str, str]:
+    """Why one that has failed blocks the merge, and why one that has yet to end does.
+
+    Two workflows may report under one name, and then both must pass.
+    """
+    gates = {name for branch in gated for name in own_contexts(branch)}
+    states = [(check.context, check.state) for check in checks if check.context not in gates]
+    states += [(name, "success") for name in gates]
+    required: list[tuple[str, str]] = []
+    for pattern in (*_patterns(rule), *workflows):
+        required += [each for each in states if matches(pattern, each[0])] or [(pattern, "pending")]
+    unmet = [
+        (f"the required check {name} has not passed", state)
+        for name, state in required
         if state not in ("success", "skipped")
-    }
-    failed = next((why for why, state in unmet.items() if state != "pending"), "")
-    return failed, next((why for why, state in unmet.items() if state == "pending"), "")
+    ]
+    failed = next((why for why, state in unmet if state != "pending"), "")
+    return failed, next((why for why, state in unmet if state == "pending"), "")

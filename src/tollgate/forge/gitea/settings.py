@@ -7,7 +7,7 @@ from yarl import URL
 from tollgate.base.config import Gitea
 from tollgate.forge.gitea import rights, rules, wire
 from tollgate.forge.gitea.api import GiteaApi, segment
-from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup
+from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup, context_of
 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 
@@ -21,12 +21,16 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
     main = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
     rule = await rights.read_protection(api, branch)
     api.version = (await api.get("/version", wire.Version)).version
+    gated = frozenset({branch, *filter(None, every)})
     needs = {
         "switch the gate's webhook on": any(hook.active for hook in hooks),
         "allow the merge style 'Manually merged'": repository.allow_manual_merge,
         f"add {account} to those who may push to {branch}": main.user_can_push,
         f"add {account} to those who may merge into {branch}": main.user_can_merge,
         "stop requiring signed commits: the gate's are not signed": not rule.require_signed_commits,
+        f"require the status check `{context_of(branch, gated)}` on {branch}, and not any gate's": (
+            not rules.opened_by_other_gates(rule, branch, gated)
+        ),
     }
     problems = [f"In the Gitea repository's settings, {need}." for need, met in needs.items() if not met]
     if hidden := await rights.hidden_teams(api, rule):
@@ -36,8 +40,7 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
         )
     if why := rules.beyond_judging(api.version, rule, settings):
         problems.append(f"No pull request is queued, as {why}.")
-    connected_at = min(hook.created_at for hook in hooks).timestamp()
-    return Setup(account, connected_at, problems, frozenset({branch, *filter(None, every)}))
+    return Setup(account, min(map(_connected_at, hooks)), problems, gated)
 
 
 async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> None:
@@ -48,11 +51,20 @@ async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> Non
     # Gitea can't change a webhook's secret through its API, so each is replaced.
     every, url = await _hooks(api), gate_url.rstrip("/") + WEBHOOK_PATH
     earlier = every.get(branch, []) + [hook for hook in every.get("", ()) if hook.config["url"] == url]
-    target = {"url": f"{url}?branch={quote(branch, safe='')}", "content_type": "json", "secret": secret}
+    url += f"?branch={quote(branch, safe='')}"
+    if counted := every.get(branch) or earlier:
+        url += f"&since={min(map(_connected_at, counted))}"
+    target = {"url": url, "content_type": "json", "secret": secret}
     hook = {"type": "gitea", "active": True, "events": ["pull_request"], "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
     for each in earlier:
         await api.send("DELETE", f"{api.repo}/hooks/{each.id}")
+
+
+def _connected_at(hook: wire.Hook) -> int:
+    """A webhook that replaces another has the first one's age in its address."""
+    since = URL(hook.config["url"]).query.get("since", "")
+    return int(since if since.isdecimal() else hook.created_at.timestamp())
 
 
 async def require_admin(api: GiteaApi) -> tuple[str, wire.Repository]:

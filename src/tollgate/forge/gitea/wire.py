@@ -134,6 +134,10 @@ class Event(Struct):
         return self.user.login if self.user else ""
 
 
+class Comment(Struct):
+    id: int
+
+
 class Push(Struct):
     """The body of a `pull_push` event. The new head comes last."""
 
@@ -148,6 +152,7 @@ class Review(Struct):
     official: bool
     stale: bool
     dismissed: bool
+    comments_count: int = 0
     user: User | None = None
 
 

@@ -17,6 +17,8 @@ from tollgate.runtime.net import client_session
 KEY_FILE = "github.pem"
 # A token is replaced once this much of its life is over. New permissions come with the next one.
 RENEW_AT = 0.5
+# An API that hangs would otherwise delay every run of git.
+RETRY_SECONDS = 60
 
 
 class App:
@@ -24,7 +26,7 @@ class App:
         self._settings, self._security = settings, security
         self._lock = asyncio.Lock()
         self._grant: wire.Grant | None = None
-        self._renew_at = 0.0
+        self._renew_at = self._expires_at = 0.0
 
     def proof(self) -> str:
         """Good for the App's own calls, for minutes. The key is read each time, as it may be rotated."""
@@ -59,16 +61,22 @@ class App:
                         await client.post(path, data={}, jwt=self.proof()), wire.Grant
                     )
                 life = self._grant.expires_at.timestamp() - client.limits.now
-                self._renew_at = time.time() + RENEW_AT * life
+                self._renew_at, self._expires_at = time.time() + RENEW_AT * life, time.time() + life
             return self._grant
 
     def forget(self) -> None:
         self._renew_at = 0.0
 
     async def for_git(self) -> tuple[str, str]:
+        """Git may work while the API does not, so a token that can't be renewed is used to its end."""
         if not (self._grant and self._is_fresh()):
-            async with client_session() as session:
-                self._grant = await self.grant(Client(self._settings, self._security, session))
+            try:
+                async with client_session() as session:
+                    self._grant = await self.grant(Client(self._settings, self._security, session))
+            except ForgeError:
+                if not self._grant or time.time() >= self._expires_at:
+                    raise
+                self._renew_at = min(time.time() + RETRY_SECONDS, self._expires_at)
         return "x-access-token", self._grant.token
 
     def _is_fresh(self) -> bool:

@@ -7,7 +7,6 @@ from urllib.parse import quote
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.rules import RequiredCheck
-from tollgate.forge.interface import CONTEXT
 from tollgate.runtime.tasks import all_of
 
 PASSED = ("SUCCESS", "NEUTRAL", "SKIPPED")
@@ -24,6 +23,14 @@ class _Result(NamedTuple):
     app: int | None = None
     bot: str = ""
 
+    @property
+    def key(self) -> str:
+        """A commit status's name ignores case. A check run's is not said to."""
+        return self.name.casefold() if self.suite is None else self.name
+
+    def is_named(self, name: str) -> bool:
+        return self.key == self._replace(name=name).key
+
 
 class Unmet(NamedTuple):
     failed: list[str]
@@ -33,13 +40,12 @@ class Unmet(NamedTuple):
 
 
 async def unmet_checks(api: GitHubApi, pull: wire.PullRequest, required: Set[RequiredCheck]) -> Unmet:
-    # The gate's own check passes only after the landing.
-    checks = sorted((each for each in required if each.name != CONTEXT), key=str)
+    checks = sorted(required, key=str)
     results = await _by_rest(api, pull) if checks and _is_obscured(pull, checks) else _from_rollup(pull)
-    latest = {(each.name, each.suite): each for each in sorted(results, key=lambda each: each.order)}
+    latest = {(each.key, each.suite): each for each in sorted(results, key=lambda each: each.order)}
     unmet = Unmet([], [], [])
     for name, app in checks:
-        named = [each for each in latest.values() if each.name == name]
+        named = [each for each in latest.values() if each.is_named(name)]
         counted = [each for each in named if not app or each.app == app or each.suite is None]
         sources = {await _source(api, each) for each in counted} if app else set()
         if any(each.state not in PASSED + UNDECIDED for each in counted):

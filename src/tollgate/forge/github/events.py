@@ -1,7 +1,7 @@
 """A GitHub pull request's timeline, in the terms that all forges share."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from tollgate.base.config import GitHub
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import Event
-from tollgate.forge.timeline import hidden_after, is_command, is_the_label
+from tollgate.forge.timeline import commands_in_review, hidden_after, is_command, is_the_label
 
 
 async def read_events(api: GitHubApi, pull: wire.PullRequest, settings: GitHub) -> list[Event]:
@@ -48,8 +48,7 @@ def _events(pull: wire.PullRequest) -> list[Event]:
     dismissals = {each.review.id: each.previous_review_state for each in pull.events.shown if each.review}
     events: list[Event] = []
     for entry in pull.events.nodes:
-        if event := _event(entry, dismissals) if entry else hidden_after(events):
-            events.append(event)
+        events += _events_of(entry, dismissals) if entry else [hidden_after(events)]
     return sorted(events, key=lambda event: event.at)
 
 
@@ -63,28 +62,32 @@ async def pushed_at(api: GitHubApi, pull: wire.PullRequest) -> float | None:
     return latest[0].timestamp.timestamp() if latest and latest[0].after == pull.head_ref_oid else None
 
 
-def _event(entry: wire.Entry, dismissals: Mapping[str, str]) -> Event | None:
+def _events_of(entry: wire.Entry, dismissals: Mapping[str, str]) -> Iterator[Event]:
     if not (at := entry.created_at or entry.submitted_at):
-        return None
+        return
+    dismissed = entry.state == "DISMISSED"
     event = functools.partial(
         Event,
         id=entry.full_database_id or entry.id.replace("/", "_"),
         at=at.timestamp(),
         by=entry.actor.name if entry.actor else "",
         commit=entry.commit.oid if entry.commit else "",
+        dismissed=dismissed,
     )
-    dismissed = entry.state == "DISMISSED"
-    match entry.kind, dismissals.get(entry.id, "APPROVED") if dismissed else entry.state:
-        case "PullRequestReview", "APPROVED":
-            return event(kind="approval", dismissed=dismissed)
-        case "PullRequestReview", "CHANGES_REQUESTED":
-            return event(kind="rejection", dismissed=dismissed)
-        case "IssueComment", _:
-            return event(kind="comment", text=entry.body, edited=bool(entry.last_edited_at))
-        case "LabeledEvent" | "UnlabeledEvent", _ if entry.label:
-            return event(kind="label" if entry.kind == "LabeledEvent" else "unlabel", text=entry.label.name)
-        case "HeadRefForcePushedEvent", _:
-            return event(kind="push")
-        case "BaseRefChangedEvent", _:
-            return event(kind="retarget", text=entry.current_ref_name)
-    return event(kind="close") if entry.kind == "ClosedEvent" else None
+    comment = event(kind="comment", text=entry.body, edited=bool(entry.last_edited_at))
+    match entry.kind:
+        case "PullRequestReview":
+            state = dismissals.get(entry.id, "APPROVED") if dismissed else entry.state
+            if state in ("APPROVED", "CHANGES_REQUESTED"):
+                yield event(kind="approval" if state == "APPROVED" else "rejection")
+            yield from commands_in_review(comment)
+        case "IssueComment":
+            yield comment
+        case "LabeledEvent" | "UnlabeledEvent" if entry.label:
+            yield event(kind="label" if entry.kind == "LabeledEvent" else "unlabel", text=entry.label.name)
+        case "HeadRefForcePushedEvent":
+            yield event(kind="push")
+        case "BaseRefChangedEvent":
+            yield event(kind="retarget", text=entry.current_ref_name)
+        case "ClosedEvent":
+            yield event(kind="close")

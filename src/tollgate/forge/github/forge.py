@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Literal
+from urllib.parse import quote
 
 import msgspec
 
@@ -28,6 +29,7 @@ from tollgate.forge.interface import (
     Pull,
     Ruling,
     Setup,
+    context_of,
 )
 from tollgate.forge.timeline import Timeline
 from tollgate.forge.webhooks import require_signature
@@ -56,6 +58,7 @@ class GitHubForge:
         self._api, self._repo, self._settings, self._tokens = api, config.repo, github, tokens
         self._news = News(api, github, config.repo.branch)
         self.heads = self._news.heads
+        self._context = CONTEXT
         # By commit, the gate's check run, or None if it is known to have none.
         self._runs: dict[str, wire.Run | None] = {}
         # The required checks that are tied to an App which the gate can't tell. None until it has looked.
@@ -73,13 +76,15 @@ class GitHubForge:
 
     async def check(self) -> Setup:
         standing, found = await settings.read_standing(self._api, self._settings, self._repo)
-        tied = {each.name for each in found.checks if each.app} - {CONTEXT}
+        tied = {each.name for each in found.checks if each.app}
         if self._unprovable is None:
             self._unprovable = await self._sample_unprovable(found) if tied else set()
         self._unprovable &= tied
         standing.problems.extend(
             f"Pull requests wait, as {checks.unprovable(name)}." for name in sorted(self._unprovable)
         )
+        if (context := context_of(self._repo.branch, standing.gated)) != self._context:
+            self._context, self._runs = context, {}
         self.standing = standing
         return standing
 
@@ -153,7 +158,7 @@ class GitHubForge:
         unmet = await checks.unmet_checks(self._api, pull.reading, found.checks)
         if self._unprovable is not None:
             self._unprovable.update(unmet.unprovable)
-        self._news.required = {each.name for each in found.checks} - {CONTEXT}
+        self._news.required = {each.name.casefold() for each in found.checks}
         self._news.rulings[pull.number] = ruling = await rule_on(self._api, pull, people, found, unmet)
         return ruling
 
@@ -170,7 +175,7 @@ class GitHubForge:
         pending, runs = status.state == "pending", f"{self._api.repo}/check-runs"
         need = Need.MINOR if status.minor else Need.PROGRESS if pending else Need.VITAL
         body = {
-            "name": CONTEXT,
+            "name": self._context,
             "details_url": status.link,
             "output": {
                 "title": status.text,
@@ -217,11 +222,13 @@ class GitHubForge:
                         raise
 
     def _own_run(self, pull: wire.PullRequest) -> wire.Check | None:
-        own = [each for each in pull.checks if (each.name, each.app) == (CONTEXT, self._settings.app_id)]
+        own = [
+            each for each in pull.checks if (each.name, each.app) == (self._context, self._settings.app_id)
+        ]
         return max(own, key=lambda each: each.database_id or 0, default=None)
 
     async def _find_run(self, commit: str) -> wire.Run | None:
-        own = f"check_name={CONTEXT}&app_id={self._settings.app_id}"
+        own = f"check_name={quote(self._context, safe='')}&app_id={self._settings.app_id}"
         path = f"{self._api.repo}/commits/{commit}/check-runs?{own}"
         found = await self._api.find(path, wire.Runs)
         self._runs[commit] = max(found.check_runs if found else (), key=lambda run: run.id, default=None)

@@ -42,7 +42,8 @@ class News:
         if pull := news.pull_request:
             if pull.head and pull.base and pull.base.ref == self._branch and pull.state == "open":
                 self.heads[pull.number] = pull.head.sha
-            asks = self._is_request(news.review.state.upper() if news.review else "", "", news.label)
+            review = news.review or wire.Subject()
+            asks = self._is_request(review.state.upper(), review.body or "", news.label)
             return [pull.number] if asks or (pull.number in self._read and news.action in _ACTIONS) else []
         if news.issue and news.comment:
             texts = (news.comment.body or "", news.changes.get("body", {}).get("from", ""))
@@ -50,7 +51,7 @@ class News:
                 [news.issue.number] if news.issue.pull_request and any(map(addresses_the_gate, texts)) else []
             )
         check = news.check_run or wire.Subject(name=news.context, head_sha=news.sha, conclusion=news.state)
-        if check.name not in self.required:
+        if check.name.casefold() not in self.required:
             return []
         if (state := (check.conclusion or "").upper()) in UNDECIDED:
             return []

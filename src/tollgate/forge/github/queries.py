@@ -12,7 +12,7 @@ _SUMMARY = f"""
 fragment Summary on PullRequest {{
   number state isDraft updatedAt headRefOid baseRefName reviewDecision
   latest: timelineItems(last: {LATEST_EVENTS}, {_EVENTS}) {{ nodes {{
-    __typename ... on Node {{ id }} ... on PullRequestReview {{ state }}
+    __typename ... on Node {{ id }} ... on PullRequestReview {{ state body }}
     ... on IssueComment {{ body lastEditedAt }}
     ... on LabeledEvent {{ label {{ name }} }} ... on UnlabeledEvent {{ label {{ name }} }}
   }} }}
@@ -23,7 +23,7 @@ fragment Whole on PullRequest {{
   ...Summary title headRefName isMergeQueueEnabled author {_WHO} headRepository {{ nameWithOwner }}
   events: timelineItems(first: 100, after: $events, {_EVENTS}) {{ {_MORE} nodes {{
     __typename ... on Node {{ id }}
-    ... on PullRequestReview {{ submittedAt state actor: author {_WHO} commit {{ oid }} }}
+    ... on PullRequestReview {{ submittedAt state body lastEditedAt actor: author {_WHO} commit {{ oid }} }}
     ... on IssueComment {{ createdAt fullDatabaseId body lastEditedAt actor: author {_WHO} }}
     ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
     ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from tollgate.base.config import Repo
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
-from tollgate.forge.interface import ForgeError, ForgeRefused
+from tollgate.forge.interface import ForgeError, ForgeRefused, own_contexts
 
 # These forbid no merge.
 _HARMLESS = ("creation", "deletion", "non_fast_forward", "copilot_code_review")
@@ -49,7 +49,9 @@ class Rules(Struct):
     # Whether GitHub's review decision must be a yes.
     reviewed: bool = False
     threads_resolved: bool = False
+    # Those that others report, and whether the gate's own is required too.
     checks: set[RequiredCheck] = field(default_factory=set)
+    needs_gate: bool = False
     # Whether only these people and teams may merge, beside the repository's admins.
     restricted: bool = False
     merging_users: list[str] = []
@@ -97,6 +99,9 @@ async def read_rules(api: GitHubApi, repo: Repo, protection: wire.Protection | N
                 rules.beyond[rule.type] = "move it to a ruleset that the App may not bypass"
         elif rule.type not in _HARMLESS:
             rules.add_beyond(rule.type)
+    names = {name.casefold() for name in own_contexts(repo.branch)}
+    own = {each for each in rules.checks if each.name.casefold() in names}
+    rules.checks, rules.needs_gate = rules.checks - own, bool(own)
     return rules
 
 

@@ -6,7 +6,7 @@ from tollgate.base.config import GitHub, Repo
 from tollgate.forge.github import queries, rules, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.pulls import classic_rule
-from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, Setup
+from tollgate.forge.interface import WEBHOOKS, ForgeError, Setup, context_of
 
 PERMISSIONS = {
     "administration": "read",
@@ -83,10 +83,10 @@ async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Set
     found, problems = await rules.read_rules(api, repo, protection), []
     if unheard := [event for event in EVENTS if event not in installation.events]:
         problems.append(f"Subscribe the GitHub App to these events: {', '.join(unheard)}.")
-    if found.are_offered and all(each.name != CONTEXT for each in found.checks):
+    if found.are_offered and not found.needs_gate:
         problems.append(
-            f"In a ruleset, require the status check `{CONTEXT}` on {branch}, to keep people off the merge"
-            " button."
+            f"In a ruleset, require the status check `{context_of(branch, gated)}` on {branch}, to keep"
+            " people off the merge button."
         )
     for ruleset in sorted(found.bypassed):
         if await rules.bypass(api, ruleset) not in ("always", "exempt"):

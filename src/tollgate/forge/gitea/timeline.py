@@ -1,0 +1,75 @@
+"""A Gitea pull request's timeline, read to its end, in the terms that all forges share."""
+
+import functools
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from urllib.parse import quote
+
+import msgspec
+
+from tollgate.forge.gitea import wire
+from tollgate.forge.gitea.api import EMPTY_PAGES, GiteaApi
+from tollgate.forge.interface import Event, ForgeError
+from tollgate.forge.timeline import commands_in_review, hidden_after
+
+Entries = list[wire.Event | None]
+
+
+async def read(api: GiteaApi, pull: wire.PullRequest) -> tuple[Entries, list[wire.Review]]:
+    """Gitea cuts the pages and then drops the line comments, so only other lists can show where it ends."""
+    issue = f"{api.repo}/issues/{pull.number}"
+    for empty_pages in (EMPTY_PAGES**power for power in range(1, 6)):
+        known = await _latest_id(api, issue, pull) if api.pages_every_list else 0
+        entries, reviews = await api.filtered(f"{issue}/timeline", Entries, empty_pages), []
+        shown = [each for each in entries if each]
+        if api.pages_every_list or any(each.type.startswith("review") for each in shown):
+            reviews = await api.filtered(f"{api.repo}/pulls/{pull.number}/reviews", list[wire.Review])
+        # A review's own entry comes after its line comments, and a page holds at least one.
+        seen = {each.review_id for each in shown}
+        unseen = sum(each.comments_count for each in reviews if each.id not in seen)
+        is_whole = unseen < empty_pages and known <= max((each.id for each in shown), default=0)
+        if is_whole or not api.pages_every_list:
+            return entries, reviews
+    raise ForgeError(f"the gate can't find the end of the timeline of #{pull.number}")
+
+
+async def _latest_id(api: GiteaApi, issue: str, pull: wire.PullRequest) -> int:
+    comments = await api.all(f"{issue}/comments", list[wire.Comment])
+    latest = await api.all(f"{issue}/timeline?since={quote(pull.updated_at.isoformat())}", Entries)
+    return max([0, *(each.id for each in comments), *(each.id for each in latest if each)])
+
+
+def events(entries: Entries, reviews: Sequence[wire.Review]) -> tuple[Event, ...]:
+    """Gitea lists null for an entry that it fails to load. That keeps its place behind the one before it."""
+    ids = itertools.accumulate(entries, lambda last, each: each.id if each else last, initial=0)
+    by_id, found = {review.id: review for review in reviews}, list[Event]()
+    for _, entry in sorted(zip([*ids][1:], entries, strict=True), key=lambda pair: pair[0]):
+        found += _events(entry, by_id) if entry else [hidden_after(found)]
+    return tuple(found)
+
+
+def _events(entry: wire.Event, reviews: Mapping[int, wire.Review]) -> Iterator[Event]:
+    event = functools.partial(Event, id=str(entry.id), at=entry.created_at.timestamp(), by=entry.by)
+    comment = functools.partial(
+        event, kind="comment", text=entry.body, edited=entry.updated_at != entry.created_at
+    )
+    match entry.type:
+        case "review" if review := reviews.get(entry.review_id):
+            if review.state in ("APPROVED", "REQUEST_CHANGES"):
+                yield event(
+                    kind="approval" if review.state == "APPROVED" else "rejection",
+                    commit=review.commit_id,
+                    dismissed=review.dismissed,
+                )
+            yield from commands_in_review(comment(commit=review.commit_id, dismissed=review.dismissed))
+        case "comment":
+            yield comment()
+        case "label" if entry.label:
+            yield event(kind="label" if entry.body else "unlabel", text=entry.label.name)
+        case "pull_push":
+            commits = msgspec.json.decode(entry.body, type=wire.Push).commit_ids
+            yield event(kind="push", commit=commits[-1] if commits else "")
+        case "change_target_branch":
+            yield event(kind="retarget", text=entry.new_ref)
+        case "close":
+            yield event(kind="close")
