@@ -1,8 +1,9 @@
 import asyncio
 
 from tests.coordinator.rig import until
-from tollgate.coordinator.merging import lanes as module
-from tollgate.coordinator.merging.lanes import Lanes, Turns
+from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.runtime import turns as module
+from tollgate.runtime.turns import Turns
 
 
 async def test_an_urgent_job_waits_neither_for_earlier_ones_nor_for_one_that_is_stuck():

@@ -4,6 +4,7 @@ import os
 import re
 import secrets
 import shutil
+import subprocess
 
 import pytest
 from structlog.testing import capture_logs
@@ -395,3 +396,12 @@ async def test_an_unexpected_error_in_tidying_is_logged_and_tidying_goes_on(tmp_
             await asyncio.wait_for(calls.get(), 30)
         await keeper.close()
     assert logged[0]["exc_info"]
+
+
+async def test_a_mirror_opens_after_it_held_attributes_deeper_than_pythons_stack(leader):
+    deep = leader.mirror.scratch / ("d/" * 1100)
+    subprocess.run(["mkdir", "-p", deep], check=True)  # noqa: ASYNC221
+    await leader.mirror.close()
+    await leader.mirror.open()
+    assert not any(leader.mirror.scratch.iterdir())
+    assert not any(leader.folder.glob("discarded-*"))

@@ -35,8 +35,8 @@ LISTED = {
     "coordinator/landing/lander.py": [
         (
             "a push with no answer is looked into",
-            "self._takeover.retake()",
-            "submit(Gate.not_landed, '')",
+            "self._takeover.retake()\n            raise",
+            "submit(Gate.not_landed, '')\n            raise",
         ),
         ("late pins are swept, and deleted ones put back", "await self._pins.sweep()", "pass"),
         ("a landing is merged again first", ".candidate) != step.tree:", ".candidate) is None:"),

@@ -180,7 +180,7 @@ LISTED = {
     ],
     "git/merge/in_memory.py": [
         ("a merged directory is sorted", "if misplaced:", "if False:"),
-        ("an emptied directory goes to git", "not entries or ", ""),
+        ("an emptied directory goes to git", "if not entries:", "if False:"),
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),

@@ -1,6 +1,5 @@
 """A work tree that holds only one commit's `.gitattributes`, which is all that a merge reads there."""
 
-import shutil
 import tempfile
 import weakref
 from collections.abc import Iterator, Sequence
@@ -8,6 +7,7 @@ from os import fsdecode
 from pathlib import Path
 
 from tollgate.audit.shell import Git
+from tollgate.runtime.folders import remove_folder
 
 EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
 
@@ -15,7 +15,7 @@ EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
 class AttributeTree:
     def __init__(self, git: Git) -> None:
         self._git, self._folder = git, Path(tempfile.mkdtemp(prefix="tollgate-audit-"))
-        weakref.finalize(self, shutil.rmtree, self._folder, ignore_errors=True)
+        weakref.finalize(self, remove_folder, self._folder)
         # Put before a git command, these run it in this work tree.
         self.options = ("-C", str(self._folder), f"--git-dir={git.folder}", "--work-tree=.")
         self._commit = ""

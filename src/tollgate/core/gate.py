@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.config import Config
 from tollgate.core import bases, controls, main_health, rules, stalls
@@ -17,6 +18,7 @@ from tollgate.core import records as r
 from tollgate.core.effects import Effect, Release
 from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
+from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
 from tollgate.core.partner_search import PartnerSearch, is_about_a_probe
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
@@ -498,7 +500,12 @@ class Gate:
         ledger, build = self._at(now), self.state.builds.get(ending.change.build or 0)
         if build and build.live and build.attempt:
             ledger.effects.append(Release(build.id))
-        ledger.write(r.Recovered(now, ending.change.id, ending))
+        # Up to format 3 a change could have more keys than one record holds.
+        keys = ending.change.other_keys
+        told = replace(ending.change, other_keys=keys[:MOST_KEYS])
+        ledger.write(r.Recovered(now, told.id, replace(ending, change=told)))
+        for key in keys[MOST_KEYS:]:
+            ledger.write(r.KeyAdded(now, told.id, key))
         if self.state.changes[ending.change.id].candidates:
             ledger.cancel_void()
 

@@ -55,7 +55,8 @@ class Commit(NamedTuple):
 
     def decode(self, text: bytes) -> str:
         try:
-            return text.decode(self.encoding)
+            # UTF-7 and others can give half a surrogate pair, which nothing can encode.
+            return text.decode(self.encoding).encode(errors="replace").decode()
         except (LookupError, ValueError):
             return text.decode(errors="replace")
 
@@ -103,7 +104,8 @@ class Objects:
         return found.decode(found.message)
 
     def title_of(self, commit: str) -> str:
-        return self.message_of(commit).strip().partition("\n")[0].strip()[:MOST_TEXT]
+        found = self.commit(commit)
+        return found.decode(found.message.lstrip().partition(b"\n")[0]).strip()[:MOST_TEXT]
 
     def author_of(self, commit: str) -> str:
         found = self.commit(commit)

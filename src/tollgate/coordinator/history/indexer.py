@@ -58,6 +58,8 @@ class Indexer:
                 await asyncio.sleep(REST_SHARE * (time.monotonic() - began))
         except TollgateError as error:
             log.warning("can't index the history", error=str(error))
+        except Exception:
+            log.exception("an internal error while indexing the history")
 
     async def refresh(self, *tables: Table, timeout_seconds: float = 0) -> int:
         """Adds the latest to these tables. Returns how many older ids they lack when the time is up."""

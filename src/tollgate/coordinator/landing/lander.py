@@ -10,6 +10,7 @@ import structlog
 
 from tollgate.base.config import Repo
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.queue_pins import PACED_TURNS, QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
@@ -99,18 +100,27 @@ class Lander:
             self._due.clear()
             self._turn_began = time.monotonic()
             try:
-                await self._turn()
+                with self._engine.faults.contained(self._work()):
+                    await self._turn()
                 rest = self._repo.poll_seconds
             except Fenced:
                 raise
             except Unavailable as error:
                 if self._engine.view.pauses.find("origin") != Pause("origin", str(error)):
                     log.warning("trouble with the origin", error=str(error))
+                if isinstance(error, Fault) and self._state.landing:
+                    # Its push may have been made. Moving the fence settles that.
+                    self._takeover.retake()
                 self._takeover.origin_failed(error)
                 rest = REFUSED_SECONDS if self._takeover.branch is BranchState.REFUSED else RETRY_SECONDS
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(rest):
                     await self._due.wait()
+
+    def _work(self) -> str:
+        if landing := self._state.landing:
+            return f"the landing that begins with change {landing.steps[0].changes[0]}"
+        return "the work with the origin"
 
     async def _turn(self) -> None:
         if not self._holds_branch:

@@ -288,6 +288,7 @@ class Leader:
             self._host_problem,
             self._pins.notice,
             self._assembler.trouble,
+            *self.engine.faults.notices,
             *(self.bridge.notices if self.bridge else ()),
         ]
         notices += [*self._standbys.notices, *self.pool.notices]

@@ -1,32 +1,11 @@
-"""Serves numbered jobs a few at a time, the most urgent first, and shares the event loop among them."""
+"""Serves numbered jobs a few at a time, the most urgent first."""
 
-import asyncio
-import contextlib
 import heapq
-import time
 from collections.abc import Awaitable, Callable
 
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
-
-TURN_SECONDS = 0.01
-
-
-class Turns:
-    """Has merges yield the event loop every `TURN_SECONDS`. Each yield may cost a planning pass."""
-
-    def __init__(self) -> None:
-        self._ends_at = 0.0
-        self._background = asyncio.Lock()
-
-    async def take(self, *, in_background: bool = False) -> bool:
-        """Returns whether it gave way. Of all the work in the background, only one has a turn at a time."""
-        if time.monotonic() <= self._ends_at:
-            return False
-        async with self._background if in_background else contextlib.nullcontext():
-            await asyncio.sleep(0)
-        self._ends_at = time.monotonic() + TURN_SECONDS
-        return True
+from tollgate.runtime.turns import Turns as Turns
 
 
 class Lanes:

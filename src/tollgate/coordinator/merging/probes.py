@@ -46,7 +46,8 @@ class Probes:
         while True:
             change, landed = await self._to_list.get(), list[Landed]()
             try:
-                landed = await self._landed_since_fork(change)
+                with self._engine.faults.contained(f"the search for the partner of change {change.id}"):
+                    landed = await self._landed_since_fork(change)
             except Unavailable as error:
                 log.warning("can't look for a partner", change=change.id, error=str(error))
             self._engine.submit(Gate.landed_listed, change.id, landed)
@@ -69,7 +70,8 @@ class Probes:
         made = self._made.get(build.id)
         if build.live and not (made and made.merged.generation == self._mirror.generation):
             try:
-                made = await self._make(build, probe)
+                with self._engine.faults.contained(f"the search for the partner of change {build.change}"):
+                    made = await self._make(build, probe)
             except Unavailable as error:
                 log.warning("can't make a probe", build=build.id, error=str(error))
                 return None

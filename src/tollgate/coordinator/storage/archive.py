@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
+from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Build, Change
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
@@ -80,8 +81,10 @@ def kept_paths(change: Change) -> tuple[str, ...]:
 
 def change_rows(state: State, change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
+    # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
+    keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
-        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), candidates=[]))
+        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), other_keys=keys, candidates=[]))
     )
     return rows
 
@@ -110,9 +113,12 @@ class Archive:
         return [found[id] for id in ids if id in found]
 
     async def by_keys(self, keys: Sequence[str]) -> dict[str, Change]:
-        ids = [self._state.keys[key] for key in keys if key in self._state.keys]
-        ids += map(int, await self._get(_key_row(key) for key in keys if key not in self._state.keys))
-        return {key: change for change in await self.changes(ids) for key in (change.key, *change.other_keys)}
+        ids = {key: self._state.keys[key] for key in keys if key in self._state.keys}
+        if others := [key for key in keys if key not in ids]:
+            rows = await self._store.get([_key_row(key) for key in others])
+            ids |= {key: int(row) for key, row in zip(others, rows, strict=True) if row is not None}
+        changes = {change.id: change for change in await self.changes([*{*ids.values()}])}
+        return {key: changes[id] for key, id in ids.items() if id in changes}
 
     async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
         state = self._state

@@ -12,10 +12,12 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import structlog
 
-from tollgate.base.errors import Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.coordinator.faults import Faults
 from tollgate.core.effects import Effect
 from tollgate.core.gate import Gate
 from tollgate.core.gate_view import GateView
+from tollgate.core.ledger import BrokenInvariant
 from tollgate.core.records import Record, encode_record
 from tollgate.core.requests import Requests
 from tollgate.git.origin.origin import Mark
@@ -50,6 +52,7 @@ class Engine:
         self.stored_index = stored_index
         # Why the store can't be written, while it can't.
         self.trouble: str | None = None
+        self.faults = Faults()
         self.slowest_step_seconds = 0.0
         self._store, self._term = store, term
         self._records: list[Record] = []
@@ -71,7 +74,8 @@ class Engine:
     ) -> T:
         """Applies the event at once, with the time. Events that come close together share the next step."""
         self._wake()
-        return event(self._gate, self.now(), *arguments, **options)
+        with _in_core():
+            return event(self._gate, self.now(), *arguments, **options)
 
     def request(
         self, request: Callable[Concatenate[Requests, float, P], T], *arguments: P.args, **options: P.kwargs
@@ -86,7 +90,8 @@ class Engine:
     def step(self) -> None:
         """Plans now, for a caller that can't wait for the step that `submit` has scheduled."""
         began, now = time.monotonic(), self.now()
-        ready = self._gate.step(now)
+        with _in_core():
+            ready = self._gate.step(now)
         if ready.policy_error:
             log.error("the policy raised, and is made anew", exc_info=ready.policy_error)
         self._records += ready.records
@@ -159,6 +164,17 @@ class Engine:
                 self.stored_index += len(batch)
                 self.trouble = None
                 return
+
+
+@contextlib.contextmanager
+def _in_core() -> Iterator[None]:
+    """A transition that stopped half way must end the term, and not pass for a fault of its caller."""
+    try:
+        yield
+    except (TollgateError, BrokenInvariant):
+        raise
+    except Exception as error:
+        raise BrokenInvariant(f"the gate's core raised {error!r}") from error
 
 
 def _batches(records: Sequence[Record]) -> Iterator[list[bytes]]:

@@ -4,7 +4,6 @@ import asyncio
 import io
 import itertools
 import math
-import time
 import zlib
 from collections.abc import Iterator
 
@@ -13,12 +12,14 @@ import structlog
 
 from tollgate.base.config import Retention
 from tollgate.base.errors import TollgateError
+from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.storage.archive import Archive, build_rows, change_rows, require_format
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.upgrade import upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.records import Elected, record_decoder
 from tollgate.core.state import State
+from tollgate.runtime.turns import Turns
 from tollgate.store.interface import Store, StoreUnavailable, Term
 
 log = structlog.get_logger()
@@ -27,7 +28,7 @@ PAGE = 5000
 CHECK_SECONDS = 1.0
 RECORDS_BETWEEN_SNAPSHOTS = 5000
 CHANGES_PER_BATCH = 500
-SLICE_SECONDS = 0.01
+FAULT_REST_SECONDS = 10.0
 # A snapshot is lines of JSON, each a `State`. The later ones hold only so many entries of one of these.
 TABLES, ENTRIES_PER_LINE = ("changes", "candidates", "builds"), 2000
 
@@ -57,7 +58,7 @@ async def load_snapshot(store: Store) -> State:
 
 async def load_state(store: Store, through: float = math.inf) -> State:
     """Reads on until it has the record `through`, or the last."""
-    state = await load_snapshot(store)
+    state, turns = await load_snapshot(store), Turns()
     while state.index < through and (page := await store.read(state.index, PAGE)):
         for index, data in page:
             if index != state.index + 1:
@@ -68,6 +69,7 @@ async def load_state(store: Store, through: float = math.inf) -> State:
             if isinstance(record, Elected):
                 require_format(record.format)
             apply(state, record)
+            await turns.take()
     return state
 
 
@@ -85,7 +87,10 @@ class Snapshots:
             # A large state is saved less often, so that the cost per record stays the same.
             if state.index - saved_index >= max(RECORDS_BETWEEN_SNAPSHOTS, len(state.candidates)):
                 try:
-                    saved_index = await self.save()
+                    with self._engine.faults.contained("archiving"):
+                        saved_index = await self.save()
+                except Fault:
+                    await asyncio.sleep(FAULT_REST_SECONDS)
                 except StoreUnavailable as error:
                     log.warning("can't save a snapshot", error=str(error))
 
@@ -115,15 +120,13 @@ class Snapshots:
         # A row must not tell of an ending that a crash could still undo.
         await engine.stored()
         rows: dict[str, bytes] = {}
-        slice_ends = time.monotonic() + SLICE_SECONDS
+        turns = Turns()
         for more in itertools.chain(
             (change_rows(state, state.changes[id]) for id in batch.changes),
             (build_rows(state, state.builds[id]) for id in batch.builds),
         ):
             rows |= more
-            if time.monotonic() > slice_ends:
-                await asyncio.sleep(0)
-                slice_ends = time.monotonic() + SLICE_SECONDS
+            await turns.take()
         await self._store.put(self._term, rows)
         engine.submit(lambda gate, _: gate.archived(batch))
         engine.step()

@@ -5,7 +5,6 @@ behind it. Git reads none in a bare repository, so it runs in a work tree that h
 """
 
 import asyncio
-import shutil
 import tempfile
 from dataclasses import dataclass
 from itertools import islice
@@ -15,6 +14,7 @@ from weakref import WeakValueDictionary, finalize
 from tollgate.git.command import GitFailed, environment, git
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.trees import differences
+from tollgate.runtime.folders import remove_folder
 
 NAME = b".gitattributes"
 # A larger change is assumed to touch them, and git looks.
@@ -28,7 +28,7 @@ class WorkTree:
 
     def __init__(self, scratch: Path) -> None:
         folder = Path(tempfile.mkdtemp(dir=scratch))
-        finalize(self, shutil.rmtree, folder, ignore_errors=True)
+        finalize(self, remove_folder, folder)
         self.index, self.path = folder / "index", folder / "files"
         self.path.mkdir()
 

@@ -17,6 +17,8 @@ from tollgate.git.merge import attributes
 
 # A larger change would hold up the event loop.
 MOST_DIRECTORIES = 200
+MOST_ENTRIES = 50_000
+MOST_TREE_BYTES = 2**20
 CACHED_ENTRIES = 500_000
 REMEMBERED = 100_000
 
@@ -65,14 +67,20 @@ class TrivialMerges:
         """Takes tree ids, and the parts of `ours` that are not on disk. Returns the same of the result."""
         made: Drafts = {}
         unknown: list[FileMerge] = []
+        directories = size = 0
 
         def merge_directory(
             path: Path, rules: tuple[bytes, ...], base: bytes, ours: bytes, theirs: bytes
         ) -> bytes:
+            nonlocal directories, size
             draft = drafts.get(path)
             entries = (draft.entries if draft and draft.id == ours else self._entries(ours)).copy()
             rules, misplaced = (*rules, entries.get(attributes.NAME, b"")), []
-            for name, old, new in self._difference(base, theirs):
+            changed = self._difference(base, theirs)
+            directories, size = directories + 1, size + len(entries) + len(changed)
+            if directories > MOST_DIRECTORIES or size > MOST_ENTRIES:
+                raise NeedsGit
+            for name, old, new in changed:
                 versions = old, (mine := entries.get(name, b"")), new
                 if mine == old:
                     entries[name] = new
@@ -89,7 +97,7 @@ class TrivialMerges:
                     del entries[name]
                 elif not old or old.startswith(_DIRECTORY) != new.startswith(_DIRECTORY):
                     misplaced.append(name)
-            if not entries or len(made) >= MOST_DIRECTORIES:
+            if not entries:
                 raise NeedsGit
             if misplaced:
                 entries = _put_in_place(entries, misplaced)
@@ -142,6 +150,8 @@ class TrivialMerges:
 
 
 def _parse(content: bytes) -> Entries:
+    if len(content) > MOST_TREE_BYTES:
+        raise NeedsGit
     entries = {name: entry for entry, name in _ENTRY.findall(content)}
     if sum(map(len, entries.values())) != len(content):
         raise NeedsGit

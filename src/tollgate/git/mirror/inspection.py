@@ -1,18 +1,20 @@
-"""What approving a commit would bring into main. A batch costs one run of git."""
+"""What approving a commit would bring into main. A batch costs two runs of git."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec import Struct
 
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.git.command import Run
+from tollgate.git.command import GitFailed, Run
 from tollgate.git.commits import without_fixup
 from tollgate.git.mirror.path_check import survey
 from tollgate.git.objects import MOST_TEXT, Objects
 
 MOST_COVERED = 1000
 USUALLY_COVERED = 10
+# Of all those commits together, without their files. A squash has to copy their messages.
+MOST_MESSAGE_BYTES = 8 * 2**20
 # A change to more files and directories would hold up its batch.
 QUICKLY_SURVEYED = 5000
 # Each part is worked out without a pause for the event loop.
@@ -87,7 +89,14 @@ async def describe(
     git: Run, objects: Objects, found: Mapping[str, Span], main: str
 ) -> dict[str, Inspected | TollgateError]:
     results: dict[str, Inspected | TollgateError] = {}
+    sizes = await _sizes(git, {commit for span in found.values() for commit in span.covers})
     for count, (commit, span) in enumerate(found.items(), 1):
+        if sum(map(sizes.__getitem__, span.covers)) > MOST_MESSAGE_BYTES:
+            most = f"{MOST_MESSAGE_BYTES // 2**20} MiB"
+            results[commit] = TollgateError(
+                f"commit {commit} brings in over {most} of messages: shorten them"
+            )
+            continue
         base = min(span.forks) if len(span.forks) == 1 else await _merge_base(git, commit, main)
         try:
             paths = await survey(objects, base, commit, QUICKLY_SURVEYED)
@@ -102,6 +111,14 @@ async def describe(
         if count % DESCRIBED_AT_ONCE == 0:
             await asyncio.sleep(0)
     return results
+
+
+async def _sizes(git: Run, commits: Collection[str]) -> dict[str, int]:
+    asked = "".join(f"{commit}\n" for commit in commits).encode()
+    output = await git("cat-file", "--batch-check=%(objectsize)", stdin=asked) if commits else b""
+    if b"missing" in output:
+        raise GitFailed("the mirror has lost a commit")
+    return dict(zip(commits, map(int, output.split()), strict=True))
 
 
 def _reach(graph: dict[str, list[str]], start: str) -> tuple[set[str], set[str]]:

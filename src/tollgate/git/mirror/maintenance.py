@@ -6,7 +6,6 @@
 import asyncio
 import contextlib
 import secrets
-import shutil
 import sys
 import time
 from collections.abc import Callable, Coroutine, Iterable
@@ -18,6 +17,7 @@ import structlog
 from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, git, init_bare, lock_files, matches_its_checksum
 from tollgate.git.objects import Objects
+from tollgate.runtime.folders import remove_folder
 from tollgate.runtime.tasks import Background
 
 log = structlog.get_logger()
@@ -137,7 +137,7 @@ class Maintenance:
             self._lay_out()
         finally:
             for discarded in list(self.git_dir.parent.glob("discarded-*")):
-                await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
+                await asyncio.to_thread(remove_folder, discarded)
 
     async def _keep_tidy(self) -> None:
         while True:

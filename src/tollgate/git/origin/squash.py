@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.git.commits import LandingStep, one_line, trailers, without_fixup
+from tollgate.git.mirror.inspection import MOST_MESSAGE_BYTES
 from tollgate.git.mirror.mirror import Mirror
 
 _FORMAT = "--format=%H%x00%P%x00%an <%ae>%x00%B%x00%(trailers)"
@@ -53,8 +54,10 @@ async def _read(mirror: Mirror, commits: Sequence[str]) -> list[_Original]:
     asked = "".join(f"{commit}\n" for commit in commits).encode()
     output = await mirror.git("log", "--stdin", "--no-walk=unsorted", "-z", _FORMAT, stdin=asked)
     fields = [iter(output.split(b"\0")[:-1])] * len(_Original._fields)
+    # A longer message was approved before the limit came in.
     return [
-        _Original(id.decode(), b" " in parents, *rest) for id, parents, *rest in zip(*fields, strict=True)
+        _Original(id.decode(), b" " in parents, *(text[:MOST_MESSAGE_BYTES] for text in texts))
+        for id, parents, *texts in zip(*fields, strict=True)
     ]
 
 

@@ -1,5 +1,6 @@
 """Makes the packs that machines ask for, from the mirror or from a submodule's clone."""
 
+import io
 import tempfile
 from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import NamedTuple
 from tollgate.git.command import GitFailed, Run
 from tollgate.packs.format import FRAME, VERSION
 from tollgate.packs.transfer import chunks_of
+from tollgate.runtime.turns import Turns
 
 # Object ids with their paths, by which git finds good deltas.
 Objects = dict[bytes, bytes]
@@ -38,8 +40,10 @@ class Packer:
         output = (
             await self._git("diff-tree", "--stdin", "-r", "-t", "--no-renames", stdin=asked) if pairs else b""
         )
-        results: list[Added] = []
-        for line in output.splitlines():
+        results, turns = list[Added](), Turns()
+        for line in io.BytesIO(output):
+            await turns.take()
+            line = line.removesuffix(b"\n")
             # `BASE TREE`, and then `:MODE MODE ID ID STATUS<tab>PATH` for each difference.
             if not line.startswith(b":"):
                 results.append(Added({line[41:81]: b""}, {}))

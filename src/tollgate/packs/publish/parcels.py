@@ -18,7 +18,7 @@ class Parcel:
     def __init__(self, files: Objects) -> None:
         self.files = files
         # It has the form of an object's id, and is asked for as a tree is.
-        self.name = hashlib.sha1(b"parcel " + b"".join(sorted(files))).hexdigest()
+        self.name = hashlib.sha1(b"parcel " + b"".join(files)).hexdigest()
 
 
 def divide(

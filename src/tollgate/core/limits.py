@@ -1,0 +1,3 @@
+"""Bounds on one change, so that it fits in any record or row."""
+
+MOST_KEYS = 1000

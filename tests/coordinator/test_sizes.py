@@ -1,0 +1,104 @@
+"""Whatever is acknowledged costs a bounded record, and a bounded turn of the event loop."""
+
+import asyncio
+import contextlib
+import random
+import time
+
+import pytest
+
+from tests.coordinator.backups import go_back_to_backup, take_backup
+from tests.coordinator.rig import until
+from tollgate.base.errors import TollgateError
+from tollgate.core.requests import Requests
+from tollgate.git.mirror import inspection
+
+DEEP = "d/" * 1100
+# Half of the default lease.
+LONGEST_TURN_SECONDS = 1.0
+
+
+@contextlib.asynccontextmanager
+async def short_turns():
+    """Counts the loop's own CPU time, so that a busy machine does not matter."""
+    turns = []
+
+    async def tick():
+        while True:
+            began = time.thread_time()
+            await asyncio.sleep(0.01)
+            turns.append(time.thread_time() - began)
+
+    ticker = asyncio.create_task(tick())
+    await until(lambda: turns)
+    try:
+        yield
+        count = len(turns)
+        await until(lambda: len(turns) > count)
+    finally:
+        ticker.cancel()
+    assert max(turns) < LONGEST_TURN_SECONDS
+
+
+async def states(site, *commits):
+    changes = [await site.approve(commit) for commit in commits]
+    return [(await site.verdict(change.id)).state for change in changes]
+
+
+async def test_two_changes_in_a_folder_deeper_than_pythons_stack_merge(site):
+    host = site.host
+    host.set_main(host.commit(host.first, {DEEP + "old": "x"}))
+    await site.elect()
+    commits = [host.commit(host.main, {DEEP + name: name}) for name in "ab"]
+    assert await states(site, *commits) == ["merged", "merged"]
+
+
+async def test_a_subject_that_decodes_to_half_a_character_is_approved(site):
+    await site.elect()
+    host, who = site.host, "Ada +2D0- <ada@example.com> 1000000000 +0000"
+    head = f"tree {host.tree(host.change('A'))}\nparent {host.first}\nauthor {who}\ncommitter {who}\n"
+    text = f"{head}encoding UTF-7\n\nFix +2D0- x\n"
+    commit = host.git("hash-object", "-t", "commit", "-w", "--stdin", stdin=text)
+    host.git("update-ref", "refs/heads/odd", commit)
+    change = await site.verdict((await site.approve(commit)).id)
+    assert (change.state, change.title, change.author) == ("merged", "Fix ? x", "Ada ?")
+
+
+async def test_the_messages_of_one_approval_have_a_limit_together(site):
+    await site.elect()
+    first = site.host.commit(site.host.first, {"a": "a"}, "Add a\n\n" + "log\n" * 2**20)
+    second = site.host.commit(first, {"b": "b"}, "Add b\n\n" + "log\n" * 2**20)
+    with pytest.raises(TollgateError, match="over 8 MiB of messages") as refusal:
+        await site.approve(second)
+    assert refusal.value.status == 400
+    assert await states(site, first) == ["merged"]
+
+
+async def test_a_huge_message_that_an_older_release_took_is_squashed_in_short_turns(site, monkeypatch):
+    monkeypatch.setattr(inspection, "MOST_MESSAGE_BYTES", 2**40)
+    site.configure("repo", merge_method="squash")
+    commit = site.host.commit(site.host.first, {"a": "a"}, "Add a\n\n" + "a line of a log\n" * 7_000_000)
+    await site.elect()
+    async with short_turns():
+        assert await states(site, commit) == ["merged"]
+    assert site.host.git("log", "-1", "--format=%s", "main") == "Add a"
+
+
+async def test_more_keys_than_a_row_holds_from_an_older_release_are_all_kept(site, request):
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(commit := site.host.change("A"))
+    await take_backup(site)
+    leader = await site.elect()
+    await site.ask(lambda service: service.changes())
+    dice = random.Random(1)
+    keys = ["".join(chr(dice.randrange(0x10000, 0x10FFFF)) for _ in range(256)) for _ in range(6500)]
+    for key in keys:
+        leader.leader.engine.request(Requests.repeat, commit, key)
+    await site.ask(lambda service: service.withdraw(change.id))
+    leader = await go_back_to_backup(site)
+    await site.ask(lambda service: service.changes())
+    request.getfixturevalue("eager_snapshots")
+    await until(lambda: change.id not in leader.leader.engine.state.changes or leader.task.done())
+    for key in (keys[0], keys[-1]):
+        assert (await site.approve(commit, key)).id == change.id
