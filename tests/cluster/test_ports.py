@@ -1,17 +1,11 @@
 """Suites that bind a fixed port, on a running gate whose workers share one machine."""
 
-import shlex
 import socket
 import sys
 
 import pytest
 
-from tests.pool.rig import until
-from tests.worker.jobs import start
 from tollgate.local.ports import reserve_ports
-from tollgate.worker.runner import Disturbed
-from tollgate.worker.sandbox.ports import Claims
-from tollgate.worker.sandbox.sandbox import port_claims_file
 
 PYTHON = f"{sys.executable} -S"
 # Its server fails in silence, and its client then tests whichever server has the port.
@@ -66,42 +60,11 @@ def test_jobs_take_turns_at_a_fixed_port_and_each_tests_its_own_server(gate, pro
     gate.check_promises()
 
 
-def test_jobs_that_move_on_to_a_free_port_run_together_and_reach_a_local_service(gate, project, port):
+def test_jobs_that_look_for_a_free_port_pass_and_reach_a_local_service(gate, project, port):
     with socket.create_server(("127.0.0.1", 0)) as service:
         gate.job = TRIES_THE_NEXT_PORT.replace("PORT", port).replace("SERVICE", str(service.getsockname()[1]))
         api = gate.up("--workers", 4, "--shards", 4)
-        change = api.approve(project.branch("a"))
-        assert api.endings(change) == ["merged"]
-    assert "starts again" not in gate.cli("logs", change).stdout
-
-
-async def test_a_job_whose_server_waited_for_its_port_runs_again(tmp_path, port):
-    waits = (
-        "import contextlib, pathlib, socket\n"
-        "while True:\n"
-        f"    with contextlib.suppress(OSError): socket.create_server(('127.0.0.1', {port})); break\n"
-        f"    pathlib.Path('{tmp_path}/refused').touch()"
-    )
-    with port_claims_file().open("a+b") as file:
-        assert Claims(file.fileno()).reserve(int(port))
-        job, _ = start(tmp_path, f"{PYTHON} -c {shlex.quote(waits)}")
-        await until((tmp_path / "refused").exists)
-    with pytest.raises(Disturbed):
-        await job
-
-
-def test_a_port_is_taken_while_the_closed_connections_of_an_earlier_job_block_it(tmp_path):
-    with (tmp_path / "claims").open("a+b") as file, socket.socket() as server:
-        server.bind(("127.0.0.1", 0))
-        server.listen()
-        claims, address = Claims(file.fileno()), server.getsockname()
-        # No job can wait for the port of a service.
-        assert claims.reserve(address[1])
-        with socket.create_connection(address):
-            server.accept()[0].close()
-        server.close()
-        assert not claims.use(socket.AF_INET, socket.SOCK_STREAM, *address)
-        assert not claims.reserve(address[1])
+        assert api.endings(api.approve(project.branch("a"))) == ["merged"]
 
 
 def test_shards_take_turns_at_a_udp_port(gate, project, port):

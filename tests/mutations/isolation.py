@@ -5,6 +5,7 @@ from tests.mutations.mutation import Mutation
 SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
 LIKE_A_SHELL, CREDENTIALS = "tests/worker/test_like_a_shell.py", "tests/worker/test_credentials.py"
 CLUSTER, MASKING = "tests/cluster/test_isolation.py", "tests/worker/test_masking.py"
+NEIGHBOURS = "tests/worker/test_neighbours.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
@@ -60,12 +61,23 @@ LISTED = {
         (LIKE_A_SHELL,),
         ("jobs have different process ids", "init * (int(GOLDEN_RATIO * ids) | 1) % ids", "1"),
     ),
+    "worker/sandbox/claims.py": (
+        (NEIGHBOURS,),
+        ("a port in use is refused", "return not _is_bound(family, kind, host, name)", "return True"),
+        ("a port that lingers is refused", " and _lingers(name))", " and False)"),
+        ("a job's own port may linger", " and self._recent_ports([name])", ""),
+        ("a service is no neighbour", "self._held_by_another(_SOCKET, inode)", "True"),
+        ("a job that runs alone keeps others out", "return not waits", "return True"),
+    ),
     "worker/sandbox/ports.py": (
-        ("tests/cluster/test_ports.py",),
-        ("a port in use is refused", "if _is_bound(family, kind, host, port):", "if False:"),
-        ("a job that moves on is left alone", "del self._refused[process]", "pass"),
-        ("waiting for a port is not moving on", " and self._refused[process][0] != port", ""),
-        ("a port that lingers is refused", "STREAM and _lingers(port)", "STREAM and False"),
+        (NEIGHBOURS,),
+        ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
+    ),
+    "worker/shell/runner.py": (
+        (NEIGHBOURS, "tests/worker/test_leftovers.py"),
+        ("restarts end with a run alone", "<= MOST_RESERVED_ADDRESSES", "<= 100"),
+        ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
+        ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),
     ),
     "worker/sandbox/slots.py": (
         (LIKE_A_SHELL,),

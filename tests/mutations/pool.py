@@ -216,12 +216,12 @@ LISTED = {
         ("only status 0 passes", "if child[1] == 0 else", "if child[1] < 256 else"),
         ("only the shell's status counts", "if child[0] == job:", "if True:"),
         ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
-        ("a silent worker's job is killed", " or time.monotonic() >= min(deadline, binds.due)", ""),
-        ("a live worker's job is not", "if message == ALIVE:", "if False:"),
+        ("a silent worker's job is killed", " or time.monotonic() >= self._deadline", ""),
+        ("a live worker's job is not", "if message in (ALIVE, RUN):", "if False:"),
         (
             "a dead worker's job is killed",
-            "    if not message:\n        raise SystemExit",
-            "    if not message:\n        os._exit(0)",
+            "if not message:\n            raise SystemExit",
+            "if not message:\n            os._exit(0)",
         ),
     ),
     "worker/checkout/clean.py": (

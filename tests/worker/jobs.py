@@ -2,12 +2,12 @@
 
 import asyncio
 import shlex
-from types import SimpleNamespace
 
 from tollgate.base.config import Job
 from tollgate.packs.ticket import Supply, Ticket
+from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.runner import Assignment
+from tollgate.worker.runner import Assignment, Disturbed
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 from tollgate.worker.shell.runner import ShellRunner
 
@@ -22,13 +22,25 @@ def shell_runner(folder, command, isolation=ISOLATED, lease=60, **job):
     assignment = Assignment(
         build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease
     )
-    cache = SimpleNamespace(git_dir=worker / "cache")
+    cache = ObjectCache(worker / "cache", None, None)
     return ShellRunner(assignment, Workspace(cache, worker), Sandbox(isolation, worker, folder / "tokens"))
 
 
 async def run(runner, log):
     async with runner.turn():
         return await runner.run(log)
+
+
+async def run_to_the_end(runner, prepare=None):
+    """Starts a disturbed job again, as a shard does. Returns its verdict and its output."""
+    output = bytearray()
+    while True:
+        if prepare:
+            await prepare()
+        try:
+            return await run(runner, output.extend), output.decode()
+        except Disturbed as error:
+            output += f"[{error}, so it starts again]".encode()
 
 
 def start(*arguments, **options):

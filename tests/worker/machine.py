@@ -8,7 +8,7 @@ import msgspec
 
 from tests.git.rig import run_git
 from tests.packs.rig import files_of
-from tests.worker.jobs import ISOLATED, run
+from tests.worker.jobs import ISOLATED, run_to_the_end
 from tollgate.base.config import Job
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Assignment
@@ -48,12 +48,16 @@ class Machine:
 
     async def run(self, command, *commits, isolation=ISOLATED):
         """Returns the verdict and the output of a job, as a worker prepares and runs it."""
-        supply, folder, output = await self.supply(*commits), self.workspace.folder.parent, bytearray()
+        supply, folder = await self.supply(*commits), self.workspace.folder.parent
         job, tree = Job(command=command), supply.ticket.tree
         given = Assignment(build=1, attempt=1, tree=tree, supply=supply, job=job, shard=0, lease_seconds=60)
         runner = ShellRunner(given, self.workspace, Sandbox(isolation, folder, folder / "tokens"))
-        await runner.prepare()
-        return await run(runner, output.extend), output.decode()
+
+        async def prepare():
+            await self.workspace.fetch(supply)
+            await runner.prepare()
+
+        return await run_to_the_end(runner, prepare)
 
     async def command(self, *commits):
         """That of a new worker process which checks them out."""

@@ -1,14 +1,24 @@
 """What a job leaves behind never disables its worker."""
 
+import asyncio
 import contextlib
 import mmap
 import os
 import subprocess
+import tempfile
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
+from tests.pool.rig import until
 from tests.worker.machine import Machine, next_second
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
+from tollgate.packs.ticket import Supply
+from tollgate.worker.cache import repository
+from tollgate.worker.checkout import workspace
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.slots import Slot
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.
@@ -144,3 +154,80 @@ async def test_an_edit_through_a_mapping_does_not_reach_the_next_job(machine, tm
             page[:] = b"999"
         await other.build()
         assert (other.workdir / "data/limit").read_text() == "100"
+
+
+@contextlib.contextmanager
+def machine_on_small_disk(machine, folder, monkeypatch, size):
+    """Its temporary folder is there too, so its jobs take turns with no other test's."""
+    with small_disk(folder / "disk", f"size={size}") as disk:
+        (disk / "tmp").mkdir()
+        monkeypatch.setattr(tempfile, "tempdir", str(disk / "tmp"))
+        yield Machine(machine.network, disk / "worker")
+
+
+@needs_root
+@pytest.mark.parametrize("ending", ["", "rm scratch", "rm scratch 2>&-"])
+async def test_a_job_that_a_neighbour_left_no_room_runs_again_alone(machine, tmp_path, monkeypatch, ending):
+    with machine_on_small_disk(machine, tmp_path, monkeypatch, "32m") as small:
+        fill, quiet = "head -c 20M /dev/zero > scratch", "2>&-" if "2>&-" in ending else ""
+        hold = f"{fill}; touch {tmp_path}/filled; until [ -e {tmp_path}/tried ]; do sleep 0.02; done"
+        first = asyncio.create_task(Machine(machine.network, small.workdir.parents[1], "other").run(hold))
+        await until((tmp_path / "filled").exists)
+        second = f"{fill} {quiet}; status=$?; {ending or ':'}; touch {tmp_path}/tried; exit $status"
+        verdict, output = await small.run(second)
+        assert (await first)[0] == verdict == Verdict(True)
+        assert "too little room" in output
+
+
+@needs_root
+async def test_a_job_that_runs_out_of_room_alone_has_not_failed_its_tests(machine, tmp_path, monkeypatch):
+    with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
+        with pytest.raises(TreeFault, match="disk full"):
+            await small.run("cat /dev/zero > scratch; rm scratch; exit 1")
+        assert (await small.run("exit 1"))[0] == Verdict(False)
+
+
+@needs_root
+async def test_a_full_disk_is_freed_though_the_log_is_on_it(machine, tmp_path, monkeypatch):
+    with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
+        await small.build()
+        shell("! cat /dev/zero > big 2>&-", small.workdir)
+        write = partial((small.workdir.parent / "log").write_text, "x" * 2**16)
+        monkeypatch.setattr(workspace, "log", SimpleNamespace(warning=lambda *_, **__: write()))
+        assert await small.workspace.make_room()
+        assert not small.workdir.exists()
+
+
+@needs_root
+async def test_a_restarted_worker_frees_what_its_last_job_filled(machine, tmp_path, monkeypatch):
+    with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
+        await small.build()
+        (slot := Slot(small.workdir, None)).enter()
+        shell("! cat /dev/zero > big 2>&-", slot.checkout)
+        # As at the worker's death.
+        os.close(slot._lock)
+        small.restart()
+        await small.workspace.make_room()
+        assert not slot.checkout.exists()
+
+
+@needs_root
+async def test_a_cache_that_has_filled_the_disk_is_emptied(machine, tmp_path, monkeypatch):
+    with machine_on_small_disk(machine, tmp_path, monkeypatch, "4m") as small:
+        for _ in range(10):
+            commit = machine.host.commit(machine.host.first, {"asset": os.urandom(2**19).hex()})
+            await machine.network.elect()
+            [ticket] = await machine.network.chain(commit)
+            supply = Supply(ticket, lambda fetch: fetch(machine.network.cell_url))
+            await small.workspace.fetch(supply)
+            await small.check_out(supply)
+
+
+async def test_a_cache_does_not_keep_every_tree_that_main_has_had(machine, monkeypatch):
+    monkeypatch.setattr(repository, "SPARE_ROOT_BYTES", 0)
+    host, main = machine.host, machine.host.first
+    for _ in range(8):
+        host.set_main(main := host.commit(main, {"asset": os.urandom(2**16).hex()}))
+        await machine.network.elect()
+        machine.require_exactly(await machine.build())
+    assert sum(path.stat().st_size for path in machine.cache.git_dir.glob("objects/pack/roots.*")) < 5 * 2**16

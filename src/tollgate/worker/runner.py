@@ -62,7 +62,7 @@ class Runner(ABC):
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        """Waits until the job can run undisturbed, and is held while it runs. The wait is not timed."""
+        """Waits until the job can run undisturbed, and is held while it runs. No timeout counts the wait."""
         yield
 
     @abstractmethod

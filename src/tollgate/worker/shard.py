@@ -1,6 +1,7 @@
 """One shard, from its order to its ending: fetch, check the tree, run, and send the log."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -11,7 +12,7 @@ import msgspec
 
 from tollgate.base.redaction import redact
 from tollgate.core.model import Outcome
-from tollgate.packs.faults import FetchFailed, MachineFault, ServerFault
+from tollgate.packs.faults import FetchFailed, MachineFault, ServerFault, TreeFault
 from tollgate.packs.ticket import Fetch, Supply
 from tollgate.protocol.connection import jittered
 from tollgate.protocol.messages import LOG_PATH, PREPARING_SECONDS, Ending, Start
@@ -30,6 +31,9 @@ from tollgate.worker.watchdog import Watchdog
 
 FETCH_RETRY_SECONDS = 0.3
 UPLOAD_SECONDS = 30.0
+MOST_RUNS = 5
+# A job waits for its turn this long, or for as long as it may run if that is longer.
+TURN_SECONDS = 3600.0
 HUNG = (
     "as hung after {seconds:.0f} s, with no output for the last {silence:.0f} s. That is past both recent "
     "passes and the job's hang_after_seconds. If the job is only slow, have it print its progress, or "
@@ -71,6 +75,8 @@ class Shard:
         self._report = report
         self._symptoms = Symptoms(order.held.shard)
         self._ended = self._preparing = False
+        # Of the present checkout, the time spent waiting for the cell.
+        self._fetch_seconds = 0.0
         self._slow: asyncio.TimerHandle | None = None
         self._history = RunLog(host.dir / worker, worker)
 
@@ -168,6 +174,7 @@ class Shard:
     async def _prepare(self, runner: Runner) -> None:
         order, assignment = self._order, runner.assignment
         self._slow = asyncio.get_running_loop().call_later(PREPARING_SECONDS, self._report_preparing, True)
+        self._fetch_seconds = 0.0
         try:
             async with asyncio.timeout(order.prepare_seconds) as deadline:
                 await self._workspace.fetch(assignment.supply)
@@ -175,7 +182,10 @@ class Shard:
         except TimeoutError:
             if not deadline.expired():
                 raise
-            raise FetchFailed(f"no checkout after {order.prepare_seconds:g} s") from None
+            late = f"no checkout after {order.prepare_seconds:g} s"
+            if self._fetch_seconds > order.prepare_seconds / 2:
+                raise FetchFailed(late) from None
+            raise TreeFault(f"{late}: writing its files takes longer than cluster.prepare_seconds") from None
         if tree != assignment.tree:
             raise MachineFault(f"the checkout holds tree {tree}, not {assignment.tree}")
 
@@ -190,6 +200,13 @@ class Shard:
                     raise
 
     async def _through_cell(self, fetch: Fetch) -> None:
+        began = time.monotonic()
+        try:
+            await self._fetch_from_any_cell(fetch)
+        finally:
+            self._fetch_seconds += time.monotonic() - began
+
+    async def _fetch_from_any_cell(self, fetch: Fetch) -> None:
         async def fetch_from(cell: str) -> bool:
             await fetch(cell)
             return True
@@ -208,9 +225,10 @@ class Shard:
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 
     async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
-        while True:
+        for _ in range(MOST_RUNS):
             try:
-                async with runner.turn():
+                async with contextlib.AsyncExitStack() as turn:
+                    await self._wait_for_turn(runner, turn)
                     self._stop_waiting()
                     self._report_preparing(False)
                     self.watchdog.begin()
@@ -218,6 +236,14 @@ class Shard:
             except Disturbed as error:
                 self.log.write(f"\n[tollgate: {error}, so this one waits and starts again]\n".encode())
             await self._prepare(runner)
+        raise MachineFault(f"other jobs on this machine disturbed the job {MOST_RUNS} times")
+
+    async def _wait_for_turn(self, runner: Runner, turn: contextlib.AsyncExitStack) -> None:
+        try:
+            async with asyncio.timeout(seconds := max(TURN_SECONDS, self.watchdog.fixed_limit)):
+                await turn.enter_async_context(runner.turn())
+        except TimeoutError:
+            raise MachineFault(f"other jobs on this machine kept the job waiting for {seconds:g} s") from None
 
     async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
         """Returns the outcome, the failed test, and the silence as `ShardResult` defines it."""

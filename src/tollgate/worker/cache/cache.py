@@ -1,5 +1,8 @@
 """A machine's copy of the trees that its workers test. All its worker processes share one."""
 
+import asyncio
+import contextlib
+import shutil
 from functools import partial
 from pathlib import Path
 
@@ -10,11 +13,10 @@ from tollgate.packs.format import Damaged
 from tollgate.packs.ticket import Ticket
 from tollgate.packs.transfer import TreeRequest
 from tollgate.runtime.tokens import Tokens
-from tollgate.worker.cache.repository import CacheManifest, Downloads, SharedRepository
+from tollgate.worker.cache.repository import ROOTS, CacheManifest, Downloads, SharedRepository
 
 KEPT_STREAMS = 16
 KEPT_STREAM_BYTES = 256 * 2**20
-ROOTS = "roots"
 # Parcels are large, so they are kept for only so many of the streams.
 STREAMS_WITH_PARCELS = 2
 
@@ -24,6 +26,20 @@ class ObjectCache(SharedRepository):
         super().__init__(folder, Downloads(session, tokens))
         # Parcels arrive here, under another lock, so that the machine's other builds don't wait for them.
         self._incoming = SharedRepository(self.git_dir / "incoming", self.downloads)
+
+    @property
+    def sources(self) -> Path:
+        return self.git_dir / "sources"
+
+    def covers(self, ticket: Ticket) -> bool:
+        return _covers(self._read(), ticket)
+
+    async def give_up_room(self) -> None:
+        """Running jobs keep their packs, which they hold by hard links."""
+        await asyncio.to_thread(shutil.rmtree, self.sources, ignore_errors=True)
+        # Even an empty cache takes some room.
+        with contextlib.suppress(OSError):
+            await self.discard()
 
     async def ensure(self, cell_url: str, ticket: Ticket) -> None:
         """Returns once the ticket's tree and base are complete in `git_dir`."""

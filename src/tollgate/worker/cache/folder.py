@@ -57,6 +57,10 @@ class PackFolder:
                 held, held_bytes = [], 0
         self._join_small(group)
 
+    def size(self, group: str) -> int:
+        paths = (Path(path) for name, (_, path) in self._files().items() if name.startswith(f"{group}."))
+        return sum(path.stat().st_size for path in paths)
+
     def keep_only(self, groups: Iterable[str]) -> None:
         kept = set(groups)
         for path in self._path.iterdir():

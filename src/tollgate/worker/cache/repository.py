@@ -28,6 +28,10 @@ from tollgate.worker.cache.lock import machine_lock
 # Long enough to outlast a failover.
 RETRY_SECONDS = 20.0
 DEADLINE_SECONDS = 1800.0
+# The group of packs that hold `CacheManifest.roots`. Each builds on the last, so none can go by itself.
+ROOTS = "roots"
+# The repository starts anew once those take twice what the first did, and this much more.
+SPARE_ROOT_BYTES = 64 * 2**20
 # A file or folder of the repository is not what it was left as.
 _MISSHAPEN = (FolderDamaged, FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError)
 
@@ -41,6 +45,7 @@ class CacheManifest(Struct):
     # Trees or commits that are complete for good. Both this and `streams` are oldest first.
     roots: list[str] = field(default_factory=list)
     streams: dict[str, int] = field(default_factory=dict)
+    first_root_bytes: int = 0
     # Trees and commits that came by themselves, and the stream whose packs they are kept with.
     singles: dict[str, str] = field(default_factory=dict)
     # The streams that each parcel is kept for.
@@ -125,7 +130,10 @@ class SharedRepository:
                 async with asyncio.timeout(DEADLINE_SECONDS), self._exclusive():
                     try:
                         holdings = self._read()
-                        if not holdings.roots and not (self.git_dir / "lfs").is_dir():
+                        if self._has_outgrown(holdings):
+                            self._empty()
+                            holdings = CacheManifest()
+                        elif not holdings.roots and not (self.git_dir / "lfs").is_dir():
                             self._empty()
                         await fetch(f"{cell_url}/packs", holdings, fresh or holdings.doubt_leader)
                         holdings.doubt_leader = False
@@ -157,6 +165,11 @@ class SharedRepository:
             await self.packs.receive(group, frames, size)
         return size
 
+    def _has_outgrown(self, holdings: CacheManifest) -> bool:
+        return (
+            bool(holdings.roots) and self.packs.size(ROOTS) > 2 * holdings.first_root_bytes + SPARE_ROOT_BYTES
+        )
+
     def _empty(self) -> None:
         for path in (self._holdings_file, *(self.git_dir / name for name in ("objects", "refs", "lfs"))):
             shutil.rmtree(path, ignore_errors=True)
@@ -172,6 +185,7 @@ class SharedRepository:
         return holdings
 
     def _write(self, holdings: CacheManifest) -> None:
+        holdings.first_root_bytes = holdings.first_root_bytes or self.packs.size(ROOTS)
         scratch = self.git_dir / f"holdings-{os.getpid()}"
         scratch.write_bytes(msgspec.json.encode(holdings))
         scratch.replace(self._holdings_file)

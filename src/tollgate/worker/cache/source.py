@@ -24,8 +24,8 @@ from tollgate.packs.requests import (
     digest,
 )
 from tollgate.packs.transfer import CHUNK_BYTES, SourceRequest
-from tollgate.worker.cache.cache import ROOTS, ObjectCache
-from tollgate.worker.cache.repository import CacheManifest, Downloads, SharedRepository
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.cache.repository import ROOTS, CacheManifest, Downloads, SharedRepository
 
 # So many fit in a request's address.
 POINTERS_AT_ONCE = 40
@@ -106,7 +106,7 @@ async def confirm(cache: ObjectCache, question: ConfirmCommit | ConfirmLfs, cell
 
 
 async def source_in(cache: ObjectCache, via: Via, *kind: object) -> Source:
-    parent = cache.git_dir / "sources"
+    parent = cache.sources
     source = _source(folder_for(parent, via, kind), cache.downloads, via)
     source.git_dir.mkdir(parents=True, exist_ok=True)
     source.git_dir.touch()

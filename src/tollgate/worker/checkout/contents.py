@@ -125,6 +125,9 @@ class Contents:
         """Returns the tags too, if the checkout has history."""
         lenders: list[SharedRepository] = [] if via else [self._cache]
         tags = None
+        if not via and not self._cache.covers(self._ticket):
+            # A neighbour has emptied the cache since.
+            await self._through_cell(lambda cell: self._cache.ensure(cell, self._ticket))
         if self._settings.history:
             lenders.append(source := await source_in(self._cache, via, "history"))
             await self._through_cell(partial(source.ensure_history, commit, self._ticket.planned_at))

@@ -19,6 +19,8 @@ _SET_ASIDE = "set-aside-"
 LEAST_FREE_BYTES = 16 * 2**20
 LEAST_FREE_FILES = 1000
 _SHARE = 50
+# With less, a disk can fill and be freed again unseen.
+TIGHT_BYTES = 256 * 2**20
 # Unlike `shutil`, these go on past an error and take any depth.
 _DELETE = 'for each; do find "$each" -type d ! -perm -700 -exec chmod u+rwx {} \\; ; done;rm -rf "$@"'
 
@@ -58,6 +60,10 @@ def holds_mount(folder: Path) -> bool:
     """What is mounted in a checkout belongs to someone else, and must not be deleted with it."""
     name = re.sub(rb"[ \t\n\\]", lambda found: b"\\%03o" % ord(found[0]), bytes(folder.resolve()))
     return b" %s/" % name in Path("/proc/self/mounts").read_bytes()
+
+
+def free_bytes(folder: Path) -> int:
+    return shutil.disk_usage(folder).free
 
 
 def is_full(folder: Path) -> bool:

@@ -1,6 +1,7 @@
 """Gives a job a clean, verified checkout of its tree, and mends whatever keeps it from that.
 
-Beside `checkout` are `checkout.lock` and `checkout.state`. The packs that it borrows are in the cache.
+Beside `checkout` are `checkout.lock`, `checkout.state` and a job's `scratch`.
+The packs that it borrows are in the cache.
 """
 
 import asyncio
@@ -28,9 +29,10 @@ from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.file_times import times_show_edits
-from tollgate.worker.checkout.leftovers import clear, holds_mount, is_full, remove
+from tollgate.worker.checkout.leftovers import TIGHT_BYTES, clear, free_bytes, holds_mount, is_full, remove
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.worktree import Memory
+from tollgate.worker.sandbox.slots import SCRATCH, empty_abandoned_slot
 
 log = structlog.get_logger()
 
@@ -70,8 +72,7 @@ class Workspace:
         try:
             await self._fetch(supply)
         except DiskFull:
-            # What the last job left may be all that stands in the way.
-            await self.make_room(anyway=True)
+            await self.give_up_all_room()
             await self._fetch(supply)
 
     async def check_out(self, supply: Supply, user: str | None = None) -> str:
@@ -87,13 +88,19 @@ class Workspace:
             raise MachineFault(f"can't check out tree {supply.ticket.tree}: {error}") from None
         return supply.ticket.tree
 
-    async def after_job(self, *, failed: bool) -> None:
-        """Call it however the job ended. Raises if the machine may be why it `failed`."""
+    async def after_job(self, *, failed: bool, ran_out: bool = False, left_much: bool = False) -> None:
+        """Call it however the job ended. Raises if the machine may be why it `failed`.
+
+        `ran_out`: a disk was full while it ran. `left_much`: its leftovers should not wait for the next job.
+        """
         if failed and any([await loan.heal() for loan in self._loans]):
             raise MachineFault("the job failed, but the git objects that it was given were damaged")
-        if await self.make_room() and failed:
+        if (await self.make_room() or ran_out) and failed:
+            await to_the_end(self._erase)
             # If there is room now, this job may be what took it. That shows if it repeats on other machines.
             raise (DiskFull if is_full(self.folder) else TreeFault)("the job failed, with its disk full")
+        if left_much:
+            await to_the_end(self._erase)
 
     async def confirm_sources(self, supply: Supply) -> None:
         """Raises Unbuildable if a server has dropped, since the checkout, content that the tree adds."""
@@ -101,13 +108,21 @@ class Workspace:
             tree = supply.ticket.tree if supply.ticket.kind == "chain" else ""
             await supply.through_cell(partial(confirm, self.cache, replace(question, passed_tree=tree)))
 
-    async def make_room(self, *, anyway: bool = False) -> bool:
-        """Deletes an idle checkout if the disk is full. Returns whether it was."""
-        if not self.folder.exists() or not (anyway or is_full(self.folder)):
+    async def make_room(self) -> bool:
+        """Returns whether the disk was full. Then the idle checkout goes, and if need be the cache."""
+        if not self.folder.exists() or not is_full(self.folder):
             return False
-        log.warning("the disk is full: deleting a checkout", checkout=str(self.checkout))
         await to_the_end(self._erase)
+        if is_full(self.folder):
+            await self.cache.give_up_room()
+        # Not before, since the log may be on that disk.
+        log.warning("the disk was full, so a checkout was deleted", checkout=str(self.checkout))
         return True
+
+    async def give_up_all_room(self) -> None:
+        """Deletes the idle checkout and the machine's cache, which may hold much that no build needs now."""
+        await to_the_end(self._erase)
+        await self.cache.give_up_room()
 
     async def _fetch(self, supply: Supply) -> None:
         await supply.through_cell(lambda cell: self.cache.ensure(cell, supply.ticket))
@@ -138,7 +153,9 @@ class Workspace:
         )
         # By the last try, the leader has checked the packs too.
         tree_at_fault = not damaged and ((wrong_content and last) or _blames_tree(error, reused))
-        if not (tree_at_fault and reused):
+        if not (tree_at_fault or reused) and free_bytes(self.folder) < TIGHT_BYTES:
+            await self.give_up_all_room()
+        elif not (tree_at_fault and reused):
             # Half a checkout is of no use, and the disk may be full.
             await to_the_end(self._erase)
         if tree_at_fault:
@@ -149,7 +166,8 @@ class Workspace:
 
     def _erase(self) -> None:
         self._memory, self._loans = Memory(), []
-        clear(self.folder, [self.checkout, self._state])
+        empty_abandoned_slot(self.checkout)
+        clear(self.folder, [self.checkout, self._state, self.folder / SCRATCH])
         remove(self._loans_folder)
 
     @contextlib.asynccontextmanager

@@ -194,15 +194,15 @@ class Sandbox:
         else:
             mounts.allow(Access.READ, self._own_programs)
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
-        mounts.allow(Access.HIDDEN, [port_claims_file().parent])
+        mounts.allow(Access.HIDDEN, [claims_file().parent])
         mounts.allow(Access.WRITE, self._isolation.show)
         mounts.allow(Access.READ, shared)
         return mounts
 
 
-def port_claims_file() -> Path:
+def claims_file() -> Path:
     """All the account's workers on this machine share it."""
-    return private_folder("claims") / "ports"
+    return private_folder("claims") / "turns"
 
 
 def origin_secret(config: Config) -> str | None:

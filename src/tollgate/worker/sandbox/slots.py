@@ -19,12 +19,25 @@ from tollgate.worker.checkout.leftovers import clear
 
 BRANCHES, LEVELS = 4, 6
 SLOTS = BRANCHES**LEVELS
+# Beside the checkout's usual place. It holds what a job writes to its own copies of the machine's folders.
+SCRATCH = "scratch"
 
 
 def slot_trees(user: str | None) -> list[Path]:
     """A checkout goes to the first of these that is on its own file system."""
     folders = [Path("/var/tmp"), Path(tempfile.gettempdir()), *([] if user else [Path.home()])]
     return [folder.resolve() / f"tollgate-jobs-{os.getuid()}" for folder in folders]
+
+
+def empty_abandoned_slot(checkout: Path) -> None:
+    """A worker that died during a job has left its checkout there, and only the link in its usual place."""
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        folder = checkout.readlink().parent
+        # A job without isolation could have made the link.
+        if folder == folder.resolve() and any(map(folder.is_relative_to, slot_trees(None))):
+            stack.callback(os.close, lock := os.open(folder, os.O_RDONLY | os.O_NOFOLLOW))
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            clear(folder, list(folder.iterdir()))
 
 
 class Slot:

@@ -7,9 +7,13 @@ import os
 import socket
 import subprocess
 import sys
+from collections.abc import Iterable
+from pathlib import Path
 from typing import NamedTuple
 
+from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.pipes import for_transport
+from tollgate.runtime.tasks import race
 from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell import reaper
 
@@ -36,19 +40,24 @@ def _take() -> _Reaper:
 
 
 class JobProcess:
-    """Starts `command` as `launch` says, if `check` passes there. The caller must always await `end`."""
+    """Asks for a turn in which the job has `names` to itself. The caller must always await `end`."""
 
-    def __init__(
-        self,
-        launch: Launch,
-        check: str,
-        command: str,
-        env: dict[str, str],
-        lease_seconds: float,
-        output: int,
-        claims: int,
-    ) -> None:
+    def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float) -> None:
         self._reaper = _take()
+        self._has_turn = asyncio.Event()
+        self._is_over = False
+        self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
+        self._answer = asyncio.create_task(
+            race(self._listen(), self._reassure(lease_seconds / BEATS_PER_LEASE))
+        )
+
+    async def turn(self) -> bool:
+        """Returns False if the reaper gave up first."""
+        await race(self._has_turn.wait(), self.ended())
+        return self._has_turn.is_set()
+
+    async def start(self, launch: Launch, check: str, command: str, env: dict[str, str], output: int) -> None:
+        """Runs `command` as `launch` says, if `check` passes there."""
         order = {
             "launcher": launch.launcher,
             "steps": launch.steps,
@@ -56,42 +65,51 @@ class JobProcess:
             "check": check,
             "command": command,
             "env": env,
-            "lease_seconds": lease_seconds,
         }
         # An environment may be larger than one message, and a file would need room on a disk.
         read_end, write_end = os.pipe()
-        with os.fdopen(read_end, "rb"):
-            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output, claims])
-        text = json.dumps(order).encode()
-        self._answer = asyncio.create_task(self._converse(write_end, text))
+        with os.fdopen(read_end, "rb"), contextlib.suppress(OSError):
+            socket.send_fds(self._reaper.line, [reaper.RUN], [read_end, output])
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.connect_write_pipe(asyncio.Protocol, for_transport(write_end, "w"))
+        transport.write(json.dumps(order).encode())
+        transport.close()
 
-    async def reassure(self, every_seconds: float) -> None:
-        """Returns once the job or its reaper has ended."""
-        while not (await asyncio.wait([self._answer], timeout=every_seconds))[0]:
-            self._tell(reaper.ALIVE)
+    async def ended(self) -> None:
+        """Returns once the job or its reaper has."""
+        await asyncio.wait([self._answer])
 
-    async def end(self, seconds: float) -> bytes | None:
-        """Kills the job, and returns how it ended. None: the reaper failed, and the job may live on."""
-        self._tell(reaper.KILL)
-        await asyncio.wait([self._answer], timeout=seconds)
-        if self._answer.done() and (answer := self._answer.result()):
-            _idle.append(self._reaper)
-            return answer
-        self._reaper.process.kill()
-        await self._answer
-        await asyncio.to_thread(self._reaper.process.wait)
-        self._reaper.line.close()
-        return None
+    async def end(self, seconds: float) -> bytes:
+        """Kills the job, and returns how it ended. Empty: the reaper failed, and the job may live on."""
+        if not self._is_over:
+            self._is_over = True
+            self._tell(reaper.KILL)
+            try:
+                await asyncio.wait([self._answer], timeout=seconds)
+            finally:
+                if not (has_answered := self._answer.done() and self._answer.result()):
+                    self._reaper.process.kill()
+            if has_answered:
+                _idle.append(self._reaper)
+            else:
+                await self.ended()
+                await asyncio.to_thread(self._reaper.process.wait)
+                self._reaper.line.close()
+        return await self._answer
 
     def _tell(self, message: bytes) -> None:
         with contextlib.suppress(OSError):
             self._reaper.line.send(message)
 
-    async def _converse(self, pipe: int, order: bytes) -> bytes:
+    async def _reassure(self, every_seconds: float) -> bytes:
+        while True:
+            await asyncio.sleep(every_seconds)
+            self._tell(reaper.ALIVE)
+
+    async def _listen(self) -> bytes:
         loop = asyncio.get_running_loop()
-        transport, _ = await loop.connect_write_pipe(asyncio.Protocol, for_transport(pipe, "w"))
-        transport.write(order)
-        transport.close()
         with contextlib.suppress(OSError):
-            return await loop.sock_recv(self._reaper.line, 16)
+            while (answer := await loop.sock_recv(self._reaper.line, reaper.MESSAGE_BYTES)) == reaper.GO:
+                self._has_turn.set()
+            return answer
         return b""

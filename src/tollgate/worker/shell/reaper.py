@@ -9,6 +9,7 @@ the reaper also inherits the daemons that a job leaves behind.
 import contextlib
 import ctypes
 import json
+import math
 import os
 import select
 import signal
@@ -22,49 +23,76 @@ from typing import Any
 if __name__ == "__main__":
     sys.path.append(str(Path(__file__).parents[3]))
 
+from tollgate.worker.sandbox.claims import Claims
 from tollgate.worker.sandbox.namespaces import furnish, line_to_init
-from tollgate.worker.sandbox.ports import BindWatch, Claims, listen_to_binds
+from tollgate.worker.sandbox.ports import AddressWatch, listen_to_calls
 
-# From the worker. RUN comes with descriptors: a pipe with the job as JSON, its output, and its port claims.
-RUN, ALIVE, KILL = b"r", b"a", b"k"
+# From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
+# the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output.
+WAIT, RUN, ALIVE, KILL = b"w", b"r", b"a", b"k"
+# To the worker, when it is the job's turn.
+GO = b"g"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"
-# Followed by the port's number.
-PORT_TAKEN = b"t"
+# Followed by the address's name, a space, and the address in words.
+TAKEN = b"t"
+MESSAGE_BYTES = 8192
+TURN_POLL_SECONDS = 0.05
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
 # Says on its standard input that the launcher and the check have worked. Their failure blames no change.
 SHELL = ("/bin/sh", "-c", '(eval "$1") </dev/null && echo >&0 && exec /bin/sh -c "$0" </dev/null')
 
 
-def listen(
-    worker: socket.socket, signals: int, seconds: float | None, *others: int
-) -> tuple[bytes | None, list[int]]:
-    """The worker's next message, or None if something else or the time came first. Exits if told to."""
-    ready, _, _ = select.select([worker.fileno(), signals, *others], [], [], seconds)
-    if signals in ready and set(os.read(signals, 4096)) != {signal.SIGCHLD}:
-        raise SystemExit
-    if worker.fileno() not in ready:
-        return None, []
-    message, descriptors, _, _ = socket.recv_fds(worker, 1, 3)
-    if not message:
-        raise SystemExit
-    return message, descriptors
+class Interrupted(Exception):
+    """The worker asked for the job's end or fell silent, or another job was in the way."""
 
 
-def watch(job: int, worker: socket.socket, signals: int, lease_seconds: float, binds: BindWatch) -> bytes:
-    deadline = time.monotonic() + lease_seconds
+class Worker:
+    def __init__(self, line: socket.socket, signals: int) -> None:
+        self.line = line
+        self._signals = signals
+        self._lease_seconds = self._deadline = math.inf
+
+    def begin_lease(self, seconds: float) -> None:
+        self._lease_seconds, self._deadline = seconds, time.monotonic() + seconds
+
+    def listen(self, seconds: float | None, *others: int) -> tuple[bytes | None, list[int]]:
+        """Its next message, or None if something else or the time came first. Exits if told to."""
+        ready, _, _ = select.select([self.line.fileno(), self._signals, *others], [], [], seconds)
+        if self._signals in ready and set(os.read(self._signals, 4096)) != {signal.SIGCHLD}:
+            raise SystemExit
+        if self.line.fileno() not in ready:
+            return None, []
+        message, descriptors, _, _ = socket.recv_fds(self.line, MESSAGE_BYTES, 2)
+        if not message:
+            raise SystemExit
+        return message, descriptors
+
+    def wait(self, until: float, *others: int) -> list[int]:
+        """Like `listen`, within the lease. Returns the descriptors of a RUN."""
+        message, descriptors = self.listen(max(min(self._deadline, until) - time.monotonic(), 0), *others)
+        if message in (ALIVE, RUN):
+            self.begin_lease(self._lease_seconds)
+        if message == KILL or time.monotonic() >= self._deadline:
+            raise Interrupted
+        return descriptors
+
+
+def attend(worker: Worker, addresses: AddressWatch, *others: int) -> None:
+    """Returns once something has happened."""
+    worker.wait(addresses.due, *addresses.listeners, *others)
+    addresses.answer()
+    if addresses.taken:
+        raise Interrupted
+
+
+def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
     while True:
-        seconds = max(min(deadline, binds.due) - time.monotonic(), 0)
-        message, _ = listen(worker, signals, seconds, *binds.listeners)
-        binds.answer()
-        if message == ALIVE:
-            deadline = time.monotonic() + lease_seconds
-        if message == KILL or time.monotonic() >= min(deadline, binds.due):
-            return INTERRUPTED
         while (child := os.waitpid(-1, os.WNOHANG))[0]:
             if child[0] == job:
                 return PASSED if child[1] == 0 else FAILED
+        attend(worker, addresses)
 
 
 def children() -> list[int]:
@@ -98,7 +126,7 @@ def kill_all(job: int) -> None:
 def start(
     given: dict[str, Any], its_input: socket.socket, output: int
 ) -> tuple[subprocess.Popen[bytes], list[int]]:
-    """Also returns the listener to its `bind` calls, if it is isolated and the kernel has one."""
+    """Also returns the listener to its calls, if it is isolated and the kernel has one."""
     ours, theirs = socket.socketpair()
     with ours:
         with its_input, theirs:
@@ -110,32 +138,51 @@ def start(
                 cwd=given["cwd"],
                 env=given["env"],
                 start_new_session=True,
-                preexec_fn=(lambda: socket.send_fds(theirs, [b"."], listen_to_binds()))
+                preexec_fn=(lambda: socket.send_fds(theirs, [b"."], listen_to_calls()))
                 if given["steps"]
                 else None,
             )
         return job, socket.recv_fds(ours, 1, 1)[1]
 
 
-def run(worker: socket.socket, signals: int, order: int, output: int, claims: int) -> bytes:
+def run(worker: Worker, claims: Claims, order: int, output: int) -> bytes:
     line, its_input = line_to_init()
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as descriptors:
         given = json.load(file)
         job, listeners = start(given, its_input, output)
-        for descriptor in (output, claims, *listeners):
+        for descriptor in (output, *listeners):
             descriptors.callback(os.close, descriptor)
-        binds = BindWatch(listeners, Claims(claims))
+        addresses = AddressWatch(listeners, claims)
         try:
             if given["steps"]:
+                # The launcher itself may call an address, as a look-up of an account does.
+                while not select.select([line], [], [], 0)[0]:
+                    attend(worker, addresses, line.fileno())
                 furnish(line, given["steps"], output)
-            ending = watch(job.pid, worker, signals, given["lease_seconds"], binds)
+            ending = watch(job.pid, worker, addresses)
+            addresses.recheck()
+        except Interrupted:
+            ending = INTERRUPTED
         finally:
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-        if binds.missed_port:
-            return PORT_TAKEN + b"%d" % binds.missed_port
+        if addresses.taken:
+            return TAKEN + f"{addresses.taken.name} {addresses.taken}".encode()
         return ending if ending == INTERRUPTED or line.recv(1) else NOT_STARTED
+
+
+def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> bytes:
+    """Waits for the job's turn, and holds it while the job runs."""
+    worker.begin_lease(lease_seconds)
+    with contextlib.closing(Claims(Path(claims_file))) as claims, contextlib.suppress(Interrupted):
+        while not claims.take_turn(names):
+            worker.wait(time.monotonic() + TURN_POLL_SECONDS)
+        worker.line.send(GO)
+        while not (descriptors := worker.wait(math.inf)):
+            pass
+        return run(worker, claims, *descriptors)
+    return INTERRUPTED
 
 
 def main() -> None:
@@ -146,11 +193,15 @@ def main() -> None:
     for number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
-    with socket.socket(fileno=0) as worker, contextlib.suppress(ConnectionError):
+    with socket.socket(fileno=0) as line, contextlib.suppress(ConnectionError):
+        worker = Worker(line, signals)
         while True:
-            message, descriptors = listen(worker, signals, None)
-            if message == RUN:
-                worker.send(run(worker, signals, *descriptors))
+            message, descriptors = worker.listen(None)
+            # These came too late for their turn.
+            for descriptor in descriptors:
+                os.close(descriptor)
+            if message and message.startswith(WAIT):
+                line.send(serve(worker, *json.loads(message.removeprefix(WAIT))))
 
 
 if __name__ == "__main__":

@@ -4,24 +4,24 @@ import asyncio
 import contextlib
 import os
 import pwd
+import tempfile
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import BinaryIO
 
 import psutil
 
 from tollgate.packs.faults import MachineFault, TreeFault
-from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Assignment, Disturbed, LogSink, Runner, Verdict
-from tollgate.worker.sandbox.ports import Claims
-from tollgate.worker.sandbox.sandbox import Launch, Sandbox, port_claims_file
+from tollgate.worker.sandbox.claims import MACHINE
+from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import reaper
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
 from tollgate.worker.shell.process import JobProcess
+from tollgate.worker.shell.room import RoomWatch
 
 READ_BYTES = 64 * 1024
 # Patterns get this much output between turns of the event loop.
@@ -31,7 +31,8 @@ DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
 # How much longer a slow pattern gets to reach the end of the output.
 MATCH_SECONDS = 60.0
-PORT_POLL_SECONDS = 0.05
+# A job that meets its neighbours at more addresses than this runs alone on the machine.
+MOST_RESERVED_ADDRESSES = 2
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
 # The job's own git, as its user and in its sandbox. One whose diff failed might select no test, and pass.
@@ -45,16 +46,16 @@ SLOW_PATTERN = (
 CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
     reaper.INTERRUPTED: (TreeFault, "the job was cut short: its worker froze"),
-    None: (TreeFault, "the job was cut short: the process that watches over it died"),
+    b"": (TreeFault, "the job was cut short: the process that watches over it died"),
 }
 
 
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # Those that it found taken by another job.
-        self._ports: set[int] = set()
-        self._claims: BinaryIO | None = None
+        # What its next run needs to itself, as `Claims` names it.
+        self._needs: list[int] = []
+        self._job: JobProcess | None = None
         self._check = ""
 
     @property
@@ -73,21 +74,35 @@ class ShellRunner(Runner):
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        with port_claims_file().open("a+b") as self._claims:
-            # In order, so that no two jobs wait for each other.
-            for port in sorted(self._ports):
-                while not Claims(self._claims.fileno()).reserve(port):
-                    await asyncio.sleep(PORT_POLL_SECONDS)
+        self._job = job = JobProcess(claims_file(), self._needs, self.assignment.lease_seconds)
+        try:
+            if not await job.turn():
+                raise MachineFault("the job lost its turn: its worker froze, or the process that waits died")
             yield
+        finally:
+            await job.end(KILL_SECONDS)
 
     async def run(self, log: LogSink) -> Verdict:
-        failed = False
+        room = RoomWatch([self.workspace.folder, Path(tempfile.gettempdir()), Path.home() / ".cache"])
+        watching, failed = asyncio.create_task(room.run()), False
+
+        def print_output(data: bytes) -> None:
+            room.printed(data)
+            log(data)
+
         try:
-            verdict = await self._run_to_verdict(log)
+            verdict = await self._run_to_verdict(print_output)
+            room.look()
+            if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
+                self._needs = [MACHINE]
+                if room.ran_out:
+                    await self.workspace.give_up_all_room()
+                raise Disturbed("the job failed, and others may have left it too little room on the disk")
             failed = not verdict.passed
             return verdict
         finally:
-            await self.workspace.after_job(failed=failed)
+            watching.cancel()
+            await self.workspace.after_job(failed=failed, ran_out=room.ran_out, left_much=room.left_much)
 
     async def _run_to_verdict(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
@@ -118,7 +133,8 @@ class ShellRunner(Runner):
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
-        assert self._claims, "a job runs in its turn"
+        job = self._job
+        assert job, "a job runs in its turn"
         environment = self.sandbox.environment() | self._variables(launch.checkout)
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
@@ -131,19 +147,12 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
-                job = JobProcess(
-                    launch,
-                    self._check,
-                    given.job.command,
-                    watch.preset.adapt(environment) if watch.preset else environment,
-                    given.lease_seconds,
-                    write_end,
-                    self._claims.fileno(),
-                )
+                environment = watch.preset.adapt(environment) if watch.preset else environment
+                await job.start(launch, self._check, given.job.command, environment, write_end)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             try:
-                await race(job.reassure(given.lease_seconds / BEATS_PER_LEASE), stop.wait())
+                await race(job.ended(), stop.wait())
             finally:
                 if not (ending := await job.end(KILL_SECONDS)):
                     await asyncio.to_thread(kill_strays, self.workspace.folder)
@@ -153,9 +162,11 @@ class ShellRunner(Runner):
                 await race(asyncio.wait([reading], timeout=MATCH_SECONDS), stop.wait())
             if reading.done():
                 reading.result()
-        if ending and ending.startswith(reaper.PORT_TAKEN):
-            self._ports.add(port := int(ending.removeprefix(reaper.PORT_TAKEN)))
-            raise Disturbed(f"another job on this machine has port {port}")
+        if ending.startswith(reaper.TAKEN):
+            name, _, address = ending.removeprefix(reaper.TAKEN).decode().partition(" ")
+            needs = [*self._needs, int(name)]
+            self._needs = needs if len(needs) <= MOST_RESERVED_ADDRESSES else [MACHINE]
+            raise Disturbed(f"another job on this machine has {address}")
         if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
             return ending == reaper.PASSED and not watch.failed
         fault, why = CUT_SHORT[ending]

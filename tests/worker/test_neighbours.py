@@ -1,0 +1,162 @@
+"""Jobs of one machine that want the same port or socket."""
+
+import asyncio
+import contextlib
+import shlex
+import socket
+import sys
+import tempfile
+import time
+
+import pytest
+
+from tests.pool.rig import until
+from tests.worker.jobs import run, run_to_the_end, shell_runner, start
+from tollgate.base.errors import TollgateError
+from tollgate.local.ports import reserve_ports
+from tollgate.worker.runner import Disturbed, Verdict
+from tollgate.worker.sandbox.claims import MACHINE, Claims
+from tollgate.worker.sandbox.sandbox import claims_file
+
+# How a server is made, and how a client calls it.
+ADDRESSES = {
+    "tcp": ("create_server(('127.0.0.1', PORT))", "create_connection(('127.0.0.1', PORT))"),
+    "any address": ("create_server(('', PORT))", "create_connection(('127.0.0.2', PORT))"),
+    "shared port": ("create_server(('', PORT), reuse_port=True)", "create_connection(('0.0.0.0', PORT))"),
+    "udp": (
+        "bound(AF_INET, SOCK_DGRAM, ('', PORT))",
+        "socket(type=SOCK_DGRAM).sendto(b'', ('127.0.0.1', PORT))",
+    ),
+    "abstract": ("bound(AF_UNIX, SOCK_STREAM, '\\0app-PORT')", "socket(AF_UNIX).connect('\\0app-PORT')"),
+    "file": ("bound(AF_UNIX, SOCK_STREAM, 'app.sock')", "socket(AF_UNIX).connect('app.sock')"),
+}
+HELPERS = """import contextlib, os, time
+from socket import *
+os.chdir(os.environ["OUTSIDE"] + "/..")
+def bound(family, kind, address):
+    made = socket(family, kind)
+    made.bind(address)
+    kind == SOCK_STREAM and made.listen()
+    return made
+"""
+
+
+@pytest.fixture(autouse=True)
+def own_turns(tmp_path, monkeypatch):
+    """A job that runs alone would wait for those of other tests."""
+    (tmp_path / "tmp").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "tmp"))
+
+
+@pytest.fixture
+def port():
+    return reserve_ports(4)
+
+
+def python(code, port):
+    return f"{sys.executable} -S -c {shlex.quote(HELPERS + code.replace('PORT', str(port)))}"
+
+
+@contextlib.asynccontextmanager
+async def neighbour(folder, code, port):
+    job, output = start(
+        folder / "neighbour", python(f"{code}\nprint('up', flush=True); time.sleep(600)", port)
+    )
+    try:
+        await until(lambda: output or job.done())
+        assert output == b"up\n"
+        yield
+    finally:
+        job.cancel()
+        await asyncio.wait([job])
+
+
+@pytest.mark.parametrize("as_client", [False, True])
+@pytest.mark.parametrize("kind", ADDRESSES)
+async def test_a_job_that_meets_a_neighbours_server_has_no_result(tmp_path, port, kind, as_client):
+    server, client = ADDRESSES[kind]
+    # Whatever it makes of a refusal, and whichever port it binds next.
+    code = f"with contextlib.suppress(OSError): {client if as_client else server}\ncreate_server(('', 0))"
+    async with neighbour(tmp_path, f"server = {server}", port):
+        with pytest.raises(Disturbed, match="another job"):
+            await start(tmp_path / "job", python(code, port))[0]
+
+
+async def test_a_disturbed_job_runs_again_once_its_neighbour_has_gone(tmp_path, port):
+    server, client = ADDRESSES["tcp"]
+    async with neighbour(tmp_path, f"server = {server}", port):
+        runner = shell_runner(tmp_path / "job", python(f"server = {server}; {client}", port))
+        with pytest.raises(Disturbed):
+            await run(runner, bytearray().extend)
+        again = asyncio.create_task(run(runner, bytearray().extend))
+    assert await again == Verdict(True)
+
+
+async def test_a_port_that_a_neighbour_has_finished_with_is_free_for_a_job_or_a_service(tmp_path, port):
+    server, client = ADDRESSES["tcp"]
+    async with neighbour(tmp_path, f"{server}.close()", port):
+        with socket.create_server(("127.0.0.1", port)):
+            assert await start(tmp_path / "job", python(client, port))[0] == Verdict(True)
+        assert await start(tmp_path / "job", python(f"s = {server}; {client}", port))[0] == Verdict(True)
+
+
+async def test_a_job_that_meets_its_neighbours_again_and_again_runs_alone(tmp_path, port):
+    runner = shell_runner(tmp_path / "job", python("[create_server(('', PORT + n)) for n in range(4)]", port))
+    for taken in range(3):
+        async with neighbour(tmp_path, "server = create_server(('', PORT))", port + taken):
+            with pytest.raises(Disturbed, match=f"port {port + taken}"):
+                await run(runner, bytearray().extend)
+    async with runner.turn():
+        with contextlib.closing(Claims(claims_file())) as another:
+            assert not another.take_turn([])
+        assert await runner.run(bytearray().extend) == Verdict(True)
+
+
+async def test_a_job_that_binds_its_own_closed_port_again_gets_the_kernels_answer(tmp_path):
+    code = """server = bound(AF_INET, SOCK_STREAM, ('127.0.0.1', 0)); address = server.getsockname()
+client = create_connection(address); server.accept()[0].close(); client.recv(1)
+client.close(); server.close()
+bound(AF_INET, SOCK_STREAM, address)"""
+    verdict, output = await run_to_the_end(shell_runner(tmp_path / "job", python(code, 0)))
+    assert verdict == Verdict(False) and "Address already in use" in output and "starts again" not in output
+
+
+def test_a_port_is_taken_while_the_closed_connections_of_an_earlier_job_block_it():
+    with socket.socket() as server:
+        server.bind(("127.0.0.1", 0))
+        server.listen()
+        host, port = server.getsockname()
+        request = (port, 1, socket.AF_INET, socket.SOCK_STREAM, host)
+        with contextlib.closing(Claims(claims_file())) as earlier:
+            assert earlier.bind(*request)
+        # No job can wait for the port of a service.
+        with contextlib.closing(Claims(claims_file())) as claims:
+            assert claims.take_turn([port])
+        with socket.create_connection((host, port)):
+            server.accept()[0].close()
+    with contextlib.closing(Claims(claims_file())) as claims:
+        assert not claims.bind(*request)
+        assert not claims.take_turn([port]) and not claims.take_turn([MACHINE])
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_a_frozen_worker_does_not_keep_its_turn(tmp_path, port, is_running):
+    server, _ = ADDRESSES["tcp"]
+    runner = shell_runner(
+        tmp_path / "job", python(f"s = {server}; print(flush=True); time.sleep(600)", port), lease=3
+    )
+    async with neighbour(tmp_path, f"server = {server}", port):
+        with pytest.raises(Disturbed):
+            await run(runner, bytearray().extend)
+    async with runner.turn():
+        if is_running:
+            job = asyncio.create_task(runner.run((output := bytearray()).extend))
+            await until(lambda: output)
+        with contextlib.closing(Claims(claims_file())) as another:
+            give_up_at = time.monotonic() + 60
+            # This loop is the freeze.
+            while not another.take_turn([port]):
+                assert time.monotonic() < give_up_at
+                time.sleep(0.05)  # noqa: ASYNC251
+        with pytest.raises(TollgateError, match="froze"):
+            await (job if is_running else runner.run(bytearray().extend))
