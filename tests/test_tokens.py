@@ -42,3 +42,17 @@ def test_a_token_is_known_by_the_name_in_its_comment_and_the_name_opens_nothing(
     assert tokens.identify("Bearer two", "approver") == ("Zoë Li", "approver")
     with pytest.raises(Unauthorized):
         tokens.identify("Bearer Zoë Li", "approver")
+
+
+def test_a_file_that_cannot_be_read_for_a_while_keeps_its_last_tokens(tmp_path):
+    create_tokens(tmp_path)
+    tokens = Tokens(tmp_path)
+    token = tokens.own("cluster")
+
+    # Unlike a mode of 000, this stops root too.
+    (tmp_path / "cluster").unlink()
+    (tmp_path / "cluster").mkdir()
+
+    assert (tokens.own("cluster"), tokens.require(f"Bearer {token}", "cluster")) == (token, "cluster")
+    with pytest.raises(TollgateError, match="can't read"):
+        Tokens(tmp_path).own("cluster")

@@ -29,6 +29,7 @@ from tollgate.core.model import Seat, ShardResult
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
+from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens, create_tokens
 from tollgate.store.connect import open_store
@@ -323,7 +324,15 @@ class Site:
         term = self._term = await store.campaign(name, "http://unused", above_epoch)
         tokens, watched = Tokens(self.folder / "tokens"), WatchedStore(store, checkpoints)
         context = CoordinatorContext(
-            self.config, self.folder / name, tokens, None, watched, mirror, merger, Metrics()
+            self.config,
+            self.folder / name,
+            tokens,
+            None,
+            watched,
+            mirror,
+            merger,
+            Metrics(),
+            DiskWatch(self.folder),
         )
         state = await load_state(store)
         with mock.patch("tollgate.coordinator.leadership.leader.Pool") as pool:

@@ -35,3 +35,10 @@ async def test_a_push_that_is_slow_to_reach_the_host_does_not_crowd_its_window()
         arrived.append(time.monotonic())
         pace.note_end()
     assert arrived[6] - arrived[0] >= 6 * 60 / 1200
+
+
+async def test_a_new_leader_keeps_its_distance_from_the_last_ones_push():
+    pace, began = PushRateLimit(pushes_per_minute=600), time.monotonic()
+    pace.note_other_pusher()
+    await pace.spend()
+    assert time.monotonic() - began >= 60 / 600

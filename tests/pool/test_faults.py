@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+import psutil
 import pytest
 from yarl import URL
 
@@ -147,6 +148,52 @@ async def test_a_cell_that_is_cut_off_from_the_leader_alone_sends_its_workers_aw
         flowing.clear()
         await until(lambda: rig.heard.lost or rig.cell_of(1) not in (cell, None))
         await rig.expect_pass(1)
+
+
+async def test_workers_leave_a_cell_that_is_cut_off_from_the_leader_and_from_its_peers(rig):
+    await rig.up(cells=2)
+    home, peer = rig.cells
+    # To this cell, its peer never answers.
+    lonely = rig.folder / "lonely.toml"
+    lonely.write_text((rig.folder / "gate.toml").read_text().replace(rig.cells[peer], reserve_url()))
+    rig.kill(home)
+    rig.kill(peer)
+    await until(lambda: not rig.pool.connected)
+    rig.start(home, "cell", "--config", lonely, "--dir", rig.folder / home)
+    await rig.run(1)
+    rig.start(peer)
+    await until(lambda: not rig.pool.notices)
+    async with wire(rig.cells[home]) as (url, flowing):
+        await rig.lead(1, cells={home: url})
+        await until(lambda: rig.pool.live == 2)
+        flowing.clear()
+        await until(lambda: rig.heard.lost or rig.cell_of(1) not in (home, None))
+        await rig.expect_pass(1)
+
+
+async def test_workers_leave_a_cell_that_cannot_write_to_its_disk(rig):
+    await rig.up(cells=2)
+    cell = rig.pool.summary()[0].cell
+    psutil.Process(rig.processes[cell].pid).rlimit(psutil.RLIMIT_FSIZE, (0, 0))
+    await until(lambda: f"cell {cell} can't write to its disk: File too large" in rig.pool.notices)
+    async with rig.session.get(rig.cells[cell] + "/healthz") as response:
+        assert response.status == 503
+    await rig.run(1)
+    assert rig.cell_of(1) != cell
+    await rig.expect_pass(1)
+
+
+async def test_a_second_process_under_a_workers_name_does_not_go_to_another_cell(rig):
+    await rig.up(cells=2, each=1, shards=1)
+    await rig.run(1)
+    home, first = rig.cell_of(1), rig.processes["m0-0"]
+    rig.processes["first"] = first
+    rig.start_worker("m0-0", "m0", "--dir", rig.folder / "second")
+    (rig.folder / "first.log").touch()
+    await until(lambda: "another process is attached" in (rig.folder / "m0-0.log").read_text())
+    rig.kill(home)
+    await until(lambda: rig.heard.lost or rig.cell_of(1) not in (home, None))
+    await rig.expect_pass(1)
 
 
 async def test_a_leader_that_is_cut_off_from_every_cell_has_no_workers_but_loses_no_build(rig):

@@ -92,6 +92,23 @@ def test_a_worker_that_restarts_on_another_cell_is_taken_up_once_its_old_link_en
     assert world.roster.workers[world.worker(1)].cell == "c2"
 
 
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_namesake_waits_while_a_busy_worker_looks_for_another_cell(comes_back):
+    world = World(shards=1)
+    world.dispatch(1)
+    name = world.worker(1)
+    world.reconciler.heard("c2", replace(world.reports[name], boot="2", held=None))
+    world.reconciler.cut("c1")
+    world.wait(LEASE / 2)
+    assert not world.heard.lost
+    if comes_back:
+        world.report(name, "c3")
+    world.wait(LEASE)
+    assert (world.roster.workers[name].cell, 1 in world.heard.lost) == (
+        ("c3", False) if comes_back else ("c2", True)
+    )
+
+
 def test_an_offer_that_is_not_accepted_goes_to_other_workers_and_loses_nothing():
     world = World(machines=2, each=2)
     world.deaf.add("m0-0")

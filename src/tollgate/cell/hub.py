@@ -11,7 +11,7 @@ from aiohttp import web
 from tollgate.base.config import Url
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.protocol.connection import LINK_ERRORS, MAX_BATCH_BYTES, Connection, describe, hang_up
-from tollgate.protocol.messages import Forward, Gone, Report, Synced, Welcome
+from tollgate.protocol.messages import Ailing, Forward, Gone, Report, Synced, Welcome
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -43,8 +43,7 @@ class Hub:
     def __init__(self, tokens: Tokens, lease_seconds: float) -> None:
         self.epoch = 0
         self.leader_url: str | None = None
-        # While set, workers are sent away to other cells.
-        self.shedding = False
+        self._closed = False
         self._tokens = tokens
         self._lease = lease_seconds
         self._workers: dict[str, Attachment] = {}
@@ -58,17 +57,18 @@ class Hub:
     def reports(self) -> Iterator[Report]:
         return (worker.report for worker in self._workers.values() if worker.report)
 
-    def shed(self) -> None:
-        self.shedding = True
+    def tell_workers_it_ails(self) -> None:
         for worker in self._workers.values():
-            worker.link.drop()
+            worker.link.send(Ailing())
 
     def close(self) -> None:
         """The leader goes first, so that it takes this for the cell's end and not for its workers'."""
         if self._leader:
             self._leader.link.drop()
             self._leader = None
-        self.shed()
+        self._closed = True
+        for worker in self._workers.values():
+            worker.link.drop()
 
     def drop_revoked(self) -> None:
         """A connection lasts no longer than the token that opened it."""
@@ -88,8 +88,8 @@ class Hub:
     async def serve_worker(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "worker")
         query = msgspec.convert(dict(request.query), WorkerQuery)
-        if self.shedding:
-            raise Unavailable("this cell is cut off from the leader: attach to another")
+        if self._closed:
+            raise Unavailable("this cell is stopping: attach to another")
         earlier = self._workers.get(query.worker)
         if earlier and earlier.boot != query.boot:
             raise Conflict(f"another process is attached as {query.worker}: worker names must be unique")
@@ -127,7 +127,7 @@ class Hub:
         leader = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
         if self._leader:
             self._leader.link.drop()
-        self._leader, self.epoch, self.leader_url, self.shedding = leader, query.epoch, query.url, False
+        self._leader, self.epoch, self.leader_url = leader, query.epoch, query.url
         for message in (*self.reports(), Synced()):
             leader.link.send(message)
         log.info("a leader connected", epoch=query.epoch, url=query.url)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import time
 from pathlib import Path
 from typing import Annotated
@@ -13,6 +14,7 @@ from aiohttp import web
 from tollgate.base.config import Name, Retention
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.protocol.messages import LOG_CHUNK_BYTES
+from tollgate.runtime.disk_watch import LEAST_ROOM_BYTES
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Tokens
 
@@ -60,6 +62,9 @@ class LogStore:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
         return web.Response(body=await asyncio.to_thread(_read, *self._locate(request)))
 
+    def sweep_soon(self) -> None:
+        self._sweep_due.set()
+
     async def keep_tidy(self) -> None:
         while True:
             self._unswept_bytes = 0
@@ -70,13 +75,17 @@ class LogStore:
                 await asyncio.wait_for(self._sweep_due.wait(), SWEEP_SECONDS)
 
     def sweep(self) -> None:
-        """Deletes what is too old, and the oldest of the rest until it fits."""
+        """Deletes what is too old, and the oldest of the rest until it fits the budget and the disk."""
         logs = []
         for path in self._folder.glob("*/*.log"):
             with contextlib.suppress(OSError):
                 stat = path.stat()
                 logs.append((stat.st_mtime, stat.st_size + BLOCK_BYTES, str(path)))
-        room = self._retention.log_bytes_per_cell * (1 - SLACK)
+        disk, used = shutil.disk_usage(self._folder) if logs else None, sum(size for _, size, _ in logs)
+        budget = self._retention.log_bytes_per_cell
+        if disk and disk.free < LEAST_ROOM_BYTES and used > SLACK * disk.total:
+            budget = min(budget, used - LEAST_ROOM_BYTES)
+        room = budget * (1 - SLACK)
         oldest = time.time() - self._retention.log_days * 86400
         for written_at, size, name in sorted(logs, reverse=True):
             room -= size

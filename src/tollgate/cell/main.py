@@ -1,10 +1,10 @@
 """A cell: the process between the leader and a few hundred workers. It holds nothing that a build needs."""
 
 import asyncio
+from collections.abc import Callable
 from pathlib import Path
 
 import aiohttp
-import structlog
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, ProcessCollector, generate_latest
 
@@ -12,17 +12,17 @@ from tollgate.base.config import Config
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
 from tollgate.cell.relay import Relay
-from tollgate.protocol.cell_status import CellStatus, is_led
+from tollgate.protocol.cell_status import CellStatus, cell_status
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, WORKER_PATH
+from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, json_errors, json_response, serve
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
-log = structlog.get_logger()
-
-# Beats for which another cell must have had the leader, and this one not, before workers are sent there.
-STRANDED_BEATS = 2
+# Beats for which it must have been unable to serve before its workers look elsewhere.
+AILING_BEATS = 2
+MAKE_ROOM_SECONDS = 5.0
 # When thousands of workers dial at once, those in a long backlog have given up before they are accepted,
 # and the cell spends itself on handshakes with nobody. Dials beyond this are repeated by the kernel.
 BACKLOG = 64
@@ -33,10 +33,22 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     tokens.own("cluster")
     tokens.own("worker")
     hub = Hub(tokens, config.cluster.worker_lease_seconds)
+    disk = DiskWatch(dir)
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 
+    def status() -> CellStatus:
+        return CellStatus(
+            name, hub.led, hub.epoch, sum(1 for _ in hub.reports()), disk.problem or relay.problem
+        )
+
     async def health(_: web.Request) -> web.Response:
-        return json_response(CellStatus(name, hub.led, hub.epoch, sum(1 for _ in hub.reports())))
+        return json_response(now := status(), 503 if now.error else 200)
+
+    async def make_room() -> None:
+        while True:
+            await asyncio.sleep(MAKE_ROOM_SECONDS)
+            if disk.problem:
+                logs.sweep_soon()
 
     async def metrics(_: web.Request) -> web.Response:
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -56,24 +68,35 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
         beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
         async with serve(app, config.cluster.cells[name], config.security, BACKLOG):
             try:
-                await race(logs.keep_tidy(), _watch(hub, session, peers, beat_seconds))
+                await race(
+                    logs.keep_tidy(),
+                    disk.run(),
+                    make_room(),
+                    relay.watch_leader(lambda: hub.led, beat_seconds),
+                    _watch(hub, status, session, peers, beat_seconds),
+                )
             finally:
                 hub.close()
 
 
-async def _watch(hub: Hub, session: aiohttp.ClientSession, peers: list[str], beat_seconds: float) -> None:
-    """Workers stay through a time without any leader. They leave if only this cell is without one."""
-    stranded = 0
+async def _watch(
+    hub: Hub,
+    status: Callable[[], CellStatus],
+    session: aiohttp.ClientSession,
+    peers: list[str],
+    beat_seconds: float,
+) -> None:
+    """Has its workers look for another cell while it can't serve, unless no peer can either."""
+    ailing = 0
     while True:
         await asyncio.sleep(beat_seconds)
         hub.drop_revoked()
-        asked = [] if hub.led else [is_led(session, peer, beat_seconds) for peer in peers]
-        stranded = stranded + 1 if any(await asyncio.gather(*asked)) and not hub.led else 0
-        if stranded < STRANDED_BEATS:
-            hub.shedding = False
-        elif not hub.shedding:
-            log.warning("the leader reaches other cells but not this one: sending the workers there")
-            hub.shed()
+        ailing = 0 if status().can_serve else ailing + 1
+        if ailing >= AILING_BEATS:
+            # A peer that is silent must not hold the workers up, so it has only part of a beat.
+            others = await asyncio.gather(*(cell_status(session, peer, beat_seconds / 2) for peer in peers))
+            if not status().can_serve and any(other is None or other.can_serve for other in others):
+                hub.tell_workers_it_ails()
 
 
 def _metrics(hub: Hub, relay: Relay) -> CollectorRegistry:

@@ -1,6 +1,7 @@
 """A cell's copy of the leader's packs, so that each crosses to the cell once."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
@@ -20,9 +21,12 @@ from tollgate.packs.transfer import (
     parse,
     wants_fresh,
 )
+from tollgate.protocol.connection import LINK_ERRORS
 from tollgate.runtime.tokens import Tokens
 
 WATCH_SECONDS = 0.5
+PROBLEM_SECONDS = 30.0
+MISSES_TO_REPORT = 3
 
 
 def _byte_counter(direction: str, meaning: str) -> Counter:
@@ -56,6 +60,8 @@ class Relay:
         self._session = session
         self._tokens = tokens
         self._leader_url = leader_url
+        self._failed: tuple[float, str] | None = None
+        self._misses = 0
         self._streams: dict[str, _Copy] = {}
         self._trees = ResponseCache[TreeRequest](self._download_whole)
         self._sources = ResponseCache[SourceRequest](self._download_whole)
@@ -63,6 +69,27 @@ class Relay:
         self.sent = _byte_counter(
             "sent", "Bytes of packs to machines. An answer that breaks off counts in full."
         )
+
+    @property
+    def problem(self) -> str | None:
+        """A failure to store lapses, since nobody asks a cell for packs once its workers have left."""
+        if self._misses >= MISSES_TO_REPORT:
+            return "can't connect to the leader"
+        at, why = self._failed or (0.0, None)
+        return why if time.monotonic() - at < PROBLEM_SECONDS else None
+
+    async def watch_leader(self, is_led: Callable[[], bool], beat_seconds: float) -> None:
+        """The leader dials the cell, so its link does not show that the cell can dial back."""
+        timeout = aiohttp.ClientTimeout(2 * beat_seconds)
+        while True:
+            await asyncio.sleep(beat_seconds)
+            try:
+                if is_led():
+                    async with self._session.get(f"{self._leader_url()}/healthz", timeout=timeout) as reply:
+                        await reply.read()
+                self._misses = 0
+            except LINK_ERRORS:
+                self._misses += 1
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/packs/{tail:.*}` to workers."""
@@ -79,6 +106,7 @@ class Relay:
                     await asyncio.shield(self._extend(wanted.name, copy, wanted.need))
                 log, start = copy.log, wanted.start
         except OSError as error:
+            self._failed = time.monotonic(), f"can't store a pack: {error.strerror or error}"
             raise Unavailable(f"the cell can't store a pack: {error}") from None
         self.sent.labels(_kind(request.match_info["tail"])).inc(max(log.length - start, 0))
         return await log.send(request, start)
@@ -125,5 +153,6 @@ class Relay:
                     raise Unavailable("the leader changed during a download")
                 await asyncio.wait([copying], timeout=WATCH_SECONDS)
             await copying
+            self._failed = None
         finally:
             copying.cancel()

@@ -15,6 +15,7 @@ from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, serve
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
@@ -35,7 +36,8 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         stack.push_async_callback(store.close)
         mirror = Mirror(folder / "mirror", config.repo, git_credentials(config))
         merger = Merger(mirror)
-        context = CoordinatorContext(config, folder, tokens, session, store, mirror, merger, Metrics())
+        disk = DiskWatch(folder)
+        context = CoordinatorContext(config, folder, tokens, session, store, mirror, merger, Metrics(), disk)
         election = Election(context, name)
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
@@ -43,7 +45,7 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         await mirror.open()
         stack.push_async_callback(mirror.close)
         stack.push_async_callback(merger.close)
-        await race(election.run(), _collect_seldom())
+        await race(election.run(), disk.run(), _collect_seldom())
 
 
 async def _collect_seldom() -> None:

@@ -11,6 +11,7 @@ import structlog
 
 from tollgate.base.config import Cluster
 from tollgate.base.errors import Unavailable
+from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import (
     LINK_ERRORS,
     MAX_BATCH_BYTES,
@@ -36,6 +37,7 @@ _decoder = msgspec.msgpack.Decoder(list[Report | Gone | Synced])
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
+WATCH_SECONDS = 2.0
 
 
 class Cells:
@@ -47,6 +49,8 @@ class Cells:
         self._session = session
         self._identity = {"epoch": str(epoch), "url": url}
         self._links: dict[str, Connection] = {}
+        # What each cell says is wrong with it, if anything.
+        self.problems: dict[str, str | None] = {}
 
     @property
     def connected(self) -> bool:
@@ -71,6 +75,12 @@ class Cells:
                 if complaint != (complaint := describe(error)):
                     log.warning("can't reach a cell", cell=cell, error=complaint)
             await asyncio.sleep(jittered(REDIAL_SECONDS))
+
+    async def watch(self, cell: str) -> None:
+        while True:
+            await asyncio.sleep(WATCH_SECONDS)
+            status = await cell_status(self._session, self._cluster.cells[cell], WATCH_SECONDS)
+            self.problems[cell] = status.error if status else None
 
     async def _converse(self, cell: str, heard: Callable[[str, News], None]) -> None:
         lease = self._cluster.worker_lease_seconds

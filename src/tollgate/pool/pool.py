@@ -76,6 +76,7 @@ class Pool:
             [] if self._unheard_cells else [cell for cell in self._cell_names if not self._cells.is_up(cell)]
         )
         notices = [f"cell {cell} is down, or out of the leader's reach" for cell in down]
+        notices += [f"cell {cell} {problem}" for cell, problem in self._cells.problems.items() if problem]
         sick = self._roster.sick()
         for is_out, what in ((True, "out of service"), (False, "avoided")):
             found = [(machine.name, each.why) for machine, each in sick if each.out_of_service == is_out]
@@ -120,6 +121,7 @@ class Pool:
             self._work(),
             self._acknowledge(),
             *(self._cells.dial(cell, self._heard) for cell in self._cell_names),
+            *map(self._cells.watch, self._cell_names),
         )
 
     def _heard(self, cell: str, news: News) -> None:

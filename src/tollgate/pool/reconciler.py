@@ -145,7 +145,9 @@ class WorkerReconciler:
         self._health.tick(now)
         for name, (deadline, blame) in list(self._absent_until.items()):
             if deadline <= now:
-                self._give_up_on(self.roster.workers[name], blame, blind)
+                self._give_up_on(absent := self.roster.workers[name], blame, blind)
+                if absent.hearsay:
+                    self.heard(*absent.hearsay.popitem())
         for placement, deadline in list(self._unseen_until.items()):
             if blind and placement.stage is Stage.STARTED:
                 self._unseen_until[placement] = now + self._lease
@@ -273,13 +275,13 @@ class WorkerReconciler:
         worker.hearsay.pop(cell, None)
         if worker.cell != cell:
             return
-        worker.cell = None
+        worker.cell, worker.is_moving = None, not blame and worker.report.held is not None
         self._absent_until[worker.name] = (self._now + grace, blame)
         placement, shard = self.placements.by_worker.get(worker.name, (None, 0))
         if placement and placement.stage is Stage.OFFERED and shard in placement.unseen:
             self._lose(placement, f"worker {worker.name} went away")
         self._settle([worker.name])
-        if worker.hearsay:
+        if worker.hearsay and not worker.is_moving:
             self.heard(*worker.hearsay.popitem())
 
     def _give_up_on(self, worker: Worker, blame: bool, blind: bool) -> None:

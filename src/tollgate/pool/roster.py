@@ -56,6 +56,8 @@ class Worker:
     hearsay: dict[str, Report] = field(default_factory=dict)
     # A Start is on its way, so `report` is out of date.
     awaited: bool = False
+    # Its cell went away under a shard, so no namesake takes its place while it looks for another.
+    is_moving: bool = False
 
 
 class Roster:
@@ -95,7 +97,8 @@ class Roster:
         if worker is None:
             return self._enrol(cell, report)
         same_boot = report.boot == worker.report.boot
-        if report.serial < worker.report.serial if same_boot else worker.cell not in (None, cell):
+        is_taken = worker.is_moving or worker.cell not in (None, cell)
+        if report.serial < worker.report.serial if same_boot else is_taken:
             if not same_boot:
                 worker.hearsay[cell] = report
             return None
@@ -104,7 +107,7 @@ class Roster:
             return self._enrol(cell, report)
         if worker.hearsay:
             worker.hearsay.pop(cell, None)
-        worker.report, worker.cell, worker.awaited = report, cell, False
+        worker.report, worker.cell, worker.awaited, worker.is_moving = report, cell, False, False
         return worker
 
     def forget(self, worker: Worker) -> None:

@@ -6,17 +6,24 @@ import msgspec
 from tollgate.protocol.connection import LINK_ERRORS
 
 
-class CellStatus(msgspec.Struct):
+class CellStatus(msgspec.Struct, omit_defaults=True):
     name: str
     # Whether a leader is connected, and the epoch of the last one that was.
     led: bool
     epoch: int
     workers: int
+    # Why it can't pass trees on to its workers. The answer is then a 503.
+    error: str | None = None
+
+    @property
+    def can_serve(self) -> bool:
+        return self.led and not self.error
 
 
-async def is_led(session: aiohttp.ClientSession, url: str, seconds: float) -> bool:
+async def cell_status(session: aiohttp.ClientSession, url: str, seconds: float) -> CellStatus | None:
+    """None if it does not answer."""
     try:
         async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(seconds)) as response:
-            return msgspec.json.decode(await response.read(), type=CellStatus).led
+            return msgspec.json.decode(await response.read(), type=CellStatus)
     except LINK_ERRORS:
-        return False
+        return None

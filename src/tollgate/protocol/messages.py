@@ -4,7 +4,7 @@ A worker only ever reports its whole state, and the leader answers with whatever
 closer to what it wants. So a message may be lost or repeated: the next report puts things right.
 
     worker ──Report──> cell ──Report, Gone, Synced──> leader
-    worker <──Order── cell <──Forward── leader
+    worker <──Order, Ailing── cell <──Forward── leader
 """
 
 from typing import Literal
@@ -117,6 +117,10 @@ class Limit(Message, frozen=True, kw_only=True):
 
 
 Order = Start | Stop | Limit
+
+
+class Ailing(Message, frozen=True):
+    """From a cell to its workers, at each beat: it can't serve them, and another may."""
 
 
 class Forward(Message, frozen=True, kw_only=True):

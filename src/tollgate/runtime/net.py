@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import select
 import ssl
 import urllib.request
 from collections.abc import AsyncIterator
@@ -78,6 +79,15 @@ async def serve(
         yield
     finally:
         await runner.cleanup()
+
+
+def has_hung_up(request: web.Request) -> bool:
+    """Asks the kernel, since a process that was frozen reads a request before the end of its connection."""
+    if request.transport is None or request.transport.is_closing():
+        return True
+    poll = select.poll()
+    poll.register(request.transport.get_extra_info("socket").fileno(), select.POLLRDHUP)
+    return bool(poll.poll(0))
 
 
 @web.middleware

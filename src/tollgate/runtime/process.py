@@ -16,6 +16,16 @@ from structlog.typing import EventDict
 from tollgate.base.redaction import redact
 
 
+class _LossyLogger(structlog.WriteLogger):
+    """Drops a line that it can't write. A full disk must not end the work that tells of it."""
+
+    def msg(self, message: str) -> None:
+        with contextlib.suppress(OSError):
+            super().msg(message)
+
+    log = debug = info = warn = warning = error = critical = exception = msg
+
+
 def log_to_stderr(level: int = logging.INFO) -> None:
     structlog.configure(
         processors=[
@@ -27,7 +37,7 @@ def log_to_stderr(level: int = logging.INFO) -> None:
             structlog.processors.JSONRenderer(),
         ],
         wrapper_class=structlog.make_filtering_bound_logger(level),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=lambda *_: _LossyLogger(sys.stderr),
     )
 
 

@@ -10,7 +10,7 @@ import secrets
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import TollgateError, Unavailable
 
 # `cluster` is what coordinators, cells and store guards show each other.
 Right = Literal["viewer", "approver", "admin", "worker", "cluster"]
@@ -66,12 +66,17 @@ class Tokens:
         path = self._folder / name
         try:
             stat = path.stat()
+            version = (stat.st_ino, stat.st_mtime_ns, stat.st_size)
+            if name not in self._cache or self._cache[name][0] != version:
+                lines = self.text(name).splitlines()
+                self._cache[name] = (version, {token: who for token, who in map(_parse, lines) if token})
         except FileNotFoundError:
+            self._cache.pop(name, None)
             return {}
-        version = (stat.st_ino, stat.st_mtime_ns, stat.st_size)
-        if name not in self._cache or self._cache[name][0] != version:
-            lines = self.text(name).splitlines()
-            self._cache[name] = (version, {token: who for token, who in map(_parse, lines) if token})
+        except OSError as error:
+            # It may be unreadable for a moment, while a tool replaces it and sets its owner.
+            if name not in self._cache:
+                raise Unavailable(f"can't read {path}: {error.strerror}") from None
         return self._cache[name][1]
 
     def own(self, name: str) -> str:

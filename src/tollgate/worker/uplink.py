@@ -2,6 +2,9 @@
 
 import asyncio
 import hashlib
+import itertools
+import math
+import time
 from collections import deque
 from collections.abc import Sequence
 from typing import Protocol
@@ -11,7 +14,7 @@ import msgspec
 import structlog
 
 from tollgate.base.errors import TollgateError
-from tollgate.protocol.cell_status import is_led
+from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import (
     BEATS_PER_LEASE,
     LINK_ERRORS,
@@ -23,12 +26,12 @@ from tollgate.protocol.connection import (
     patience,
     silence_seconds,
 )
-from tollgate.protocol.messages import WORKER_PATH, Order, Report, Welcome
+from tollgate.protocol.messages import WORKER_PATH, Ailing, Order, Report, Welcome
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
-_orders = msgspec.msgpack.Decoder(list[Order])
+_orders = msgspec.msgpack.Decoder(list[Order | Ailing])
 
 # Until a cell has said what it is.
 FIRST_LEASE_SECONDS = 10.0
@@ -36,7 +39,6 @@ FIRST_LEASE_SECONDS = 10.0
 FIRST_WAIT_SHARE = 0.02
 LONGEST_WAIT_SHARE = 0.1
 HOMING_LEASES = 3
-REFUSALS = {409: "another process is attached under this name", 503: "it is cut off from the leader"}
 # Of a process that hosts thousands of nodes. All at once, on a starved host, none finishes in time.
 _dialling = asyncio.Semaphore(64)
 
@@ -70,7 +72,8 @@ class Uplink:
         self._tokens = tokens
         self._current: tuple[str, Connection] | None = None
         self._attached = asyncio.Event()
-        self._welcomed = False
+        self._cell_ails = asyncio.Event()
+        self._welcomed, self._name_taken_at = False, -math.inf
         self._lease_timer: asyncio.TimerHandle | None = None
         self._complaints: dict[str, str] = {}
 
@@ -87,7 +90,7 @@ class Uplink:
 
     async def run(self) -> None:
         try:
-            await race(self._stay_attached(), self._go_home())
+            await race(self._stay_attached(), self._go_home(), self._leave_ailing_cells())
         finally:
             if self._lease_timer:
                 self._lease_timer.cancel()
@@ -101,6 +104,10 @@ class Uplink:
                     await self._converse(self._cells[0], socket)
                     share = FIRST_WAIT_SHARE
                     break
+                if not self._welcomed and time.monotonic() < self._name_taken_at + self.lease_seconds:
+                    # On another cell it would be in its namesake's way, should that one have to move.
+                    share = LONGEST_WAIT_SHARE
+                    break
                 self._cells.rotate(-1)
             else:
                 share = min(2 * share, LONGEST_WAIT_SHARE)
@@ -112,10 +119,36 @@ class Uplink:
             away = self._current
             if not away or away[0] == self._home:
                 continue
-            ready = await is_led(self._session, self._home, self.lease_seconds / BEATS_PER_LEASE)
-            if ready and away is self._current and self._owner.report().held is None:
-                self._cells.rotate(-self._cells.index(self._home))
-                away[1].drop()
+            if await self._can_serve(self._home) and away is self._current and not self._owner.report().held:
+                self._move(away[1], self._home)
+
+    async def _leave_ailing_cells(self) -> None:
+        """With its job, and only for a cell that is well: through a time without any leader it stays.
+
+        Thousands may be looking at once, so each asks one cell a beat.
+        """
+        for cell in itertools.cycle(list(self._cells)):
+            await self._cell_ails.wait()
+            if (here := self._current) and cell == here[0] and len(self._cells) > 1:
+                continue
+            self._cell_ails.clear()
+            if here and cell != here[0] and await self._can_serve(cell) and here is self._current:
+                log.warning("leaving a cell that can't serve", cell=here[0], to=cell)
+                self._move(here[1], cell)
+
+    async def _can_serve(self, cell: str) -> bool:
+        status = await cell_status(self._session, cell, self.lease_seconds / BEATS_PER_LEASE)
+        return status is not None and status.can_serve
+
+    def _move(self, link: Connection, cell: str) -> None:
+        self._cells.rotate(-self._cells.index(cell))
+        link.drop()
+
+    def _receive(self, message: Order | Ailing) -> None:
+        if isinstance(message, Ailing):
+            self._cell_ails.set()
+        else:
+            self._owner.obey(message)
 
     async def _dial(self, cell: str, me: Report) -> aiohttp.ClientWebSocketResponse | None:
         socket = None
@@ -143,7 +176,9 @@ class Uplink:
             raise TollgateError(
                 f"{cell} refuses this worker's token: copy the cell's `worker` token file here"
             )
-        complaint = REFUSALS.get(status) or describe(error)
+        complaint = describe(error)
+        if status == 409:
+            complaint, self._name_taken_at = "another process is attached under this name", time.monotonic()
         if self._complaints.get(cell) != complaint:
             self._complaints[cell] = complaint
             log.warning("can't attach to a cell", worker=worker, cell=cell, error=complaint)
@@ -156,7 +191,7 @@ class Uplink:
         self._attached.set()
         link.send(self._owner.report())
         try:
-            await link.run(_orders, self._owner.obey)
+            await link.run(_orders, self._receive)
         except LINK_ERRORS as error:
             log.warning("dropped a cell", cell=cell, error=describe(error))
         finally:

@@ -16,13 +16,12 @@ from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route, get_status
-from tollgate.coordinator.leadership.connectivity import REACH_PATH, reaches_everything
+from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
-from tollgate.coordinator.leadership.standbys import CoordinatorHealth
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
-from tollgate.runtime.net import json_errors, json_response
+from tollgate.runtime.net import has_hung_up, json_errors, json_response
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
 
@@ -101,6 +100,9 @@ class Api:
 
     async def _dispatch(self, request: web.Request, answer: OnLeader, seconds: float) -> web.StreamResponse:
         election = self._election
+        if request.method != "GET" and has_hung_up(request):
+            # Its sender has given up, and may have asked for the opposite since.
+            raise Unavailable("the caller has hung up")
         if election.leader:
             work = answer(election.leader)
         elif election.other and FORWARDED not in request.headers:
@@ -157,33 +159,18 @@ class Api:
 
     async def _reach(self, request: web.Request) -> web.Response:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
-        if not await reaches_everything(self._context):
-            raise Unavailable("this coordinator can't reach the origin, or any cell")
+        if problem := await why_unfit(self._context):
+            raise Unavailable(f"this coordinator {problem}")
         return json_response({})
-
-    async def _sounded_leader(self) -> Leader | None:
-        """An idle leader would never find that the store is gone. This makes it try, for the next asker."""
-        if (leader := self._election.leader) and not leader.engine.trouble:
-            with contextlib.suppress(TimeoutError, Unavailable):
-                async with asyncio.timeout(0):
-                    await leader.engine.stored()
-        return self._election.leader
 
     async def _health(self, _: web.Request) -> web.Response:
         """200 while this coordinator can serve requests, itself or through the leader."""
-        leader = await self._sounded_leader()
-        if leader and leader.engine.trouble:
-            raise Unavailable(leader.engine.trouble)
-        if not (leader or self._election.other):
-            raise Unavailable(self._election.why_leaderless)
-        config = self._context.config
-        return json_response(
-            CoordinatorHealth("leader" if leader else "standby", config.job_digest, config.repo.merge_method)
-        )
+        health = self._election.health()
+        return json_response(health, 503 if health.error else 200)
 
     async def _metrics(self, _: web.Request) -> web.Response:
-        leader = await self._sounded_leader()
-        body = self._context.metrics.render(leader.readings() if leader else {})
+        leader = self._election.leader
+        body = self._context.metrics.render(leader.readings(self._election.store_trouble) if leader else {})
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _openapi(self, _: web.Request) -> web.Response:

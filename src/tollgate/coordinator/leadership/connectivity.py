@@ -1,61 +1,106 @@
-"""A leader that is cut off from the origin or from every cell makes way for a coordinator that is not."""
+"""A leader that can't do its work makes way for a coordinator that can. One that is only slow stays."""
 
 import asyncio
-from collections.abc import Callable
+import time
 
 import aiohttp
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.leadership.leader import CoordinatorContext
+from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import LINK_ERRORS
+from tollgate.runtime.tasks import race
 
 REACH_PATH = "/internal/reach"
-PROBE_SECONDS = 2.0
+CELL_SECONDS = 2.0
+PEER_SECONDS = 60.0
 CHECK_SECONDS = 1.0
+RETRY_SECONDS = 0.2
 # A new leader has yet to connect to anything.
 STRANDED_CHECKS = 3
+# The leader makes way if it fails to pass one test of its fitness while a peer passes so many in a row, over
+# at least this long. A slow or unsteady origin is so for both, and gives no such lead.
+PEERS_LEAD, LEAST_LEAD_SECONDS = 8, 2.0
 
 
 class Stranded(Exception):
     pass
 
 
-async def reaches_everything(context: CoordinatorContext) -> bool:
-    cells = (
-        _answers(context, f"{url}/healthz", PROBE_SECONDS) for url in context.config.cluster.cells.values()
+async def why_unfit(context: CoordinatorContext) -> str | None:
+    """What would keep this coordinator from leading. It waits for as long as the origin takes."""
+    if context.disk.problem:
+        return context.disk.problem
+    cells = (_reaches_cell(context, url) for url in context.config.cluster.cells.values())
+    reads_store, reads_origin, *reached = await asyncio.gather(
+        _reads_store(context), _reads_origin(context), *cells
     )
-    origin, *answers = await asyncio.gather(_reads_origin(context), *cells)
-    return origin and any(answers)
+    if not reads_store:
+        return "can't use the store"
+    if not reads_origin:
+        return "can't fetch from the origin"
+    return None if any(reached) else "reaches no cell"
 
 
-async def _reads_origin(context: CoordinatorContext) -> bool:
-    """A fetch and not a peek, so that a leader whose disk is full makes way too."""
+async def _reads_store(context: CoordinatorContext) -> bool:
+    """With a request of several packets, since a link that loses large ones still renews a lease."""
     try:
-        await asyncio.wait_for(context.mirror.probe(), PROBE_SECONDS)
-    except (Unavailable, TimeoutError):
+        await context.store.get([f"probe/{number:0100}" for number in range(50)])
+    except Unavailable:
         return False
     return True
 
 
-async def _answers(context: CoordinatorContext, url: str, seconds: float) -> bool:
-    headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(seconds)
+async def _reads_origin(context: CoordinatorContext) -> bool:
+    """A fetch and not a peek, so that a leader with a broken mirror makes way too."""
     try:
-        async with context.session.get(url, headers=headers, timeout=timeout) as response:
+        await context.mirror.probe()
+    except Unavailable:
+        return False
+    return True
+
+
+async def _reaches_cell(context: CoordinatorContext, url: str) -> bool:
+    return await cell_status(context.session, url, CELL_SECONDS) is not None
+
+
+async def make_way(context: CoordinatorContext, name: str, leader: Leader) -> None:
+    """Raises `Stranded`. If the other coordinators are no better off, the leader stays."""
+    peers = {peer: url for peer, url in context.config.cluster.coordinators.items() if peer != name}
+    checks, why = 0, ""
+
+    async def prove_fit() -> None:
+        nonlocal why
+        why = "gets no answer from the origin or the store"
+        while problem := leader.own_problem or await why_unfit(context):
+            why = problem
+            await asyncio.sleep(RETRY_SECONDS)
+
+    while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        checks = checks + 1 if leader.own_problem or leader.is_cut_off() else 0
+        if peers and checks >= STRANDED_CHECKS:
+            rivals = (_until_ahead(context, peer, url) for peer, url in peers.items())
+            if peer := await race(prove_fit(), *rivals):
+                raise Stranded(f"this coordinator {why}, and {peer} is fit to lead")
+
+
+async def _until_ahead(context: CoordinatorContext, peer: str, url: str) -> str:
+    passes, since = 0, time.monotonic()
+    while passes < PEERS_LEAD or time.monotonic() - since < LEAST_LEAD_SECONDS:
+        if await _is_fit(context, url):
+            passes += 1
+            await asyncio.sleep(RETRY_SECONDS)
+        else:
+            await asyncio.sleep(CHECK_SECONDS)
+            passes, since = 0, time.monotonic()
+    return peer
+
+
+async def _is_fit(context: CoordinatorContext, url: str) -> bool:
+    headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(PEER_SECONDS)
+    try:
+        async with context.session.get(url + REACH_PATH, headers=headers, timeout=timeout) as response:
             return response.ok
     except LINK_ERRORS:
         return False
-
-
-async def make_way(context: CoordinatorContext, name: str, in_trouble: Callable[[], bool]) -> None:
-    """Raises `Stranded`. If the origin or the cells are down for everyone, the leader stays."""
-    peers = {peer: url for peer, url in context.config.cluster.coordinators.items() if peer != name}
-    checks = 0
-    while True:
-        await asyncio.sleep(CHECK_SECONDS)
-        checks = checks + 1 if in_trouble() else 0
-        for peer, url in peers.items() if checks >= STRANDED_CHECKS else ():
-            # The peer is asked first, so that an outage that has just ended is not taken for a cut.
-            if await _answers(context, url + REACH_PATH, 2 * PROBE_SECONDS) and not await reaches_everything(
-                context
-            ):
-                raise Stranded(f"{peer} reaches the origin and the cells, and this coordinator does not")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import Counter
 
 import structlog
 
@@ -10,6 +11,7 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.history.indexer import follow_as_standby
 from tollgate.coordinator.landing.takeover import EpochTooLow
 from tollgate.coordinator.leadership.connectivity import Stranded, make_way
+from tollgate.coordinator.leadership.health import MISSES_TO_REPORT, CoordinatorHealth, ask_health
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.runtime.notifier import Notifier
@@ -23,13 +25,16 @@ WATCH_SECONDS = 0.2
 # A fetch ends with a walk of the whole tree, so a large repository is fetched less often.
 MIRROR_SECONDS, LONGEST_MIRROR_SECONDS, MIRROR_REST_FACTOR = 2.0, 10.0, 15
 RESIGN_SECONDS = 1.0
+LOOK_SECONDS = 1.0
+# A leader says that the store is gone once it has renewed no lease for the length of so many.
+SILENT_LEASES = 2
 
 
 class Election:
     def __init__(self, context: CoordinatorContext, name: str) -> None:
         self._context, self._store, self._name = context, context.store, name
         self._url = context.config.cluster.coordinators[name]
-        self._above_epoch = 0
+        self._above_epoch, self._lease_seconds = 0, context.config.cluster.lease_seconds
         # This process's own term, once it can answer.
         self.leader: Leader | None = None
         # Another coordinator's term.
@@ -37,11 +42,39 @@ class Election:
         self.why_leaderless = "a leader is being elected"
         # Notified when either of those changes.
         self.changed = Notifier()
+        self._renewed_at = 0.0
+        # A standby's last look at the other's term: its answer, or None if it has stopped giving any.
+        self._looked: tuple[Term, CoordinatorHealth | None] | None = None
+
+    @property
+    def store_trouble(self) -> str | None:
+        """Of a leader. An idle one writes nothing but its lease."""
+        overdue = time.monotonic() - self._renewed_at > SILENT_LEASES * self._lease_seconds
+        trouble = self.leader.engine.trouble if self.leader else None
+        return trouble or ("the store does not answer" if overdue else None)
+
+    def health(self) -> CoordinatorHealth:
+        config, disk = self._context.config, self._context.disk.problem
+        health = CoordinatorHealth(None, config.job_digest, config.repo.merge_method, disk=disk)
+        if self.leader:
+            problem = self.leader.own_problem
+            health.role, health.error = "leader", self.store_trouble or (problem and f"the leader {problem}")
+        elif not self.other:
+            health.error = self.why_leaderless
+        else:
+            health.role = "standby"
+            if self._looked and self._looked[0] == self.other:
+                leader = self._looked[1]
+                health.out_of_reach = None if leader else self.other.name
+                health.error = leader.error if leader else f"the leader, {self.other.name}, does not answer"
+        return health
 
     async def run(self) -> None:
         while True:
             indexing = follow_as_standby(self._context.config, self._context.folder, self._store)
-            await self._lead(await race(self._win(), self._keep_mirror_warm(), indexing))
+            await self._lead(
+                await race(self._win(), self._keep_mirror_warm(), self._watch_leader(), indexing)
+            )
 
     def _announce(self, leader: Leader | None, other: Term | None) -> None:
         if (leader, other) != (self.leader, self.other):
@@ -53,15 +86,29 @@ class Election:
             try:
                 current = await self._store.leader()
                 self._announce(None, current if current and current.name != self._name else None)
-                if not current and (
-                    term := await self._store.campaign(self._name, self._url, self._above_epoch)
-                ):
+                if not current and (term := await self._campaign()):
                     return term
                 self.why_leaderless = "a leader is being elected"
             except StoreUnavailable as error:
                 self.why_leaderless = str(error)
                 self._announce(None, None)
             await asyncio.sleep(WATCH_SECONDS)
+
+    async def _campaign(self) -> Term | None:
+        if self._context.disk.problem:
+            # Any other goes first.
+            await asyncio.sleep(self._lease_seconds)
+        return await self._store.campaign(self._name, self._url, self._above_epoch)
+
+    async def _watch_leader(self) -> Term:
+        misses, self._looked = Counter[Term](), None
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            if term := self.other:
+                health = await ask_health(self._context.session, term.url)
+                misses = Counter({term: 0 if health else misses[term] + 1})
+                if health or misses[term] >= MISSES_TO_REPORT:
+                    self._looked = term, health
 
     async def _keep_mirror_warm(self) -> Term:
         while True:
@@ -73,9 +120,10 @@ class Election:
 
     async def _lead(self, term: Term) -> None:
         log.info("leading", epoch=term.epoch)
-        rest = lease_seconds = self._context.config.cluster.lease_seconds
+        rest = self._lease_seconds
+        self._note_renewal()
         try:
-            await race(keep_lease(self._store, term, lease_seconds), self._serve(term))
+            await race(keep_lease(self._store, term, rest, self._note_renewal), self._serve(term))
         except EpochTooLow as error:
             log.warning("the store is older than the origin", error=str(error))
             self._above_epoch, rest = error.epoch, 0
@@ -96,7 +144,12 @@ class Election:
         # After a fault of its own, it lets another try first.
         await asyncio.sleep(rest)
 
+    def _note_renewal(self) -> None:
+        self._renewed_at = time.monotonic()
+
     async def _serve(self, term: Term) -> None:
+        if term.epoch > 1:
+            self._context.mirror.pace.note_other_pusher()
         leader = Leader(self._context, term, await load_state(self._store))
         self._announce(leader, None)
-        await race(leader.run(), make_way(self._context, self._name, leader.is_cut_off))
+        await race(leader.run(), make_way(self._context, self._name, leader))

@@ -55,6 +55,7 @@ from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.pool import Pool
+from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.interface import Store, Term
@@ -79,6 +80,7 @@ class CoordinatorContext:
     mirror: Mirror
     merger: Merger
     metrics: Metrics
+    disk: DiskWatch
 
 
 class _PoolReports:
@@ -150,7 +152,7 @@ class Leader:
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
-        self._metrics = context.metrics
+        self._metrics, self._disk = context.metrics, context.disk
         self._host_problem: str | None = None
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)
@@ -254,17 +256,26 @@ class Leader:
             if (outage := self.publisher.supplier.blame.outage) != reported:
                 self.engine.submit(Gate.content_outage_seen, reported := outage)
 
+    @property
+    def own_problem(self) -> str | None:
+        """What keeps it from its work, and is no outage of something else."""
+        unreached = "takes no connections from the other coordinators"
+        return self._disk.problem or (unreached if self._standbys.none_reaches_leader else None)
+
     def is_cut_off(self) -> bool:
+        """Whether it may be. An outage or a slow origin looks the same."""
+        if self.engine.trouble:
+            return True
         lacks_origin = self.engine.view.pauses.find("origin", "main_unread")
         return bool(lacks_origin) or self._lander.is_stuck or not self.pool.connected
 
-    def readings(self) -> dict[str, float]:
+    def readings(self, store_trouble: str | None) -> dict[str, float]:
         """For `metrics.GAUGES`."""
         engine, state = self.engine, self.engine.state
         return {
             "leader": 1,
-            "paused": bool(engine.trouble or engine.view.pauses.current),
-            "store_up": not engine.trouble,
+            "paused": bool(store_trouble or engine.view.pauses.current),
+            "store_up": not store_trouble,
             "main_red": state.health == "red",
             "queued": len(state.queue),
             "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
@@ -285,6 +296,7 @@ class Leader:
 
     def _notices(self) -> list[str]:
         notices = [
+            self.own_problem and f"the leader {self.own_problem}",
             self._host_problem,
             self._pins.notice,
             self._assembler.trouble,

@@ -1,40 +1,37 @@
 """The leader's watch on the other coordinators: whether each could take over, and with the same jobs."""
 
 import asyncio
-from typing import Literal
 
 import aiohttp
-import msgspec
 
 from tollgate.base.config import Config
-from tollgate.protocol.connection import LINK_ERRORS
-
-CHECK_SECONDS = 2.0
-# One missed answer may be a restart or a busy moment.
-MISSES_TO_REPORT = 2
-
-
-class CoordinatorHealth(msgspec.Struct):
-    """The answer of /healthz."""
-
-    role: Literal["leader", "standby"]
-    # The digest of its job definitions.
-    job: str | None = None
-    merge_method: str | None = None
+from tollgate.coordinator.leadership.health import (
+    CHECK_SECONDS,
+    MISSES_TO_REPORT,
+    CoordinatorHealth,
+    ask_health,
+)
 
 
 class Standbys:
     def __init__(self, config: Config, session: aiohttp.ClientSession, leader: str) -> None:
         self._config, self._session, self._leader = config, session, leader
-        self._problems: dict[str, str | None] = dict.fromkeys(config.cluster.coordinators)
+        # The last answer of each that has been heard. None for one that has stopped answering.
+        self._heard: dict[str, CoordinatorHealth | None] = {}
 
     @property
     def notices(self) -> list[str]:
-        return [f"coordinator {name} {problem}" for name, problem in self._problems.items() if problem]
+        problems = {name: self._problem(health) for name, health in sorted(self._heard.items())}
+        return [f"coordinator {name} {problem}" for name, problem in problems.items() if problem]
+
+    @property
+    def none_reaches_leader(self) -> bool:
+        """Whether some answer, and all of those say that they can't connect to the leader."""
+        return {health.out_of_reach for health in self._heard.values() if health} == {self._leader}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for name in self._problems.keys() - {self._leader}:
+            for name in self._config.cluster.coordinators.keys() - {self._leader}:
                 group.create_task(self._watch(name))
             await asyncio.Event().wait()
 
@@ -42,26 +39,20 @@ class Standbys:
         misses = 0
         while True:
             await asyncio.sleep(CHECK_SECONDS)
-            try:
-                self._problems[name], misses = self._disagreement(await self._ask(name)), 0
-            except (*LINK_ERRORS, msgspec.DecodeError) as error:
-                if (misses := misses + 1) >= MISSES_TO_REPORT:
-                    answered = isinstance(error, aiohttp.ClientResponseError)
-                    self._problems[name] = (
-                        "can't serve requests: see its log"
-                        if answered
-                        else "is down, or out of the leader's reach"
-                    )
+            health = await ask_health(self._session, self._config.cluster.coordinators[name])
+            misses = 0 if health and health.role else misses + 1
+            if not 0 < misses < MISSES_TO_REPORT:
+                self._heard[name] = health
 
-    async def _ask(self, name: str) -> CoordinatorHealth:
-        url, timeout = (
-            self._config.cluster.coordinators[name] + "/healthz",
-            aiohttp.ClientTimeout(CHECK_SECONDS),
-        )
-        async with self._session.get(url, timeout=timeout, raise_for_status=True) as response:
-            return msgspec.json.decode(await response.read(), type=CoordinatorHealth)
-
-    def _disagreement(self, health: CoordinatorHealth) -> str | None:
+    def _problem(self, health: CoordinatorHealth | None) -> str | None:
+        if health is None:
+            return "is down, or out of the leader's reach"
+        if health.role is None:
+            return "can't serve requests: see its log"
+        if health.out_of_reach == self._leader:
+            return "can't connect to the leader"
+        if health.disk:
+            return f"{health.disk}, so it could not take over"
         if health.job not in (None, self._config.job_digest):
             what = "job definitions"
         elif health.merge_method not in (None, self._config.repo.merge_method):

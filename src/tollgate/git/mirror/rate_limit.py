@@ -48,6 +48,10 @@ class PushRateLimit:
         if len(self._ends) == self._ends.maxlen:
             self._free_at = max(self._free_at, self._ends[0] + len(self._ends) * self.gap_seconds / MARGIN)
 
+    def note_other_pusher(self) -> None:
+        """The last leader may have pushed until a moment ago."""
+        self._free_at = max(self._free_at, time.monotonic() + self.gap_seconds)
+
     async def _until_free(self) -> None:
         while (wait := self._free_at - time.monotonic()) > 0:
             await asyncio.sleep(wait)

@@ -1,0 +1,42 @@
+"""Finds out whether a node can still write to its folder, by trying."""
+
+import asyncio
+import os
+import tempfile
+from pathlib import Path
+from typing import NoReturn
+
+import structlog
+
+log = structlog.get_logger()
+
+CHECK_SECONDS = 1.0
+LEAST_ROOM_BYTES = 16 * 2**20
+# A try takes this much for a moment, which must not fill a tight disk under the node's real work.
+TRIED_BYTES = 4096
+
+
+class DiskWatch:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        # Completes a sentence about the node.
+        self.problem: str | None = None
+
+    async def run(self) -> NoReturn:
+        while True:
+            if (problem := await asyncio.to_thread(self._try)) and problem != self.problem:
+                log.warning("trouble with the disk", folder=str(self._folder), problem=problem)
+            self.problem = problem
+            await asyncio.sleep(CHECK_SECONDS)
+
+    def _try(self) -> str | None:
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            with tempfile.TemporaryFile(dir=self._folder) as file:
+                file.write(bytes(TRIED_BYTES))
+            disk = os.statvfs(self._folder)
+        except OSError as error:
+            return f"can't write to its disk: {error.strerror}"
+        # Some file systems report no size at all.
+        is_full = disk.f_blocks and disk.f_bavail * disk.f_frsize < LEAST_ROOM_BYTES
+        return "has a full disk" if is_full else None

@@ -1,0 +1,104 @@
+"""A node that fails at its work says so and gives way. One that is only slow does not."""
+
+import json
+import signal
+import socket
+import time
+
+import psutil
+import pytest
+from yarl import URL
+
+from tests.cluster.harness import Api, until
+
+
+def fill_disk(pid: int, *, full: bool = True) -> None:
+    """No file of the process can grow, its log included."""
+    psutil.Process(pid).rlimit(
+        psutil.RLIMIT_FSIZE, (0 if full else psutil.RLIM_INFINITY, psutil.RLIM_INFINITY)
+    )
+
+
+def health(gate, name: str) -> int:
+    return Api([gate.cluster.node(name).url], "").send("GET", "/healthz")[0]
+
+
+def notice(api, words: str) -> str:
+    return until(lambda: next((each for each in api.status()["notices"] if words in each), None))
+
+
+def test_a_lone_coordinator_tells_of_its_full_disk_and_outlives_it(gate, project):
+    api = gate.up()
+    pid, approval = gate.pids()["coordinator-1"], {"commit": project.branch("a"), "key": "a"}
+
+    fill_disk(pid)
+    notice(api, "the leader can't write to its disk")
+    assert health(gate, "coordinator-1") == 503
+    assert api.send("POST", "/v1/changes", approval)[0] == 503
+    fill_disk(pid, full=False)
+
+    assert api.endings(api.approve(**approval)) == ["merged"]
+    assert until(lambda: health(gate, "coordinator-1") == 200)
+
+
+def test_a_leader_with_a_full_disk_makes_way_only_for_one_with_room(gate, project):
+    api = gate.up("--coordinators", 2)
+    before, pids = api.status(), gate.pids()
+    [standby] = {"coordinator-1", "coordinator-2"} - {before["leader"]}
+
+    fill_disk(pids[standby])
+    notice(api, f"coordinator {standby} can't write to its disk")
+    fill_disk(pids[before["leader"]])
+    until(lambda: health(gate, standby) == 503)
+    assert api.status()["epoch"] == before["epoch"]
+    fill_disk(pids[standby], full=False)
+
+    until(lambda: api.status()["leader"] == standby)
+    assert api.endings(api.approve(project.branch("a"))) == ["merged"]
+
+
+def test_a_new_leader_takes_over_from_an_origin_that_is_slow_for_all(gate, project, tmp_path, monkeypatch):
+    slow, transport = tmp_path / "slow", tmp_path / "transport"
+    transport.write_text(f'#!/bin/sh\n[ -e {slow} ] && sleep 1.5\nfor last; do :; done\nexec sh -c "$last"\n')
+    transport.chmod(0o755)
+    ssh = {"GIT_SSH_COMMAND": str(transport), "GIT_SSH_VARIANT": "simple"}
+    gate.cli("up", "--repo", f"localhost:{project.origin}", "--job", gate.job, "--coordinators", 3, **ssh)
+    api = gate.api
+    before = api.status()
+
+    slow.touch()
+    gate.kill(before["leader"])
+
+    assert api.endings(api.approve(project.branch("a"))) == ["merged"]
+    assert api.status()["epoch"] == before["epoch"] + 1
+
+
+def test_an_idle_leaders_first_answer_shows_that_the_store_is_gone(gate):
+    api = gate.up("--store", "etcd")
+    until(lambda: not api.status()["paused"])
+    gate.kill("store-1", "store-2", "store-3")
+    # Any earlier request could be what tells it, so this can't wait on a condition. It is five leases.
+    time.sleep(10)
+    assert health(gate, "coordinator-1") == 503
+
+
+@pytest.mark.parametrize("frozen", ["leader", "standby"])
+def test_a_request_whose_sender_gave_up_on_a_frozen_coordinator_is_not_served(gate, frozen):
+    api = gate.up("--coordinators", 1 if frozen == "leader" else 2)
+    leader = api.status()["leader"]
+    [node] = (
+        each for each in gate.cluster.nodes("coordinator") if (each.name == leader) == (frozen == "leader")
+    )
+    body = json.dumps({"reason": "stale"})
+    head = f"POST /v1/pause HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer {api.token}\r\n"
+
+    gate.cluster.send([node], signal.SIGSTOP)
+    with socket.create_connection(("127.0.0.1", URL(node.url).port)) as connection:
+        connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+    gate.cluster.send([node], signal.SIGCONT)
+
+    api.urls = [node.url]
+    assert api.ask("POST", "/v1/pause", {"reason": "fresh"})[0] == 200
+    assert [each["reason"] for each in api.get("/v1/events")["events"] if each["type"] == "paused"] == [
+        "fresh"
+    ]

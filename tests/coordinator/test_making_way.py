@@ -1,0 +1,99 @@
+"""When a leader makes way, with a peer that answers as the test says."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from tests.coordinator.rig import until
+from tollgate.base.config import Cluster, Config, Job, Repo, Security
+from tollgate.coordinator.leadership import connectivity, election, standbys
+from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, Stranded, make_way
+from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.standbys import Standbys
+from tollgate.local.ports import reserve_url
+from tollgate.runtime.net import client_session, json_response, serve
+from tollgate.runtime.tasks import race
+from tollgate.runtime.tokens import Tokens, create_tokens
+from tollgate.store.interface import Term
+
+
+@pytest.fixture
+async def pair(tmp_path, monkeypatch):
+    """The leader "a", whose context this is, and stand-ins for the standby "b" and a cell."""
+    for module, names in (
+        (connectivity, ("CHECK_SECONDS", "RETRY_SECONDS", "LEAST_LEAD_SECONDS")),
+        (standbys, ("CHECK_SECONDS",)),
+        (election, ("LOOK_SECONDS",)),
+    ):
+        for name in names:
+            monkeypatch.setattr(module, name, 0.001)
+    urls = {"a": reserve_url(), "b": reserve_url()}
+    cluster = Cluster(coordinators=urls, cells={"cell": (cell := reserve_url())})
+    create_tokens(tmp_path)
+
+    async def succeed(*_):
+        pass
+
+    async def reach(_):
+        pair.asked += 1
+        return json_response({})
+
+    async def health(_):
+        return json_response({"name": "cell", "led": True, "epoch": 1, "workers": 0, **pair.said})
+
+    def stand_in(url):
+        app = web.Application()
+        app.router.add_get(REACH_PATH, reach)
+        app.router.add_get("/healthz", health)
+        return serve(app, url, Security())
+
+    async with client_session() as session, stand_in(urls["b"]), stand_in(cell):
+        pair = SimpleNamespace(
+            config=Config(repo=Repo(url="unused"), jobs=(Job(command="test"),), cluster=cluster),
+            tokens=Tokens(tmp_path),
+            session=session,
+            store=SimpleNamespace(get=succeed),
+            mirror=SimpleNamespace(probe=succeed),
+            disk=SimpleNamespace(problem=None),
+            asked=0,
+            said={"role": "standby"},
+        )
+        yield pair
+
+
+def leader(own_problem=None):
+    return SimpleNamespace(own_problem=own_problem, is_cut_off=lambda: True)
+
+
+async def test_a_leader_whose_fetches_take_three_times_as_long_as_a_peers_stays(pair):
+    async def probe():
+        enough = pair.asked + 3
+        while pair.asked < enough:
+            await asyncio.sleep(0)
+
+    pair.mirror.probe = probe
+    await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 10 * PEERS_LEAD))
+    assert pair.asked > 10 * PEERS_LEAD
+
+
+@pytest.mark.parametrize(("part", "call"), [("mirror", "probe"), ("store", "get")])
+async def test_a_leader_that_gets_no_answer_while_a_peer_gets_many_makes_way(pair, part, call):
+    setattr(getattr(pair, part), call, lambda *_: asyncio.Event().wait())
+    with pytest.raises(Stranded, match="b is fit to lead"):
+        await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 2 * PEERS_LEAD))
+
+
+async def test_a_leader_that_no_standby_can_connect_to_makes_way(pair):
+    standby = Election(pair, "b")
+    standby.other = Term(1, "a", pair.config.cluster.coordinators["a"])
+    await race(standby._watch_leader(), until(lambda: standby.health().error))
+    pair.said |= {"error": standby.health().error, "out_of_reach": standby.health().out_of_reach}
+
+    watch = Standbys(pair.config, pair.session, "a")
+    await race(watch.run(), until(lambda: watch.none_reaches_leader))
+
+    assert watch.notices == ["coordinator b can't connect to the leader"]
+    with pytest.raises(Stranded, match="takes no connections"):
+        await make_way(pair, "a", leader("takes no connections"))
