@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import pytest
 
 from tollgate.base.config import Retention
-from tollgate.cell import logs
 from tollgate.cell.logs import BLOCK_BYTES, LogStore
 
 
@@ -30,10 +29,9 @@ def test_the_oldest_logs_go_when_the_cell_is_over_its_budget(tmp_path):
     assert sorted(path.name for path in tmp_path.iterdir()) == ["1", "3"]
 
 
-@pytest.mark.parametrize(("disk_blocks", "left"), [(20, ["1", "3"]), (2000, ["0", "1", "2", "3"])])
+@pytest.mark.parametrize(("disk_blocks", "left"), [(20, ["1", "2", "3"]), (2000, ["0", "1", "2", "3"])])
 def test_a_full_disk_costs_the_oldest_logs_only_if_logs_fill_it(tmp_path, monkeypatch, disk_blocks, left):
     write_logs(tmp_path, [4, 1, 3, 2])
-    monkeypatch.setattr(logs, "LEAST_ROOM_BYTES", 3 * BLOCK_BYTES)
     monkeypatch.setattr(
         shutil, "disk_usage", lambda _: SimpleNamespace(total=disk_blocks * BLOCK_BYTES, free=0)
     )

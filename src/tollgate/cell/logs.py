@@ -14,7 +14,7 @@ from aiohttp import web
 from tollgate.base.config import Name, Retention
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.protocol.messages import LOG_CHUNK_BYTES
-from tollgate.runtime.disk_watch import LEAST_ROOM_BYTES
+from tollgate.runtime.disk_watch import is_full
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Tokens
 
@@ -81,10 +81,10 @@ class LogStore:
             with contextlib.suppress(OSError):
                 stat = path.stat()
                 logs.append((stat.st_mtime, stat.st_size + BLOCK_BYTES, str(path)))
-        disk, used = shutil.disk_usage(self._folder) if logs else None, sum(size for _, size, _ in logs)
-        budget = self._retention.log_bytes_per_cell
-        if disk and disk.free < LEAST_ROOM_BYTES and used > SLACK * disk.total:
-            budget = min(budget, used - LEAST_ROOM_BYTES)
+        budget, used = self._retention.log_bytes_per_cell, sum(size for _, size, _ in logs)
+        # If something else has filled the disk, deleting logs would only lose them.
+        if logs and is_full(self._folder) and used > SLACK * shutil.disk_usage(self._folder).total:
+            budget = min(budget, used)
         room = budget * (1 - SLACK)
         oldest = time.time() - self._retention.log_days * 86400
         for written_at, size, name in sorted(logs, reverse=True):

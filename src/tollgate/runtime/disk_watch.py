@@ -1,7 +1,7 @@
 """Finds out whether a node can still write to its folder, by trying."""
 
 import asyncio
-import os
+import shutil
 import tempfile
 from pathlib import Path
 from typing import NoReturn
@@ -11,9 +11,15 @@ import structlog
 log = structlog.get_logger()
 
 CHECK_SECONDS = 1.0
-LEAST_ROOM_BYTES = 16 * 2**20
+# A disk is full below the lesser of these.
+LEAST_ROOM_BYTES, LEAST_ROOM_SHARE = 16 * 2**20, 0.02
 # A try takes this much for a moment, which must not fill a tight disk under the node's real work.
 TRIED_BYTES = 4096
+
+
+def is_full(folder: Path) -> bool:
+    disk = shutil.disk_usage(folder)
+    return disk.free < min(LEAST_ROOM_BYTES, LEAST_ROOM_SHARE * disk.total)
 
 
 class DiskWatch:
@@ -34,9 +40,6 @@ class DiskWatch:
             self._folder.mkdir(parents=True, exist_ok=True)
             with tempfile.TemporaryFile(dir=self._folder) as file:
                 file.write(bytes(TRIED_BYTES))
-            disk = os.statvfs(self._folder)
+            return "has a full disk" if is_full(self._folder) else None
         except OSError as error:
             return f"can't write to its disk: {error.strerror}"
-        # Some file systems report no size at all.
-        is_full = disk.f_blocks and disk.f_bavail * disk.f_frsize < LEAST_ROOM_BYTES
-        return "has a full disk" if is_full else None
