@@ -36,6 +36,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## Coordinators and the store
 
 - [failover](failover.md): How a new leader gets its state
+- [making-way](making-way.md): When a leader makes way
 - [one-way-in](one-way-in.md): One way in for events, one value for a pause, and one state for the branch
 - [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went
 - [store-design](store-design.md): One store over SQLite and etcd

@@ -1,0 +1,17 @@
+# When a leader makes way
+
+A leader can hold its lease and still be useless: it is cut off from the origin, its disk is full, or nobody can connect to it. It should then resign, but only for a coordinator that would do better.
+From the inside, a cut looks the same as an outage or a slow origin.
+
+| option | outcome |
+| --- | --- |
+| One race with a deadline of 2 s each, as in 0.3.0 | An outside tester measured 14 resignations in 129 s with an origin that took 1.6 s a fetch. |
+| A longer deadline | Not tried. It only moves the band of slowness in which the leader's two fetch times miss the deadline and the peer's one meets it. |
+| Never count a takeover as trouble | Not tried. A leader that is elected while it is cut off would stay for good. |
+| A deadline that is a multiple of the peer's time | Not tried. With an origin whose delay varies, one lucky fetch by the peer sets a deadline that the leader misses. |
+| The peer must pass eight tests in a row while the leader passes none | Kept. |
+
+The number comes from arithmetic. Suppose that a fetch takes a uniformly random time, and that the leader's test has to wait for one fetch of its own. The peer then finishes five before the leader finishes two in about 2% of
+comparisons, and eight in about 0.03%. An origin that fails at random gives the leader as many tries as the peer. When all are equally sick no peer passes, and the leader stays.
+
+On real processes with a 1.5 s delay, a failover now takes exactly one term.
