@@ -139,7 +139,9 @@ async def grow_archive(config: Config, rows: int) -> None:
         async with renewing(store, term) as renewals:
             print(f"backup: {await timed(backup.back_up(backend, path, str)):.0f} s")
         show("renewal during the backup", renewals)
-        print(f"restore over it: {await timed(backup.restore(backend, path, True, str)):.0f} s")
+        print(
+            f"restore over it: {await timed(backup.restore(backend, backup.Contents(path), True, str)):.0f} s"
+        )
         await backend.close()
     await store.close()
 

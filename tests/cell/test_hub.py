@@ -1,5 +1,6 @@
 import contextlib
 
+import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
@@ -9,16 +10,18 @@ from tollgate.base.config import Security
 from tollgate.cell.hub import Hub
 from tollgate.local.ports import reserve_url
 from tollgate.protocol.messages import Report
-from tollgate.runtime.net import client_session, serve
+from tollgate.runtime.net import client_session, json_errors, serve
 from tollgate.runtime.tokens import Tokens
+
+LEADER = "http://leader:1"
 
 
 @pytest.fixture
 async def cell(tmp_path):
     for right in ("worker", "cluster"):
         (tmp_path / right).write_text(f"the-{right}-token")
-    tokens, url, app = Tokens(tmp_path), reserve_url(), web.Application()
-    hub = Hub(tokens, lease_seconds=600)
+    tokens, url, app = Tokens(tmp_path), reserve_url(), web.Application(middlewares=[json_errors])
+    hub = Hub(tokens, lease_seconds=600, coordinators=[LEADER])
     app.router.add_get("/worker", hub.serve_worker)
     app.router.add_get("/cluster", hub.serve_leader)
     async with serve(app, url, Security()), client_session() as session, contextlib.AsyncExitStack() as stack:
@@ -58,7 +61,15 @@ async def test_a_worker_that_dials_again_outlasts_its_old_link(cell):
 
 async def test_a_leader_goes_with_its_token(cell, tmp_path):
     hub, dial = cell
-    await dial("cluster", epoch=1, url="http://127.0.0.1:1")
+    await dial("cluster", epoch=1, url=LEADER)
     await until(lambda: hub.led, 10)
     (tmp_path / "cluster").write_text("a-longer-token-in-its-place")
     await until(lambda: hub.drop_revoked() or not hub.led, 10)
+
+
+async def test_a_coordinator_that_is_not_listed_does_not_take_the_cell(cell):
+    hub, dial = cell
+    await dial("cluster", epoch=1, url=LEADER)
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
+        await dial("cluster", epoch=2, url="http://a-copy-of-the-gate:1")
+    assert (hub.led, hub.leader_url) == (True, LEADER)

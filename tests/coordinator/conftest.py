@@ -25,3 +25,13 @@ def pin_layout(request, monkeypatch):
 def eager_snapshots(monkeypatch):
     monkeypatch.setattr(snapshots, "CHECK_SECONDS", 0.05)
     monkeypatch.setattr(snapshots, "RECORDS_BETWEEN_SNAPSHOTS", 1)
+
+
+@pytest.fixture
+async def other(site, tmp_path):
+    """A second gate, with a store of its own."""
+    (tmp_path / "other").mkdir()
+    async with open_site(tmp_path / "other") as other:
+        other.host = site.host
+        other.configure("repo", url=site.config.repo.url)
+        yield other

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest import mock
 
@@ -213,6 +214,9 @@ class FakePool:
     def set_drained(self, machines: set[str]) -> None:
         pass
 
+    def summary(self) -> list[Any]:
+        return [SimpleNamespace(name=f"machine-{number}") for number in range(4)]
+
     def dispatch(self, dispatch: Any, ticket: object) -> None:
         self._orders[dispatch.build] = dispatch.tree
 
@@ -345,6 +349,7 @@ class Site:
 
     async def use_store(self, path: Path) -> None:
         await self.current.kill()
+        await self.store.resign(self.current.term)
         self.configure("cluster", sqlite_file=str(path))
         self._term = None
 

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from tests.coordinator.backups import go_back_to_backup, take_backup
+from tests.coordinator.backups import go_back_to_backup, resume, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tollgate.base.errors import Conflict, NotFound, TollgateError
 from tollgate.coordinator.storage import snapshots
@@ -238,7 +238,8 @@ async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_resto
     await site.ask(lambda service: service.withdraw(parent.id))
     await until(lambda: site.pins == 1)
     await go_back_to_backup(site)
-    await site.ask(lambda service: service.resume())
+    assert (await resume(site)).paused == "hold"
+    await resume(site)
     assert (await site.verdict(child.id)).reason == "parent"
 
 
@@ -251,6 +252,7 @@ async def test_an_approval_known_only_by_its_pin_does_not_wait_for_a_parent_in_t
     child = asyncio.create_task(site.approve(site.host.change("B", parent=parent.commit), after=parent.id))
     await until(lambda: trap.sprung)
     site.farm.held = False
+    await site.verdict(parent.id)
     await all_archived(site)
     await old.kill()
     await site.elect()

@@ -1,12 +1,11 @@
 """Two gates on one origin."""
 
 import asyncio
-import contextlib
 
 import pytest
 
 from tests.coordinator.backups import elect_again, restore_into, take_backup
-from tests.coordinator.rig import PATIENCE_SECONDS, open_site, until
+from tests.coordinator.rig import PATIENCE_SECONDS, until
 from tests.git.rig import FENCE
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.audit.checks import audit
@@ -14,16 +13,6 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.errors import Unavailable
 from tollgate.git.origin.origin import Fenced
-
-
-@pytest.fixture
-async def other(site, tmp_path):
-    """A second gate, with a store of its own."""
-    (tmp_path / "other").mkdir()
-    async with open_site(tmp_path / "other") as other:
-        other.host = site.host
-        other.configure("repo", url=site.config.repo.url)
-        yield other
 
 
 async def until_refused(site):
@@ -94,19 +83,14 @@ async def test_the_audit_knows_the_commits_of_another_branchs_gate(site, other):
     assert not await breaches(other)
 
 
-@pytest.mark.parametrize("from_backup", [False, True])
-async def test_a_dry_run_beside_a_live_gate_writes_nothing(site, other, from_backup):
+async def test_a_dry_run_beside_a_live_gate_writes_nothing(site, other):
     live = await site.elect()
     site.farm.held = True
     waiting = await site.approve(site.host.change("A"))
     commit = site.host.change("B")
-    await take_backup(site)
     refs = site.host.git("for-each-ref")
     other.configure("repo", dry_run=True)
     await other.elect()
-    if from_backup:
-        await restore_into(other, site.folder / "backup")
-        await other.elect()
     tried = await other.approve(commit)
     await until(lambda: other.current.leader.engine.state.changes[tried.id].builds)
     await other.ask(lambda service: service.withdraw(tried.id))
@@ -203,25 +187,3 @@ async def test_a_restored_copy_and_its_original_do_not_take_turns(site, other, m
     assert (await other.change(2)).state == "merged"
     await site.elect()
     await until_refused(site)
-
-
-async def test_a_dry_run_that_takes_over_keeps_both_queues_though_their_ids_clash(site, other):
-    host = site.host
-    await site.elect()
-    site.farm.held = True
-    parent = await site.approve(host.change("A"))
-    child = await site.approve(host.change("B"), after=parent.id)
-    await site.current.kill()
-    other.configure("repo", dry_run=True)
-    await other.elect()
-    await other.approve(host.change("C"))
-    other.configure("repo", dry_run=False)
-    await other.elect()
-    await until_refused(other)
-    with contextlib.suppress(Unavailable):
-        await other.current.service.take_over()
-    await other.ask(lambda service: service.resume())
-    for change in (parent, child):
-        adopted = await other.ask(lambda service, key=change.key: service.by_key(key))
-        assert (await other.verdict(adopted.id)).state == "merged"
-    assert other.titles() == ["C", "A", "B"]

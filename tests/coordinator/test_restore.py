@@ -5,12 +5,24 @@ import asyncio
 import msgspec
 import pytest
 
-from tests.coordinator.backups import go_back_to_backup, restore_into, resume, take_backup
+from tests.coordinator.backups import (
+    catch_up_from,
+    go_back_to_backup,
+    refusal,
+    restore_into,
+    resume,
+    take_backup,
+)
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.git.rig import PINS
+from tollgate.audit.checks import audit
+from tollgate.audit.evidence import Evidence
+from tollgate.audit.shell import Git
 from tollgate.base.errors import Gone, Unavailable
-from tollgate.coordinator.landing import queue_pins
+from tollgate.coordinator.landing import outbox
+from tollgate.core.model import Approval
 from tollgate.core.state import State
+from tollgate.git.origin.pins import Pin
 
 
 async def told(site, change):
@@ -177,7 +189,7 @@ async def test_a_withdrawal_outlasts_a_lost_reply_to_its_push(site):
 
 @pytest.mark.parametrize("leader", ["the same", "a new one", "a new one, after the first try"])
 async def test_a_withdrawal_is_not_acknowledged_while_the_origin_is_down(site, monkeypatch, leader):
-    monkeypatch.setattr(queue_pins, "ENDING_SECONDS", 1)
+    monkeypatch.setattr(outbox, "ENDING_SECONDS", 1)
     await site.elect()
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
@@ -219,6 +231,7 @@ async def test_failovers_after_a_restore_do_not_pause_the_gate_again(site):
     await site.elect()
     for number in range(40):
         await site.ask(lambda service: service.pause(f"a record that will be lost: {number}"))  # noqa: B023
+    await resume(site)
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     await go_back_to_backup(site)
@@ -324,3 +337,97 @@ async def test_with_the_refs_gone_too_it_drops_nothing_and_says_what_it_does_not
     with pytest.raises(Gone, match="lost in a restore"):
         await site.change(failed.id)
     assert (await site.approve(site.host.change("C"))).id > failed.id
+
+
+@pytest.mark.parametrize("trace", ["deleted", "never written"])
+async def test_a_change_that_the_origin_has_no_trace_of_lands_only_once_it_is_confirmed(site, trace):
+    site.configure("repo", dry_run=trace == "never written")
+    await site.elect()
+    site.farm.held = True
+    regretted, wanted = [await site.approve(site.host.change(name)) for name in "AB"]
+    backup = await take_backup(site)
+    await site.ask(lambda service: service.withdraw(regretted.id))
+    await site.current.kill()
+    site.host.delete_refs("refs/tollgate")
+    site.configure("repo", dry_run=False)
+    site.farm.held = False
+    # The second time, it must not take what the first did for a trace.
+    for _ in range(2):
+        await catch_up_from(site, backup)
+        await site.ask(lambda service: service.resume())
+        assert "may have been withdrawn: 1-2." in (await resume(site)).paused
+    await site.ask(lambda service: service.withdraw(regretted.id))
+    assert not (await resume(site, confirm=True)).paused
+    await site.verdict(wanted.id)
+    assert site.titles() == ["B"]
+
+
+async def test_a_backup_that_was_catching_up_gets_new_ids_like_any_other(site):
+    await back_up_idle(site)
+    await site.elect()
+    await site.ask(lambda service: service.changes())
+    await go_back_to_backup(site, trap := Trap("before push fence", alone=True))
+    await until(lambda: trap.sprung)
+    second = await take_backup(site, "second")
+    trap.go_on.set()
+    await resume(site)
+    failed = await told(site, change := await site.approve(site.host.change("broken")))
+    original = site.config.cluster.sqlite_file
+
+    await catch_up_from(site, second)
+    await resume(site)
+    later = await site.verdict((await site.approve(site.host.change("A"))).id)
+    assert later.build > failed[0].build + 1000 and await told(site, change) == failed
+    await site.use_store(original)
+    await site.elect()
+    assert "another gate holds main" in await refusal(site)
+
+
+async def test_a_second_restore_without_the_refs_keeps_what_merged_after_the_first(site):
+    await back_up_idle(site)
+    merged = []
+    for name in "ABC":
+        await site.current.kill()
+        site.host.delete_refs("refs/tollgate")
+        await catch_up_from(site, site.folder / "backup")
+        await resume(site)
+        merged.append(await site.verdict((await site.approve(site.host.change(name))).id))
+    assert [(await site.change(each.id)).commit for each in merged] == [each.commit for each in merged]
+    assert len({each.build for each in merged}) == 3
+
+
+async def shown_events(site, after=0):
+    events = []
+    while (page := await site.ask(lambda service: service.events(after, 7))).events:  # noqa: B023
+        events, after = events + page.events, page.next
+    return events
+
+
+@pytest.mark.parametrize("marked", [True, False])
+async def test_no_index_ever_names_two_events(site, marked):
+    await back_up_idle(site)
+    await site.elect()
+    seen = {}
+    for name in "ABC":
+        place = max(seen, default=0)
+        if seen:
+            # Once a copy has replaced it, an old file that is copied into place is refused.
+            await go_back_to_backup(site, marked=marked or name == "C")
+            await resume(site)
+        await site.verdict((await site.approve(site.host.change(name))).id)
+        news = [each["type"] for each in await shown_events(site, place)]
+        assert (news.count("landed"), news.count("restored")) == (1, bool(seen))
+        events = await shown_events(site)
+        assert all(seen.setdefault(each["index"], each) == each for each in events)
+    assert not audit(Evidence(events, Git(site.host.path), site.host.main, site.host.main))[1].breaches
+
+
+async def test_a_stale_pin_does_not_take_the_id_of_an_acknowledged_approval(site):
+    await site.elect()
+    await site.ask(lambda service: service.changes())
+    site.farm.held = True
+    one, two = (Approval(id=1, commit=site.host.change(name), key=name) for name in "AB")
+    # The request for B was first pinned under another id, and that for A never got an answer.
+    pins = [Pin(1, 0, msgspec.structs.replace(two, id=0)), Pin(1, 0, one), Pin(2, 0, two)]
+    await site.current.leader._takeover._recovery.approve(pins)
+    assert [each.key for each in site.current.leader.engine.state.changes.values()] == ["B"]

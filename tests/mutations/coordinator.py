@@ -47,24 +47,59 @@ LISTED = {
         ),
         ("a landing on its way is not called off", " or self._is_landing:", ":"),
     ],
-    "coordinator/landing/queue_pins.py": [
+    "coordinator/landing/outbox.py": [
         (
             "a pin outlives its change's stored ending",
             "undo.\n            await self._engine.stored()",
             "\n            pass",
         ),
-        ("an ending is told once the origin has it", "not self._unsaved.isdisjoint(ids)", "False"),
+        ("an ending is told once the origin has it", "while not is_saved():", "while False:"),
+        ("a withdrawal needs the origin", "lambda: id in self._saved_withdrawals", "lambda: True"),
+        ("an earlier term's withdrawal is written again", "self._again.add(id)", "return"),
+        ("an ending has every key", "self._again.add(saved.id)", "pass"),
+        ("a late explanation is saved", "isinstance(each, Explained | Searched)", "False"),
+        ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
+        ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
+        ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),
+    ],
+    "coordinator/landing/queue_pins.py": [
         ("a pin counts only under the gate's own fence", "if approvals or other_keys:", "if False:"),
         ("a dry run pins nothing", "if self._dry_run:", "if False:"),
-        ("a withdrawal needs the origin", "if withdrawn not in self._saved_withdrawals:", "if False:"),
-        ("an earlier term's withdrawal is written again", "self._unsaved.add(withdrawn)", "return"),
         (
             "a second key is pinned again",
             "for key in (change.key, *change.other_keys)",
             "for key in [change.key]",
         ),
-        ("an ending has every key", " == _revisable(saved):", ":"),
-        ("a late explanation is saved", "isinstance(each, Explained | Searched)", "False"),
+        ("a pin stays until its ending goes", " if pin.approval.id not in left_behind", ""),
+        ("an ending precedes the next pin", "self._require_endings_before(approvals)", "pass"),
+        ("a change with no trace gets no pin", " - state.untraced", ""),
+        ("a change whose commit is gone ends", "if change.commit in gone and", "if False and"),
+    ],
+    "coordinator/landing/lineage.py": [
+        ("another branch's store is refused", 'if branch in ("", self._branch):', "if True:"),
+        ("an old store's fence tells its branch", "if not branch and fence.owner.gate != gate:", "if False:"),
+        ("a copy with ids of its own is refused", "if not shared or ", "if True or "),
+    ],
+    "coordinator/landing/orders.py": [
+        (
+            "a backup's newer orders stand",
+            "told.index <= (own := orders_of(state)).index",
+            "not (own := orders_of(state))",
+        ),
+    ],
+    "coordinator/landing/own_backup.py": [
+        ("another branch's backup is refused", 'its_branch not in ("", branch)', "False"),
+        ("another gate's backup is refused", "not in (None, gate)", "is False"),
+    ],
+    "coordinator/service/views.py": [
+        ("an ending that the origin lacks is hidden", "change.id in self._engine.state.unsaved", "False"),
+    ],
+    "core/requests.py": [
+        ("a resume that is sent again ends no more", "pause is None and pauses[-1].outlasted", "False"),
+        ("a change with no trace must be confirmed", "confirm or not self._state.untraced", "True"),
+    ],
+    "git/origin/origin.py": [
+        ("an older fence is noticed", "seen.commit not in self._own_fences", "not seen.commit")
     ],
     "coordinator/landing/takeover.py": [
         (
@@ -76,13 +111,13 @@ LISTED = {
         ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),
         ("main says so if the fence is gone", "await self._found_on_main(landing)", "()"),
         ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
-        ("an old store is noticed", "epoch >= self._term.epoch or index > self._last_index", "False"),
+        ("an old store is noticed", "        if self._is_ahead(fence, pins):", "        if False:"),
         ("its own fence is no sign of a restore", "if self._branch in UNCOMPARED:", "if True:"),
         ("a deleted fence is put back", "if isinstance(error, FenceLost):", "if False:"),
         (
             "an older copy does not answer",
             "if self._branch in NOT_IN_DOUBT:",
-            "if self._branch not in UP_TO_DATE:",
+            "if self._branch not in ANSWERING:",
         ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
         ("pins say whose they are", "if pin.gate != own.gate", "if False"),
@@ -93,13 +128,17 @@ LISTED = {
             "holder.gate",
         ),
         ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),
+        ("a store with changes does not take over", "self._lineage.other_gate() if next", "None if next"),
+        ("a backup in a dry run is left as it is", "await self._is_copy_of_live_gate()", "False"),
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
     ],
     "coordinator/landing/recovery.py": [
         ("a restore has a pause of its own", ", restored=True", ""),
-        ("a pin's merged parents are not waited for", " if id not in merged", ""),
+        ("a pin's merged parents are not waited for", ' if known.get(id) != "merged"', ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
-        ("without a fence, it skips ids of changes", "next_change + gap", "next_change"),
+        ("without a fence, it skips ids of changes", "0 if has_fence else CHANGE_ID_GAP", "0"),
+        ("and those that main's trailers name", "id < next_id + MOST_GAPS * gap", "False"),
+        ("a restore skips the indexes of events", "first, index - first", "first, 0"),
     ],
     "coordinator/storage/snapshots.py": [
         ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),

@@ -93,7 +93,12 @@ class Rig:
         self.config = Config(
             repo=Repo(url="unused"),
             jobs=(Job(**job),),
-            cluster=Cluster(cells=self.cells, worker_lease_seconds=LEASE, **(cluster or {})),
+            cluster=Cluster(
+                coordinators={"leader": self.url},
+                cells=self.cells,
+                worker_lease_seconds=LEASE,
+                **(cluster or {}),
+            ),
             security=Security(tokens_dir=str(self.folder / "tokens")),
         )
         (self.folder / "gate.toml").write_bytes(msgspec.toml.encode(self.config))

@@ -14,10 +14,13 @@ import pytest
 import trustme
 
 from tests.store.rig import NAMES, Trio, Writer, eventually, lead, read_all, running
+from tollgate.base.errors import TollgateError
 from tollgate.runtime.tokens import Tokens
 from tollgate.store import backup
 from tollgate.store.connect import open_backend
-from tollgate.store.interface import RESTORED_KEY, Deposed, StoreUnavailable
+from tollgate.store.interface import RESTORED_KEY, Deposed, RestoreMark, StoreUnavailable
+
+MARK = msgspec.json.encode(RestoreMark(last_index=2))
 
 
 async def command(*arguments, **environment) -> subprocess.CompletedProcess:
@@ -55,7 +58,7 @@ async def fill(store):
 
 async def assert_restored(store, old_term):
     assert await read_all(store) == [b"one", b"two"]
-    assert await store.get(["row/999", "later", RESTORED_KEY]) == [b"999", None, b"1"]
+    assert await store.get(["row/999", "later", RESTORED_KEY]) == [b"999", None, MARK]
     assert await store.load_snapshot() == b"state" * 300_000
     term = await store.campaign("next", "url")
     assert term.epoch > old_term.epoch
@@ -130,6 +133,39 @@ async def test_a_bad_backup_or_a_live_leader_stops_a_restore(sqlite, sqlite_file
     assert await store.get(["row/1", RESTORED_KEY]) == [b"1", None]
 
 
+@pytest.mark.parametrize(
+    "lost", [b"m/identity", b"m/head", b"l/" + b"2".zfill(20), b"l/" + b"3".zfill(20), b"s/0/00000001"]
+)
+async def test_a_backup_that_lacks_a_row_is_refused(sqlite, connect, tmp_path, lost):
+    store, path, backend = await connect(sqlite), tmp_path / "backup", await open_backend(sqlite)
+    term = await lead(store)
+    for index in range(1, 4):
+        await store.append(term, index, [b"a record"])
+    await store.save_snapshot(term, b"state" * 300_000)
+    rows = [row async for page in backend.dump() for row in page]
+    await backend.close()
+
+    def write(rows):
+        page = msgspec.msgpack.encode(rows)
+        path.write_bytes(gzip.compress(backup.FIRST_LINE + len(page).to_bytes(8) + page))
+
+    write(rows)
+    assert backup.Contents(path).summary.last_index == 3
+    write([row for row in rows if row[0] != lost])
+    with pytest.raises(TollgateError, match="damaged or incomplete"):
+        backup.Contents(path)
+
+
+async def test_a_length_that_damage_has_made_zero_is_not_the_end_of_a_backup(sqlite, connect, tmp_path):
+    path, backend = tmp_path / "backup", await open_backend(sqlite)
+    await fill(await connect(sqlite))
+    await backup.back_up(backend, path, print)
+    await backend.close()
+    path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()) + bytes(8) + b"more rows"))
+    with pytest.raises(TollgateError, match="damaged"):
+        backup.Contents(path)
+
+
 async def test_a_restore_that_was_cut_short_blocks_coordinators_until_it_is_repeated(
     sqlite, connect, tmp_path
 ):
@@ -140,11 +176,11 @@ async def test_a_restore_that_was_cut_short_blocks_coordinators_until_it_is_repe
     term, path, backend = await fill(await connect(sqlite)), tmp_path / "backup", await open_backend(sqlite)
     await backup.back_up(backend, path, print)
     with pytest.raises(InterruptedError):
-        await backup.restore(backend, path, True, interrupt)
+        await backup.restore(backend, backup.Contents(path), True, interrupt)
     store = await connect(sqlite)
     with pytest.raises(StoreUnavailable, match="restore has not finished"):
         await store.campaign("early", "url")
-    await backup.restore(backend, path, False, print)
+    await backup.restore(backend, backup.Contents(path), False, print)
     await backend.close()
     await assert_restored(store, term)
 

@@ -163,7 +163,7 @@ async def test_a_leader_that_wakes_as_a_restore_begins_stops_it(stepped, rival, 
     await rival.put(term, {"row": b"newer"})
     stepped.before_commit = [lambda: rival.renew(term)]
     with pytest.raises(Conflict):
-        await backup.restore(stepped, path, True, str)
+        await backup.restore(stepped, backup.Contents(path), True, str)
     assert await rival.get(["row"]) == [b"newer"]
 
 
@@ -171,7 +171,7 @@ async def test_a_leader_between_two_renewals_stops_a_restore(backend, saved):
     leader = FencedStore(backend, 2.0)
     keeper = asyncio.create_task(keep_lease(leader, await lead(leader), 2.0))
     with pytest.raises(Conflict):
-        await backup.restore(backend, saved[0], True, str)
+        await backup.restore(backend, backup.Contents(saved[0]), True, str)
     assert keeper.cancel()
 
 
@@ -182,12 +182,12 @@ async def test_late_copies_of_a_restores_writes_undo_nothing(stepped, backend, s
                 await backend.commit(write)
 
     stepped.before_commit = [deliver_copies] * 100
-    await backup.restore(stepped, saved[0], True, str)
+    await backup.restore(stepped, backup.Contents(saved[0]), True, str)
     assert await store.get(["row"]) == [b"saved"]
 
 
 async def test_a_restore_ends_the_backups_term(backend, store, saved):
-    await backup.restore(backend, saved[0], True, str)
+    await backup.restore(backend, backup.Contents(saved[0]), True, str)
     with pytest.raises(Deposed):
         await store.renew(saved[1])
 
@@ -196,7 +196,7 @@ async def test_a_half_restored_store_is_not_backed_up(stepped, backend, saved, t
     async def start_a_restore():
         stepped.before_commit = [nothing, nothing, delay]
         with contextlib.suppress(StoreUnavailable):
-            await backup.restore(stepped, saved[0], True, str)
+            await backup.restore(stepped, backup.Contents(saved[0]), True, str)
 
     stepped.after_get = [start_a_restore]
     for _ in ("begun before the restore", "begun after it"):

@@ -1,7 +1,7 @@
 """Joins a cell's workers to the leader. It absorbs their heartbeats, and passes on only what changed."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -40,11 +40,11 @@ class Attachment:
 
 
 class Hub:
-    def __init__(self, tokens: Tokens, lease_seconds: float) -> None:
+    def __init__(self, tokens: Tokens, lease_seconds: float, coordinators: Collection[str]) -> None:
         self.epoch = 0
         self.leader_url: str | None = None
         self._closed = False
-        self._tokens = tokens
+        self._tokens, self._coordinators = tokens, coordinators
         self._lease = lease_seconds
         self._workers: dict[str, Attachment] = {}
         self._leader: Attachment | None = None
@@ -120,6 +120,9 @@ class Hub:
     async def serve_leader(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
         query = msgspec.convert(dict(request.query), LeaderQuery, strict=False)
+        # A copy of the gate, such as a backup that is being looked at, has the token and a higher epoch.
+        if query.url not in self._coordinators:
+            raise Conflict(f"{query.url} is not in this cell's cluster.coordinators: it serves another gate")
         # An epoch is not honoured for ever: a gate that was set up afresh counts from the start again.
         if query.epoch < self.epoch and (self.led or time.monotonic() - self._leader_left_at < self._lease):
             raise Conflict(f"this cell obeys the leader of epoch {self.epoch}")

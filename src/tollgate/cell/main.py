@@ -32,7 +32,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
     tokens.own("worker")
-    hub = Hub(tokens, config.cluster.worker_lease_seconds)
+    hub = Hub(tokens, config.cluster.worker_lease_seconds, config.cluster.coordinators.values())
     disk = DiskWatch(dir)
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 

@@ -16,6 +16,7 @@ from tollgate.runtime.process import run_role
 from tollgate.store import backup as backups
 from tollgate.store.backend import Backend
 from tollgate.store.connect import open_backend
+from tollgate.store.fenced import FencedStore
 from tollgate.store.guard.main import run_store
 from tollgate.store.guard.salvage import salvaged
 from tollgate.store.status import StoreStatus, read_status
@@ -98,11 +99,20 @@ def restore(file: Path, config_file: Path, replace: bool, as_json: bool) -> None
 
     The gate then starts paused, and catches up from the origin.
     """
+    # Not at the top: a member would load all of the coordinator's code.
+    from tollgate.coordinator.landing.identity import IDENTITY_KEY
+    from tollgate.coordinator.landing.own_backup import require_own_backup
+
+    config = load_config(config_file)
 
     async def run() -> backups.Summary:
-        async with _opened(load_config(config_file)) as backend:
-            with progress() as report:
-                return await backups.restore(backend, file, replace, report)
+        with progress() as report:
+            report(f"checking {file}")
+            contents = backups.Contents(file, [IDENTITY_KEY])
+            async with _opened(config) as backend:
+                store = FencedStore(backend, config.cluster.lease_seconds)
+                await require_own_backup(contents, store, config.repo.branch)
+                return await backups.restore(backend, contents, replace, report)
 
     _print_summary(asyncio.run(run()), "Restored", as_json)
     if not as_json:

@@ -269,7 +269,7 @@ def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
     """The old copy knew the deciding build, and perhaps not its end."""
     state.live_builds.discard(build.id)
     if told := record.ending.build:
-        if not build.ended_index or build.state != told.state:
+        if not build.ended_index or (build.state, build.ended_at) != (told.state, told.ended_at):
             for name in ("state", "reason", "note", "attempt", "seats", "started_at", "ended_at"):
                 setattr(build, name, getattr(told, name))
             build.results = list(told.results)

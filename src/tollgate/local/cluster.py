@@ -15,7 +15,7 @@ import psutil
 from msgspec.structs import replace
 from yarl import URL
 
-from tollgate.api.client import Client, NoAnswer
+from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.local import layout, processes
@@ -265,7 +265,7 @@ class LocalCluster:
                     elif not (status := await client.get("/v1/status"))["leader"]:
                         return f"a leader: {status['paused']}"
                     elif status.get("other_gate"):
-                        await self._take_over(client)
+                        await self._take_over(client, status["other_gate"])
                         return "the other gate's queue"
                     else:
                         # Unlike the status, this counts the workers of drained machines.
@@ -278,14 +278,14 @@ class LocalCluster:
                     return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
         return f"workers: {joined} of {workers} have joined" if joined < workers else None
 
-    async def _take_over(self, client: Client) -> None:
+    async def _take_over(self, client: Client, refusal: str) -> None:
         if not self.takes_over:
             command = shlex.join(["tollgate", "up", "--dir", str(self.folder), "--take-over"])
-            raise BranchTaken(
-                f"another gate holds {self.manifest.branch} on this origin. If that gate is gone for good,"
-                f" `{command}` adopts its queue. To try this one beside it, set repo.dry_run"
-            )
-        await client.call("POST", "/v1/take-over")
+            raise BranchTaken(refusal.replace("tollgate take-over", command))
+        try:
+            await client.call("POST", "/v1/take-over")
+        except ApiError as error:
+            raise BranchTaken(str(error)) from None
 
     def _hosts(self, nodes: Iterable[Node]) -> dict[str, list[Node]]:
         """For each process that runs one of `nodes`, all the nodes that it runs."""
@@ -308,7 +308,7 @@ class LocalCluster:
         """A digest of all that the process reads when it starts."""
         reads: dict[Role, object] = {
             "coordinator": config,
-            "cell": (config.cluster.cells, config.security, config.retention),
+            "cell": (config.cluster.cells, config.cluster.coordinators, config.security, config.retention),
             "store": (config.cluster.stores, config.cluster.store_quota_mib, config.security),
         }
         settings = (VERSION, layout.command(self.folder, config, hosted), reads.get(hosted[0].role))

@@ -5,10 +5,11 @@ The file is gzip, whose checksum and length catch damage. It holds a first line 
 
 import asyncio
 import gzip
+import hashlib
 import tempfile
 import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import msgspec
@@ -17,8 +18,8 @@ from tollgate.base.errors import Conflict, TollgateError
 from tollgate.store import layout
 from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after, spans_to_delete
 from tollgate.store.disk import sync
-from tollgate.store.interface import RESTORED_KEY
-from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, TERM, decode, encode
+from tollgate.store.interface import RESTORED_KEY, RestoreMark
+from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 
 FIRST_LINE = b"tollgate store backup, format %d\n" % layout.VERSION
 
@@ -33,6 +34,56 @@ class Summary(msgspec.Struct):
         self.rows += len(page)
         if head := dict(page).get(HEAD):
             self.last_index = decode(head, type=int)
+
+
+class Contents:
+    """What a backup holds. Making one reads the whole file, and raises unless that is a whole store."""
+
+    def __init__(self, path: Path, wanted: Collection[str] = ()) -> None:
+        """`wanted` names the archive rows that `row` may be asked for."""
+        self.path, self.summary = path, Summary()
+        keys = {IDENTITY, SNAPSHOT, *map(layout.archive_key, (RESTORED_KEY, *wanted))}
+        self._rows: dict[bytes, bytes] = {}
+        self._log = range(0)
+        self._slots = [hashlib.sha256() for _ in range(2)]
+        try:
+            for page in _pages(path):
+                self.summary.count(page)
+                self._rows |= (row for row in page if row[0] in keys)
+                for row in page:
+                    self._add(*row)
+            self._require_whole()
+        except (ValueError, msgspec.DecodeError) as error:
+            raise TollgateError(f"{path} is damaged or incomplete: {error}. Use another backup") from None
+
+    def row(self, key: str) -> bytes | None:
+        return self._rows.get(layout.archive_key(key))
+
+    def _add(self, key: bytes, value: bytes) -> None:
+        """Rows come in the order of their keys."""
+        if layout.log_key(0) <= key < layout.LOG_END:
+            batch = decode(value, type=layout.Batch)
+            log = self._log or range(batch.first_index, batch.first_index)
+            if batch.first_index != log.stop:
+                raise ValueError(f"it lacks record {log.stop}")
+            self._log = range(log.start, log.stop + len(batch.records))
+        for slot, digest in enumerate(self._slots):
+            start, end = layout.slot_range(slot)
+            if start <= key < end:
+                digest.update(value)
+
+    def _require_whole(self) -> None:
+        log, last_index = self._log, self.summary.last_index
+        if IDENTITY not in self._rows:
+            raise ValueError("it holds no store")
+        if log and log[-1] != last_index:
+            raise ValueError(f"its records end at {log[-1]}, not at {last_index}")
+        if SNAPSHOT in self._rows:
+            snapshot = decode(self._rows[SNAPSHOT], type=layout.Snapshot)
+            if not any(digest.hexdigest() == snapshot.sha256 for digest in self._slots):
+                raise ValueError("its snapshot is not whole")
+        elif len(log) != last_index:
+            raise ValueError("it lacks the first records")
 
 
 def require_new(path: Path) -> None:
@@ -60,18 +111,17 @@ async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
                 summary.count(page)
                 progress(f"copying rows: {summary.rows // 100_000 / 10} million so far")
         sync(partial)
+        progress("checking the copy")
+        await asyncio.to_thread(Contents, partial)
         require_new(path)
         partial.rename(path)
     sync(path.parent)
     return summary
 
 
-async def restore(backend: Backend, path: Path, replace: bool, progress: Progress) -> Summary:
+async def restore(backend: Backend, contents: Contents, replace: bool, progress: Progress) -> Summary:
     """Until it has finished, coordinators refuse the store. One that is cut short can be run again."""
-    progress(f"checking {path}")
-    summary = Summary()
-    for page in _pages(path):
-        summary.count(page)
+    path, summary = contents.path, contents.summary
     marker = await _claim(backend, replace, progress)
 
     async def write(put: list[Row], *delete: tuple[bytes, bytes]) -> None:
@@ -89,7 +139,9 @@ async def restore(backend: Backend, path: Path, replace: bool, progress: Progres
         await write(batch)
         written += len(batch)
         progress(f"writing rows: {10 * written // summary.rows * 10}%")
-    await write([(layout.archive_key(RESTORED_KEY), b"1"), (IDENTITY, _identity(restoring=False))])
+    # If the backup had yet to catch up itself, its last records were never shown under their own indexes.
+    mark = contents.row(RESTORED_KEY) or msgspec.json.encode(RestoreMark(summary.last_index))
+    await write([(layout.archive_key(RESTORED_KEY), mark), (IDENTITY, _identity(restoring=False))])
     return summary
 
 
@@ -138,7 +190,8 @@ def _pages(path: Path) -> Iterator[list[Row]]:
         with gzip.open(path) as file:
             if file.readline(100) != FIRST_LINE:
                 raise TollgateError(f"{path} is not a store backup of format {layout.VERSION}")
-            while size := int.from_bytes(file.read(8)):
-                yield decode(file.read(min(size, 2**31)), type=list[Row])
+            # Gzip compares its checksum only when a read reaches the end.
+            while size := file.read(8):
+                yield decode(file.read(min(int.from_bytes(size), 2**31)), type=list[Row])
     except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError) as error:
         raise TollgateError(f"{path} is damaged, or is not a store backup: {error}") from None

@@ -65,5 +65,13 @@ class Store(Protocol):
     async def close(self) -> None: ...
 
 
-# An archive row that a restore writes. The next leader catches up from the origin, then deletes it.
+# An archive row that a restore writes. The next leader skips the ids that lost records used, and deletes it.
 RESTORED_KEY = "restored"
+
+
+class RestoreMark(msgspec.Struct, frozen=True):
+    """The value of that row, in JSON. Before format 4 it was the number 1."""
+
+    # The last record of the old copy.
+    last_index: int
+    took_over: bool = False

@@ -8,8 +8,10 @@ class BranchState(Enum):
     COMPARING = auto()
     # The same, but the store is known to be an older copy, or is about to take over from another gate.
     BEHIND = auto()
-    # Another gate holds the branch.
+    # Another gate holds the branch, or the store is another branch's.
     REFUSED = auto()
+    # An older copy in a dry run. It stays as it is, and only answers questions.
+    LOOKING = auto()
     # The store is up to date. The fence is being moved, and the pins adopted.
     TAKING = auto()
     # The same for an older copy, which also gets its lost records back from the origin.
@@ -21,17 +23,18 @@ class BranchState(Enum):
 
 _B = BranchState
 # A dry run takes no fence, and so goes straight to HOLDING.
-NEXT = {
-    _B.COMPARING: {_B.BEHIND, _B.REFUSED, _B.TAKING, _B.HOLDING},
-    _B.BEHIND: {_B.REFUSED, _B.TAKING, _B.CATCHING_UP, _B.HOLDING},
+NEXT: dict[BranchState, set[BranchState]] = {
+    _B.COMPARING: {_B.BEHIND, _B.REFUSED, _B.TAKING, _B.LOOKING, _B.HOLDING},
+    _B.BEHIND: {_B.REFUSED, _B.TAKING, _B.CATCHING_UP, _B.LOOKING, _B.HOLDING},
     _B.REFUSED: {_B.BEHIND, _B.TAKING, _B.CATCHING_UP},
+    _B.LOOKING: set(),
     _B.TAKING: {_B.HOLDING},
     _B.CATCHING_UP: {_B.HOLDING},
     _B.HOLDING: {_B.RETAKING},
     _B.RETAKING: {_B.HOLDING},
 }
 UNCOMPARED = {_B.COMPARING, _B.BEHIND, _B.REFUSED}
-# The state is known not to be older than the origin.
-UP_TO_DATE = {_B.HOLDING, _B.RETAKING}
+# The state is known not to be older than the origin, or is asked as a backup.
+ANSWERING = {_B.HOLDING, _B.RETAKING, _B.LOOKING}
 # Nothing suggests that it is older. That is enough to answer from while the origin can't be reached.
 NOT_IN_DOUBT = {_B.COMPARING, _B.TAKING}

@@ -1,19 +1,28 @@
-"""Which gate this is. The store keeps the answer, and the fence a copy."""
+"""Which gate this is, and of which branch. The store keeps the answer, and the fence a copy."""
 
 import secrets
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.git.origin.fence import Owner
 from tollgate.store.interface import Store, Term
 
-_KEY = "identity"
+IDENTITY_KEY = "identity"
 
 
 class _Row(Struct, frozen=True):
     owner: Owner
     upgrading: bool = False
+    # Empty in a store from before format 4, until it holds its branch again.
+    branch: str = ""
+
+
+def read_identity(row: bytes) -> tuple[str, str]:
+    """The gate, and its branch if that is known."""
+    found = msgspec.json.decode(row, type=_Row)
+    return found.owner.gate, found.branch
 
 
 class Identity:
@@ -26,25 +35,33 @@ class Identity:
         return self._row.owner
 
     @property
+    def branch(self) -> str:
+        return self._row.branch
+
+    @property
     def upgrading(self) -> bool:
         """Whether the upgrade from format 1 is under way."""
         return self._row.upgrading
 
     async def load(self) -> bool:
         """Returns whether the store has an identity."""
-        if row := (await self._store.get([_KEY]))[0]:
+        if row := (await self._store.get([IDENTITY_KEY]))[0]:
             self._row = msgspec.json.decode(row, type=_Row)
         return bool(row)
 
-    async def become_new_gate(self) -> None:
-        await self.become_copy_of(secrets.token_hex(8))
+    async def become_new_gate(self, branch: str) -> None:
+        await self._save(_Row(Owner(secrets.token_hex(8), secrets.token_hex(8)), branch=branch))
+
+    async def belong_to(self, branch: str) -> None:
+        if branch != self.branch:
+            await self._save(replace(self._row, branch=branch))
 
     async def become_copy_of(self, gate: str, *, upgrading: bool = False) -> None:
-        await self._save(_Row(Owner(gate, secrets.token_hex(8)), upgrading or self.upgrading))
+        await self._save(_Row(Owner(gate, secrets.token_hex(8)), upgrading or self.upgrading, self.branch))
 
     async def end_upgrade(self) -> None:
-        await self._save(_Row(self.owner))
+        await self._save(replace(self._row, upgrading=False))
 
     async def _save(self, row: _Row) -> None:
-        await self._store.put(self._term, {_KEY: msgspec.json.encode(row)})
+        await self._store.put(self._term, {IDENTITY_KEY: msgspec.json.encode(row)})
         self._row = row

@@ -12,7 +12,8 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.landing.branch_state import BranchState
-from tollgate.coordinator.landing.queue_pins import PACED_TURNS, QueuePins
+from tollgate.coordinator.landing.outbox import PACED_TURNS
+from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
@@ -127,7 +128,7 @@ class Lander:
             await self._takeover.run(self._read)
             self._settled(reread=False)
             return
-        is_urgent = self._to_push or (self._pins.is_awaited and self._pins.needs_push)
+        is_urgent = self._to_push or (self._pins.outbox.is_awaited and self._pins.needs_push)
         if is_urgent and await self._push():
             return
         await self._read()
@@ -214,12 +215,12 @@ class Lander:
             await self._check_trees(landing)
             return
         try:
-            cleanup = await self._pins.cleanup(landing)
+            pins, parcel = await self._pins.cleanup(landing)
             if not (await self._has_its_content(landing) and await self._is_cleared(landing)):
                 return
             self._reads += 1
             commits, main = await self._origin.land(
-                self._engine.mark, landing.id, landing.base, steps, *cleanup
+                self._engine.mark, landing.id, landing.base, steps, pins, *parcel
             )
         except Fenced:
             raise
@@ -232,7 +233,7 @@ class Lander:
             raise
         else:
             submit(Gate.landed, commits)
-            self._pins.cleaned(cleanup)
+            self._pins.outbox.delivered(parcel)
             self._heed(main)
             self._settled(reread=main.commit != state.main)
 

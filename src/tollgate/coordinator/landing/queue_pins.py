@@ -1,71 +1,53 @@
-"""Keeps the origin in step with the record: a pin for each queued change, and an ending for every other."""
+"""Keeps a pin on the origin for each queued change, and drops it only with or after that change's ending."""
 
-import asyncio
 import contextlib
 import time
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import structlog
-from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.storage.archive import Archive, BuildRow
+from tollgate.coordinator.landing.outbox import Outbox, Parcel
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Approval, Change, Ending, Landing
-from tollgate.core.records import Explained, Record, Searched
+from tollgate.core.model import Approval, Change, Landing
+from tollgate.core.requests import LandingUnderWay, Requests
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.pins import OtherKey, Pin, pin_name
-from tollgate.runtime.notifier import Notifier
 
 log = structlog.get_logger()
 
-# An answer waits this long for the origin to take the ending that it tells of.
-ENDING_SECONDS = 5.0
-# Under a pace, a push may have to wait for the turns of a pin and of a landing.
-PACED_TURNS = 3
 RETRY_SECONDS = 5.0
 UNPIN_RETRY_SECONDS = 60.0
 # The origin's pins are read this long into a term, and then ever more rarely, up to a limit.
 FIRST_SWEEP_SECONDS, LONGEST_SWEEP_SECONDS = 15.0, 120.0
+GONE_COMMIT = "its commit is gone from the origin, where it had no pin: push it, and approve it again"
 
 
 class Cleanup(NamedTuple):
     """What the next fenced push is to take along."""
 
     pins: list[str]
-    endings: list[Ending]
+    parcel: Parcel
 
 
 class QueuePins:
-    """Nothing else adds or drops a pin. In a dry run it writes nothing, and makes nobody wait."""
+    """Nothing else adds or drops a pin. In a dry run it writes nothing."""
 
-    def __init__(
-        self, engine: Engine, archive: Archive, mirror: Mirror, origin: Origin, lander_is_due: asyncio.Event
-    ) -> None:
-        self._engine, self._state, self._archive = engine, engine.state, archive
+    def __init__(self, engine: Engine, mirror: Mirror, origin: Origin, outbox: Outbox) -> None:
+        self._engine, self._state, self.outbox = engine, engine.state, outbox
         self._mirror, self._origin, self._dry_run = mirror, origin, mirror.repo.dry_run
-        # The changes, queued or ended, whose ending the origin does not have.
-        self._unsaved = set(() if self._dry_run else self._state.queue)
-        # Until the takeover has read the pins, an earlier leader's endings may be missing from that.
-        self._adopted = self._dry_run
-        # The withdrawn changes whose ending this leader has seen the origin take.
-        self._saved_withdrawals: set[int] = set()
         # The pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
-        self._saved = Notifier()
-        self._waiting = 0
-        # Set when an answer has waited in vain. No other waits until an ending has been saved again.
-        self._overdue = False
         self._retry_at = self._unpin_at = 0.0
         self._sweep_at, self._sweep_gap = time.monotonic() + FIRST_SWEEP_SECONDS, FIRST_SWEEP_SECONDS
-        self._lander_is_due = lander_is_due
 
     async def add(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
         """Record the approvals and the keys as soon as it returns, with no wait in between."""
         if self._dry_run:
             return
+        self._require_endings_before(approvals)
         mark = self._engine.mark
         self._arriving = {pin_name(approval.id, mark.epoch) for approval in approvals}
         try:
@@ -74,19 +56,21 @@ class QueuePins:
                 await self._origin.require_still_leading(mark)
         finally:
             self._arriving = set()
-        self._unsaved.update(approval.id for approval in approvals)
 
-    async def adopt(self, pins: Iterable[Pin], *, endings_lost: bool) -> None:
+    def _require_endings_before(self, approvals: Sequence[Approval]) -> None:
+        """A restore would find that commit still queued, and could not queue it a second time."""
+        commits, unsaved = {approval.commit for approval in approvals}, self._state.unsaved
+        for earlier in (pin.approval for pin in (self._origin.pins if unsaved else ())):
+            if earlier.id in unsaved and not commits.isdisjoint(earlier.covers):
+                raise Unavailable(f"the origin has yet to take the ending of change {earlier.id}: try again")
+
+    async def adopt(self, pins: Iterable[Pin]) -> None:
         """At a takeover, with the origin's pins."""
-        self._unsaved.update(self._state.changes if endings_lost else self._state.queue)
-        self._unsaved.update(pin.approval.id for pin in pins)
-        self._adopted = True
+        self.outbox.write_again(pin.approval.id for pin in pins)
         await self._replace_missing()
 
-    def note_revisions(self, records: Iterable[Record]) -> None:
-        """A failure may be explained after its verdict. Its ending is then written again."""
-        if not self._dry_run:
-            self._unsaved.update(each.change for each in records if isinstance(each, Explained | Searched))
+    def sweep_soon(self) -> None:
+        self._sweep_at = 0.0
 
     async def sweep(self) -> None:
         """The fence does not stop an old leader's late pin, and any writer may delete one."""
@@ -96,21 +80,29 @@ class QueuePins:
             self._sweep_at = time.monotonic() + self._sweep_gap
             self._sweep_gap = min(2 * self._sweep_gap, LONGEST_SWEEP_SECONDS)
 
+    async def end_lost(self, changes: Sequence[Change]) -> None:
+        """Withdraws those whose commit is neither here nor on the origin. They could never be built."""
+        gone = await self._mirror.fetch(each.commit for each in changes if not self._mirror.has(each.commit))
+        for change in changes:
+            if change.commit in gone and change.state == "queued":
+                with contextlib.suppress(LandingUnderWay):
+                    self._engine.request(Requests.withdraw, change, GONE_COMMIT)
+
     async def _replace_missing(self) -> None:
+        state = self._state
         pinned = {(pin.approval.id, pin.key) for pin in self._origin.pins if self._is_queued(pin)}
         missing = [
             (change, key)
-            for change in map(self._state.changes.__getitem__, self._state.queue)
+            for change in map(state.changes.__getitem__, state.queue)
             for key in (change.key, *change.other_keys)
             if (change.id, key) not in pinned
         ]
-        if not missing:
+        await self.end_lost([change for change, _ in missing])
+        # A pin would tell the next restore that the change is still wanted.
+        wanted = set(state.queue) - state.untraced
+        if not (missing := [(change, key) for change, key in missing if change.id in wanted]):
             return
         log.warning("pinning queued changes that have no pin", count=len(missing))
-        await self._mirror.fetch(
-            change.commit for change, _ in missing if not self._mirror.has(change.commit)
-        )
-        missing = [(change, key) for change, key in missing if self._mirror.has(change.commit)]
         approvals = [change for change, key in missing if key == change.key]
         other_keys = [(change, key) for change, key in missing if key != change.key]
         mark = self._engine.mark
@@ -123,128 +115,39 @@ class QueuePins:
     def _is_arriving(self, pin: Pin) -> bool:
         return bool(self._arriving) and pin.name in self._arriving
 
-    def _spare_pins(self) -> list[str]:
+    def _spare_pins(self) -> list[Pin]:
         if time.monotonic() < self._unpin_at:
             return []
-        return [pin.name for pin in self._origin.pins if not (self._is_queued(pin) or self._is_arriving(pin))]
-
-    def _ended(self) -> list[int]:
-        return sorted(self._unsaved.difference(self._state.queue))
+        return [pin for pin in self._origin.pins if not (self._is_queued(pin) or self._is_arriving(pin))]
 
     @property
     def needs_push(self) -> bool:
         if self._dry_run or time.monotonic() < self._retry_at:
             return False
         may_gather = self._origin.pins.are_scattered and time.monotonic() >= self._unpin_at
-        return bool(may_gather or self._ended() or self._spare_pins())
-
-    @property
-    def is_awaited(self) -> bool:
-        return self._waiting > 0
-
-    @property
-    def notice(self) -> str | None:
-        if not self._adopted and self._engine.view.pauses.find("origin"):
-            return "the origin may lack the latest endings, and a restore would then lose them"
-        if not (self._overdue and (ended := self._ended())):
-            return None
-        return f"the origin has yet to take the endings of {len(ended)} change(s): a restore would lose them"
+        return bool(may_gather or not self.outbox.is_empty or self._spare_pins())
 
     async def cleanup(self, landing: Landing | None = None) -> Cleanup:
         """With a landing, it includes the pins and endings of the changes in that."""
-        pins, ids = self._spare_pins(), self._ended()
-        if pins or ids:
-            # The origin must not tell of an ending that a crash could still undo.
-            await self._engine.stored()
-        found = await self._archive.changes(ids)
-        changes = [change for change in found if change.state != "queued"]
-        # These were pinned, and never recorded.
-        self._unsaved -= set(ids).difference((change.id for change in found), self._state.changes)
+        spare = self._spare_pins()
+        parcel = await self.outbox.parcel(landing)
+        left_behind = self.outbox.due.difference(ending.change.id for ending in parcel.endings)
+        pins = [pin.name for pin in spare if pin.approval.id not in left_behind]
         if landing:
-            merged = self._as_merged(landing)
-            changes += merged.values()
+            merged = {id for step in landing.steps for id in step.changes}
             pins += [pin.name for pin in self._origin.pins if pin.approval.id in merged]
-        rows = await self._archive.builds([change.build for change in changes if change.build])
-        builds = {row.build.id: row for row in rows}
-        return Cleanup(pins, [_ending(change, builds.get(change.build or 0)) for change in changes])
-
-    def _as_merged(self, landing: Landing) -> dict[int, Change]:
-        outcome = {"state": "merged", "ended_at": self._engine.now(), "because_of": (), "evidence": ()}
-        return {
-            id: replace(self._state.changes[id], build=step.build, note=step.note_for(id), **outcome)
-            for step in landing.steps
-            for id in step.changes
-        }
-
-    def cleaned(self, cleanup: Cleanup) -> None:
-        """The origin has taken the endings. It may have refused to delete the pins."""
-        for saved in (ending.change for ending in cleanup.endings):
-            # One that was revised during the push must be written again.
-            if _revisable(self._state.changes.get(saved.id, saved)) == _revisable(saved):
-                self._unsaved.discard(saved.id)
-            if saved.state == "withdrawn":
-                self._saved_withdrawals.add(saved.id)
-        self._overdue = False
-        self._saved.notify()
+        return Cleanup(pins, parcel)
 
     async def clean_up(self) -> None:
         """In a push of its own."""
-        cleanup = await self.cleanup()
+        pins, parcel = await self.cleanup()
         try:
-            unpinned = await self._origin.unpin(self._engine.mark, *cleanup)
+            unpinned = await self._origin.unpin(self._engine.mark, pins, *parcel)
         except PushRefused as refusal:
             log.warning("the origin refuses to take endings or to drop pins", error=str(refusal))
             self._retry_at = time.monotonic() + RETRY_SECONDS
-            unpinned = bool(cleanup.endings)
+            unpinned = any(parcel)
         else:
-            self.cleaned(cleanup)
+            self.outbox.delivered(parcel)
         if not unpinned:
             self._unpin_at = time.monotonic() + UNPIN_RETRY_SECONDS
-
-    async def until_saved(self, ids: Iterable[int]) -> None:
-        """Call before telling anyone of these endings. While the origin takes none, it gives up waiting."""
-        if not self._overdue and (unsaved := self._unsaved.intersection(ids)):
-            await self._wait_for_origin(unsaved)
-
-    async def require_saved(self, withdrawn: int) -> None:
-        """Call before acknowledging a withdrawal. One from an earlier term is written again, to be sure."""
-        if self._dry_run or withdrawn in self._saved_withdrawals:
-            return
-        self._unsaved.add(withdrawn)
-        await self._wait_for_origin({withdrawn})
-        if withdrawn not in self._saved_withdrawals:
-            raise Unavailable(
-                f"the store has the withdrawal of change {withdrawn}, but the origin has not taken it yet, so"
-                " restoring an older backup could queue the change again: repeat this request"
-            )
-
-    async def _wait_for_origin(self, ids: set[int]) -> None:
-        try:
-            await asyncio.wait_for(self._engine.stored(), ENDING_SECONDS)
-        except TimeoutError:
-            raise Unavailable(self._engine.trouble or "the store does not answer") from None
-        self._waiting += 1
-        self._lander_is_due.set()
-        try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(ENDING_SECONDS + PACED_TURNS * self._mirror.pace.gap_seconds):
-                    while not self._unsaved.isdisjoint(ids):
-                        await self._saved.wait()
-                    return
-            self._overdue = True
-        finally:
-            self._waiting -= 1
-
-
-def _revisable(change: Change) -> tuple[object, ...]:
-    return change.other_keys, change.because_of, change.evidence, change.finding, change.searched
-
-
-def _ending(change: Change, row: BuildRow | None) -> Ending:
-    change = replace(change, paths=(), builds=[], candidates=[])
-    if row is None:
-        return Ending(change)
-    # Whoever can read the repository can read this, and a job's output may hold a secret.
-    results = [replace(result, excerpt="") for result in row.build.results]
-    build = replace(row.build, results=results, symptoms=[])
-    return Ending(change, build, row.tree, row.conflicts, row.ahead_runs)

@@ -3,80 +3,116 @@
 import asyncio
 import itertools
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import structlog
 from msgspec.structs import replace
 
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.landing import orders
+from tollgate.coordinator.landing.lineage import next_change_of
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
-from tollgate.core.model import Approval, Change, Ending
+from tollgate.core.model import Change, Ending
 from tollgate.core.requests import Requests
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
+from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence
-from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.pins import Pin
-from tollgate.store.interface import RESTORED_KEY, Store, Term
+from tollgate.store.interface import RestoreMark, Store, Term
 
 log = structlog.get_logger()
 
 # Without a fence, nothing says which ids of changes were used.
 CHANGE_ID_GAP = 100_000
+# Clients may have read far more events than the origin has heard of.
+EVENT_INDEX_GAP = 10**9
+# Anyone can write a trailer. One whose id is further ahead than so many gaps is not believed.
+MOST_GAPS = 20
 ENDINGS_AT_ONCE = 500
 MOST_LISTED = 50
 
 
+class Trace(NamedTuple):
+    """What the origin has of the lost records."""
+
+    fence: Fence = Fence()
+    pins: Sequence[Pin] = ()
+    landings: Sequence[Landed] = ()
+    endings: Sequence[Ending] = ()
+
+
 class Recovery:
-    def __init__(self, store: Store, term: Term, engine: Engine, archive: Archive, origin: Origin) -> None:
-        self._store, self._term, self._archive, self._origin = store, term, archive, origin
+    def __init__(self, store: Store, term: Term, engine: Engine, archive: Archive, mirror: Mirror) -> None:
+        self._store, self._term, self._archive, self._mirror = store, term, archive, mirror
         self._engine, self._state, self._now = engine, engine.state, engine.now
 
-    def _write(self, record: r.Restored | r.Paused | r.CaughtUp) -> None:
+    def _write(self, record: r.Record) -> None:
         self._engine.submit(lambda gate, _: gate.write(record))
 
-    def skip_ids(self, fence: Fence, pins: Sequence[Pin], *, fence_is_missing: bool) -> None:
-        state = self._state
-        next_change = max([fence.mark.next_change, state.next_change, *(pin.approval.id + 1 for pin in pins)])
-        next_build = max(fence.mark.next_build, state.next_build) + BUILD_ID_GAP
-        gap = CHANGE_ID_GAP if fence_is_missing else 0
-        self._write(r.Restored(self._now(), next_change + gap, next_build))
+    def skip_ids(self, trace: Trace, mark: RestoreMark, *, has_fence: bool) -> None:
+        state, fence = self._state, trace.fence
+        ids = (each.id for landed in trace.landings for each in landed.changes)
+        next_change = _beyond(ids, max(state.next_change, next_change_of(fence, trace.pins)), CHANGE_ID_GAP)
+        next_change += 0 if has_fence else CHANGE_ID_GAP
+        builds = (landed.build for landed in trace.landings)
+        next_build = (
+            _beyond(builds, max(state.next_build, fence.mark.next_build), BUILD_ID_GAP) + BUILD_ID_GAP
+        )
+        index = max([state.event_index(state.index), fence.mark.index, *(pin.index for pin in trace.pins)])
+        # Without a fence, only the ids of builds tell how many restores there have been.
+        index = max(index + EVENT_INDEX_GAP, next_build // BUILD_ID_GAP * 2 * EVENT_INDEX_GAP)
+        first = mark.last_index + 1
+        self._write(r.Restored(self._now(), next_change, next_build, first, index - first, mark.took_over))
 
-    async def catch_up(self, pins: Sequence[Pin], *, unpinned_have_ended: bool) -> None:
+    async def catch_up(self, trace: Trace, *, unpinned_have_ended: bool = False) -> None:
         """Safe to repeat. `unpinned_have_ended` is for an origin that kept no endings."""
-        state, origin = self._state, self._origin
+        state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
-        await self._recover(await origin.read_endings(min([lost_ids.start, *state.queue])))
-        landings = await origin.landed_since(state.main or None, await origin.read_main())
+        await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
-        pinned = {pin.approval.id: pin.approval.commit for pin in pins}
-        await self._recover(
-            [
+        pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
+        known = {ending.change.id for ending in trace.endings}
+        for first in range(0, len(trace.landings), ENDINGS_AT_ONCE):
+            merges = [
                 ending
-                for landed in landings
+                for landed in trace.landings[first : first + ENDINGS_AT_ONCE]
                 for ending in self._endings_of(landed)
                 if (id := ending.change.id) in lost_ids or id in state.changes
-                if pinned.get(id, ending.change.commit) == ending.change.commit
+                if id not in known and pinned.get(id, ending.change.commit) == ending.change.commit
             ]
-        )
-        unpinned = [id for id in state.queue if id not in pinned]
-        known = {change.id for change in await self._archive.changes(lost_ids)} | pinned.keys()
-        unknown = [id for id in lost_ids if id not in known]
+            await self._recover(merges)
+            known.update(ending.change.id for ending in merges)
+            await asyncio.sleep(0)
+        traced = {(pin.approval.id, pin.approval.commit) for pin in trace.pins}
+        untraced = [id for id in state.queue if (id, state.changes[id].commit) not in traced]
+        unknown = [id for id in lost_ids if id not in known and id not in pinned and id not in state.changes]
         if unpinned_have_ended:
-            note = "it failed or was withdrawn in records that the restored store lacks: approve it again"
-            for id in unpinned:
-                self._engine.request(Requests.withdraw, state.changes[id], note)
-            unpinned, unknown = [], sorted(unpinned + unknown)
-        await self.approve(pins)
+            untraced, unknown = [], sorted(await self._withdraw(untraced) + unknown)
+        await self.approve(trace.pins)
+        told = trace.fence.orders
+        for record in list(orders.catching_up(state, told, self._now())) if told else ():
+            self._write(record)
         # A new gate on a branch that an earlier one left in order has nothing to ask.
         if state.main or state.queue:
-            reason = _pause_reason(state.queue, unpinned, unknown)
-            self._write(r.Paused(self._now(), reason, restored=True))
+            self._write(r.Paused(self._now(), _pause_reason(state.queue, untraced, unknown), restored=True))
         log.warning("caught up from the origin", queued=_listed(state.queue), unknown=_listed(unknown))
-        await self._engine.stored()
-        await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
-        self._write(r.CaughtUp(self._now(), landings[-1].commit if landings else None))
+        landed = trace.landings[-1].commit if trace.landings else None
+        self._write(r.CaughtUp(self._now(), landed, tuple(untraced)))
+
+    async def _withdraw(self, ids: Sequence[int]) -> list[int]:
+        """All but those that someone has pushed to main, which end when that is read."""
+        changes = [self._state.changes[id] for id in ids]
+        main = await self._mirror.refresh(pins=False)
+        spans = await self._mirror.spans([change.commit for change in changes], main)
+        ended = [change for change in changes if not isinstance(spans[change.commit], Conflict)]
+        note = "it failed or was withdrawn in records that the restored store lacks: approve it again"
+        for change in ended:
+            self._engine.request(Requests.withdraw, change, note)
+        return [change.id for change in ended]
 
     def _endings_of(self, landed: Landed) -> Iterable[Ending]:
         """For a landing whose own ending the origin lacks. The trailers name little more than the change."""
@@ -118,23 +154,25 @@ class Recovery:
         return decider_rows(rows.values())
 
     async def approve(self, pins: Sequence[Pin]) -> None:
-        """Queues those whose key is new. Each keeps its id, unless this store gave that to another change."""
-        state = self._state
+        """Queues those whose id, key and commit are all new here."""
         # A pin whose push got no answer was not acknowledged, and a later one has its key or its id.
-        latest = {pin.approval.key: pin.approval for pin in sorted(pins, key=lambda pin: pin.epoch)}
-        approvals = sorted({each.id: each for each in latest.values()}.values(), key=lambda each: each.id)
-        keys = await self._archive.by_keys([each.key for each in approvals])
-        named = [id for each in approvals for id in (each.id, *each.needs)]
-        known = {change.id: change for change in await self._archive.changes(named)}
-        new_ids: dict[int, int] = {}
-        for approval in approvals:
-            if approval.key in keys:
-                new_ids[approval.id] = keys[approval.key].id
-            elif approval.commit not in state.holders:
-                behind_it = any(new_ids.get(need, 0) > approval.id for need in approval.needs)
-                new_ids[approval.id] = state.next_change if approval.id in known or behind_it else approval.id
-                self._engine.request(Requests.approve, _renumbered(approval, new_ids, known))
-            await asyncio.sleep(0)
+        in_order = sorted(pins, key=lambda pin: (pin.epoch, pin.approval.id))
+        by_id = {pin.approval.id: pin.approval for pin in in_order}
+        by_key = {
+            pin.approval.key: pin.approval for pin in in_order if by_id[pin.approval.id] is pin.approval
+        }
+        approvals = sorted(by_key.values(), key=lambda each: each.id)
+        for first in range(0, len(approvals), ENDINGS_AT_ONCE):
+            batch = approvals[first : first + ENDINGS_AT_ONCE]
+            keys = await self._archive.by_keys([each.key for each in batch])
+            named = list({id for each in batch for id in (each.id, *each.needs)})
+            known = {change.id: change.state for change in await self._archive.changes(named)}
+            for each in batch:
+                if not (each.id in known or each.key in keys or each.commit in self._state.holders):
+                    # A parent may have merged since the pin was made, and be in the archive by now.
+                    needs = tuple(id for id in each.needs if known.get(id) != "merged")
+                    self._engine.request(Requests.approve, replace(each, needs=needs))
+                await asyncio.sleep(0)
 
     async def add_keys(self, pins: Sequence[Pin]) -> None:
         """Gives queued changes the further keys that only their pins know of."""
@@ -147,29 +185,28 @@ class Recovery:
                 self._engine.request(Requests.repeat, pin.approval.commit, pin.other_key)
 
 
-def _renumbered(approval: Approval, new_ids: dict[int, int], known: dict[int, Change]) -> Approval:
-    # A parent may have merged since the pin was made, and be in the archive by now.
-    merged = {id for id in approval.needs if id in known and known[id].state == "merged"}
-    needs = [new_ids.get(id, id) for id in approval.needs]
-    after = approval.after and new_ids.get(approval.after, approval.after)
-    return replace(
-        approval, id=new_ids[approval.id], after=after, needs=tuple(id for id in needs if id not in merged)
-    )
+def _epoch(pin: Pin) -> int:
+    return pin.epoch
 
 
-def _pause_reason(queued: Sequence[int], unpinned: Sequence[int], unknown: Sequence[int]) -> str:
+def _beyond(ids: Iterable[int], next_id: int, gap: int) -> int:
+    return max([next_id, *(id + 1 for id in ids if id < next_id + MOST_GAPS * gap)])
+
+
+def _pause_reason(queued: Sequence[int], untraced: Sequence[int], unknown: Sequence[int]) -> str:
     parts = ["the store was restored, or took over from another gate, and has caught up from the origin."]
     if queued:
-        parts.append(
-            f"These are queued: {_listed(queued)}. Promotions since the backup are lost, and so is a"
-            " withdrawal that was not acknowledged."
-        )
-    if unpinned:
-        parts.append(f"The origin has no trace of these, which may have been withdrawn: {_listed(unpinned)}.")
+        parts.append(f"These are queued: {_listed(queued)}.")
     if unknown:
         parts.append(f"These ids did not land, and nothing more is known of them: {_listed(unknown)}.")
-    closing = "Check them, then resume." if queued or unknown else "Resume when you are ready."
-    return " ".join([*parts, closing])
+    if untraced:
+        parts.append(
+            f"The origin has no trace of these, which may have been withdrawn: {_listed(untraced)}."
+            " Withdraw those that must not land, then run `tollgate resume --confirm`."
+        )
+    else:
+        parts.append("Check them, then resume." if queued or unknown else "Resume when you are ready.")
+    return " ".join(parts)
 
 
 def _listed(ids: Sequence[int]) -> str:

@@ -1,26 +1,31 @@
 """Takes hold of the branch, and brings the state into line with the origin.
 
-It runs at the start of a term, after a landing with no answer, and when the fence has been deleted.
+It runs at the start of a term, after a landing with no answer, and when the fence was deleted or set back.
 """
 
 from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn
 
-from tollgate.base.errors import Unavailable
-from tollgate.coordinator.landing.branch_state import NEXT, NOT_IN_DOUBT, UNCOMPARED, UP_TO_DATE, BranchState
+import msgspec
+
+from tollgate.base.errors import Conflict, Unavailable
+from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
 from tollgate.coordinator.landing.format_1 import Format1Upgrade
 from tollgate.coordinator.landing.identity import Identity
+from tollgate.coordinator.landing.lineage import Lineage, holder_of, next_change_of
 from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.coordinator.landing.recovery import Recovery
+from tollgate.coordinator.landing.recovery import Recovery, Trace
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
-from tollgate.core.model import Landing
+from tollgate.core.model import Landing, Pause
+from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner
-from tollgate.git.origin.origin import Fenced, FenceLost, Origin
+from tollgate.git.origin.origin import Fenced, FenceLost, Landed, Origin
 from tollgate.git.origin.pins import Pin
 from tollgate.runtime.notifier import Notifier
-from tollgate.store.interface import RESTORED_KEY, Store, Term
+from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
 
 
 class EpochTooLow(Fenced):
@@ -46,13 +51,17 @@ class Takeover:
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
-        self._recovery = Recovery(store, term, engine, Archive(store, engine.state), origin)
+        archive = Archive(store, engine.state)
+        self._lineage = Lineage(engine.state, archive, mirror, origin, identity)
+        self._recovery = Recovery(store, term, engine, archive, mirror)
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
         self._branch = BranchState.COMPARING
         self._changed = Notifier()
         self._asked_to_take_over = self._fence_was_missing = False
         # Whose fence this leader may replace, besides its own.
         self._replacing: Owner | None = None
+        # Why even a take-over is refused.
+        self._obstacle: str | None = None
 
     @property
     def branch(self) -> BranchState:
@@ -61,7 +70,7 @@ class Takeover:
     @property
     def refusal(self) -> str:
         """What to tell people while the branch is `REFUSED`."""
-        return (
+        return self._obstacle or (
             f"another gate holds {self._repo.branch} on this origin. If that gate is gone for good,"
             " `tollgate take-over` adopts its queue. To try this one beside it, set repo.dry_run"
         )
@@ -70,7 +79,7 @@ class Takeover:
     def may_answer(self) -> bool:
         if self._branch in NOT_IN_DOUBT:
             return bool(self._engine.view.pauses.find("origin"))
-        return self._branch in UP_TO_DATE
+        return self._branch in ANSWERING
 
     async def until_may_answer(self) -> None:
         while not self.may_answer:
@@ -87,7 +96,8 @@ class Takeover:
         if await self._is_restored():
             self._move_to(BranchState.BEHIND)
         if not await self._identity.load():
-            await (self._format_1.begin() if self._last_index else self._identity.become_new_gate())
+            new_gate = self._identity.become_new_gate
+            await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
 
     def origin_failed(self, error: Unavailable) -> None:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
@@ -101,24 +111,53 @@ class Takeover:
 
     def take_over(self) -> None:
         """An admin says that the gate which holds the branch is gone."""
+        if self._branch is BranchState.REFUSED and self._obstacle:
+            raise Conflict(self._obstacle)
         self._asked_to_take_over = self._branch in UNCOMPARED
         if self._branch is BranchState.REFUSED:
             self._move_to(BranchState.BEHIND)
 
     async def run(self, read_main: Callable[[], Awaitable[None]]) -> None:
-        """Ends in `HOLDING`, unless it raises. Safe to repeat after an error."""
+        """Ends in `HOLDING` or `LOOKING`, unless it raises. Safe to repeat after an error."""
+        if self._branch is BranchState.LOOKING:
+            return
         if not self._repo.dry_run:
             await self._take_fence()
-            if self._branch is not BranchState.RETAKING or self._fence_was_missing:
-                await self._adopt()
-                self._fence_was_missing = False
-        elif self._state.landing and await self._is_restored():
-            await self._settle(self._state.landing, await self._origin.read_fence())
-        elif self._state.landing:
-            # This is all that a dry run ever writes: it stops a push from when the gate was live.
-            await self._take_fence()
+            await self._adopt()
+        elif await self._is_copy_of_live_gate():
+            self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
+            self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
+            self._move_to(BranchState.LOOKING)
+            return
+        else:
+            await self._begin_dry_run()
         await read_main()
         self._move_to(BranchState.HOLDING)
+
+    async def _is_copy_of_live_gate(self) -> bool:
+        """It would take what the live gate has done since for outside pushes, and give the same ids."""
+        if self._branch not in UNCOMPARED:
+            return False
+        was_live = self._identity.upgrading or self._state.landing or self._state.newest_endings
+        if was_live and await self._is_restored():
+            return True
+        pins, fence = await self._origin.read_pins(), await self._origin.read_fence()
+        own = self._identity.owner
+        if not (fence.mark.epoch or pins):
+            return await self._is_restored() and bool(await self._landings())
+        if (holder := holder_of(fence, pins, own)) == own and self._is_ahead(fence, pins):
+            await self._note_restored()
+        return holder.gate == own.gate and (holder != own or await self._is_restored())
+
+    async def _begin_dry_run(self) -> None:
+        if await self._is_restored():
+            # It has never been live, so the origin knows nothing of it.
+            await self._skip_ids(Trace(), has_fence=False)
+            await self._recovery.catch_up(Trace())
+        if self._state.landing:
+            # This is all that a dry run ever writes: it stops a push from when the gate was live.
+            await self._take_fence()
+        await self._pins.end_lost([self._state.changes[id] for id in self._state.queue])
 
     async def _take_fence(self) -> None:
         # Compared again, the fence would show this leader's own marks.
@@ -135,56 +174,94 @@ class Takeover:
     async def _compare(self) -> None:
         origin = self._origin
         pins, fence = await origin.read_pins(), await origin.read_fence()
+        self._refuse_for(await self._lineage.other_branch(fence))
         if not await origin.has_fence() and await self._format_1.move_refs(
-            restored=await self._is_restored(), take_over=self._succeed
+            restored=await self._is_restored(), take_over=self._succeed_format_1
         ):
             pins, fence = await origin.read_pins(), await origin.read_fence()
         await self._check_owner(fence, pins)
-        epoch = max([fence.mark.epoch, *(pin.epoch for pin in pins)])
+        if self._is_ahead(fence, pins):
+            await self._note_restored()
+        if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:
+            raise EpochTooLow(epoch)
+        await self._identity.belong_to(self._repo.branch)
+        if await self._read_mark():
+            # Before the fence moves, which overwrites the ids that it knows of.
+            has_fence = await origin.has_fence()
+            await self._skip_ids(Trace(fence, pins, [] if has_fence else await self._landings()), has_fence)
+        self._move_to(BranchState.CATCHING_UP if await self._is_restored() else BranchState.TAKING)
+
+    def _is_ahead(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
         index = max([fence.mark.index, *(pin.index for pin in pins if pin.epoch >= fence.mark.epoch)])
-        if epoch >= self._term.epoch or index > self._last_index:
-            await self._note_restored()
-        if epoch >= self._term.epoch:
-            raise EpochTooLow(epoch)
-        restored = await self._is_restored()
-        if restored and self._state.known_below is None:
-            await self._identity.become_copy_of(self._identity.owner.gate)
-            # Before the fence moves, which overwrites the ids that it knows of.
-            self._recovery.skip_ids(fence, pins, fence_is_missing=not await origin.has_fence())
-        self._move_to(BranchState.CATCHING_UP if restored else BranchState.TAKING)
+        return _epoch_of(fence, pins) >= self._term.epoch or index > self._state.event_index(self._last_index)
 
     async def _check_owner(self, fence: Fence, pins: Sequence[Pin]) -> None:
-        own = self._identity.owner
-        if fence.mark.epoch:
-            holder = fence.owner
-        else:
-            holder = next((Owner(pin.gate) for pin in pins if pin.gate != own.gate), own)
+        holder = holder_of(fence, pins, own := self._identity.owner)
+        if holder.gate != own.gate:
+            self._refuse_for(self._lineage.other_gate() if next_change_of(fence, pins) > 1 else None)
+        elif holder != own or self._is_ahead(fence, pins) or await self._read_mark():
+            self._refuse_for(await self._lineage.fork(fence, pins))
         if holder != own and not (await self._is_restored() and holder.gate == own.gate):
             await self._succeed()
             await self._identity.become_copy_of(holder.gate)
         self._replacing = holder
 
+    def _refuse_for(self, obstacle: str | None) -> None:
+        if obstacle:
+            self._refuse(obstacle)
+
+    def _refuse(self, obstacle: str | None) -> NoReturn:
+        self._obstacle, self._asked_to_take_over = obstacle, False
+        self._move_to(BranchState.REFUSED)
+        raise Unavailable(self.refusal)
+
+    async def _succeed_format_1(self) -> None:
+        self._refuse_for(self._lineage.other_gate())
+        await self._succeed()
+
     async def _succeed(self) -> None:
         """To take over from a gate is to become a restored copy of it."""
         if not self._asked_to_take_over:
-            self._move_to(BranchState.REFUSED)
-            raise Unavailable(self.refusal)
-        await self._note_restored()
+            self._refuse(None)
+        await self._engine.stored()
+        await self._note_restored(RestoreMark(self._engine.stored_index, not self._lineage.has_own_ids))
 
     async def _is_restored(self) -> bool:
         """Whether the store lacks records that it has yet to get back from the origin."""
-        return self._state.known_below is not None or (await self._store.get([RESTORED_KEY]))[0] is not None
+        return self._state.known_below is not None or await self._read_mark() is not None
 
-    async def _note_restored(self) -> None:
+    async def _read_mark(self) -> RestoreMark | None:
+        if (row := (await self._store.get([RESTORED_KEY]))[0]) is None:
+            return None
+        return RestoreMark(self._last_index) if row == b"1" else msgspec.json.decode(row, type=RestoreMark)
+
+    async def _note_restored(self, mark: RestoreMark | None = None) -> None:
+        mark = await self._read_mark() or mark or RestoreMark(self._last_index)
         # If this write succeeds, no later leader explains what the origin has: the store lacks records.
-        await self._store.put(self._term, {RESTORED_KEY: b"1"})
+        await self._store.put(self._term, {RESTORED_KEY: msgspec.json.encode(mark)})
         self._move_to(BranchState.BEHIND)
+
+    async def _skip_ids(self, trace: Trace, has_fence: bool) -> None:
+        """Once for each restore, even if the backup was itself catching up."""
+        if mark := await self._read_mark():
+            await self._identity.become_copy_of(self._identity.owner.gate)
+            self._recovery.skip_ids(trace, mark, has_fence=has_fence)
+            await self._engine.stored()
+            await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
+
+    async def _landings(self) -> list[Landed]:
+        """Those that the record lacks. A dry run may have read main long after the other gate began."""
+        state, mark = self._state, await self._read_mark()
+        took_over = mark.took_over if mark else state.took_over
+        base = None if took_over else state.main or None
+        return await self._origin.landed_since(base, await self._origin.read_main())
 
     async def _settle(self, landing: Landing, fence: Fence) -> None:
         commits = fence.commits if fence.landing == landing.id else await self._found_on_main(landing)
         if commits:
             self._engine.submit(Gate.landed, commits)
+            self._pins.outbox.write_again(id for step in landing.steps for id in step.changes)
         else:
             self._engine.submit(Gate.not_landed, "its push did not happen, and now never can")
 
@@ -197,14 +274,24 @@ class Takeover:
 
     async def _adopt(self) -> None:
         # Read again: an old leader could drop pins until the fence moved.
-        pins = await self._origin.read_pins()
-        if await self._is_restored():
-            pins_tell_all = self._format_1.origin_lacks_endings and not self._fence_was_missing
-            await self._recovery.catch_up(pins, unpinned_have_ended=pins_tell_all)
+        state, origin = self._state, self._origin
+        pins, fence = await origin.read_pins(), await origin.last_fence()
+        if state.known_below is not None:
+            pins_tell_all = self._format_1.origin_lacks_endings and not (
+                self._fence_was_missing or fence.endings
+            )
+            endings = await origin.read_endings(min([state.known_below, *state.queue]))
+            trace = Trace(fence, pins, await self._landings(), endings)
+            await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
         elif self._branch is BranchState.TAKING:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
-            unrecorded = self._last_epoch, self._state.next_change
+            unrecorded = self._last_epoch, state.next_change
             await self._recovery.approve([p for p in pins if (p.epoch, p.approval.id) >= unrecorded])
         await self._recovery.add_keys(pins)
-        await self._pins.adopt(pins, endings_lost=self._fence_was_missing)
+        self._pins.outbox.fence_taken(fence)
+        await self._pins.adopt(pins)
         await self._format_1.finish()
+
+
+def _epoch_of(fence: Fence, pins: Sequence[Pin]) -> int:
+    return max([fence.mark.epoch, *(pin.epoch for pin in pins)])

@@ -23,6 +23,7 @@ from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lander import Lander
+from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.metrics import Metrics
@@ -134,7 +135,8 @@ class Leader:
         self._origin = origin = Origin(mirror, lambda: identity.owner)
         self._assembler = Assembler(engine, mirror, context.merger, self.publisher, self.pool)
         archive = Archive(store, state)
-        self._pins = pins = QueuePins(engine, archive, mirror, origin, lander_is_due)
+        self._outbox = Outbox(engine, archive, mirror, origin, lander_is_due)
+        self._pins = pins = QueuePins(engine, mirror, origin, self._outbox)
         self._takeover = Takeover(store, term, engine, mirror, origin, identity, pins, last_epoch)
         self._lander = Lander(
             config.repo,
@@ -162,7 +164,7 @@ class Leader:
 
     def _make_service(self, context: CoordinatorContext, term: Term, archive: Archive) -> GateService:
         config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover
-        guard = AnswerGuard(engine, archive, takeover, self._pins)
+        guard = AnswerGuard(engine, archive, takeover, self._outbox)
         views = Views(config, term, engine, pool, takeover, self._forecast, self._notices, self._stall)
         history = HistoryQueries(self._indexer)
         queries = Queries(config, engine, guard, views, archive, history, pool)
@@ -191,6 +193,7 @@ class Leader:
             self.engine.run(self._act),
             self.pool.run(),
             self._lander.run(),
+            self._outbox.run(),
             self._admission.run(),
             self._assembler.keep_merging(),
             self._assembler.keep_dispatching(),
@@ -213,7 +216,7 @@ class Leader:
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)
-        self._pins.note_revisions(records)
+        self._outbox.observe(records)
         self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))
@@ -298,7 +301,7 @@ class Leader:
         notices = [
             self.own_problem and f"the leader {self.own_problem}",
             self._host_problem,
-            self._pins.notice,
+            self._outbox.notice,
             self._assembler.trouble,
             *self.engine.faults.notices,
             *(self.bridge.notices if self.bridge else ()),

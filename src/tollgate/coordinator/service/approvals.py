@@ -55,7 +55,7 @@ class Approvals:
         joins: int | None = None,
         within: Set[str] | None = None,
     ) -> tuple[ChangeView, bool]:
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             change, created = await self._admission.submit(
                 request, by, pull, needs=needs, joins=joins, within=within
             )
@@ -67,7 +67,7 @@ class Approvals:
             return self.approve(each.request, by, each.pull, needs=each.needs, within=each.within)
 
         retry = self._make_retry(request)
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             await retry.choose()
             vetted = bool(self._vet) and by.right != "admin"
             return await retry.approve(renew, vetted=vetted)
@@ -76,6 +76,6 @@ class Approvals:
         if self._vet and by.right != "admin":
             raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
         async with self._reverts.lock:
-            async with self._guard.confirmed():
-                request = await self._reverts.prepare(await self._guard.saved_change(id), by.name)
+            async with self._guard.changing():
+                request = await self._reverts.prepare(await self._guard.settled_change(id), by.name)
             return await self.approve(request, by)

@@ -36,52 +36,59 @@ class Commands:
     async def withdraw(
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
     ) -> ChangeView:
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             change = await self._guard.find_change(id)
             if change.state in ("merged", "failed"):
-                await self._guard.until_saved(change)
+                await self._guard.settled_change(id)
             await self._between_landings(
                 lambda: self._engine.request(Requests.withdraw, change, note, by.name)
             )
-            await self._pins.require_saved(id)
+            await self._pins.outbox.require_withdrawal(id)
             return self._views.change(change)
 
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
-        async with self._guard.confirmed():
-            change = await self._guard.saved_change(id)
+        async with self._guard.changing():
+            change = await self._guard.settled_change(id)
             await self._between_landings(
                 lambda: self._engine.request(Requests.promote, change, urgent=urgent, by=by.name)
             )
+            await self._pins.outbox.require_orders()
             return self._views.change(change)
 
     async def pause(self, reason: str, by: Caller = THE_GATE) -> Status:
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             self._engine.request(Requests.pause, reason or "paused by an admin", by.name)
             # Once this is answered, main stays put: let a push that is under way finish first.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LANDING_SECONDS):
                     if self._engine.state.landing and not self._lander.call_off_landing():
                         await self._lander.outcome_known.wait()
+            # An outage of the origin must not keep an admin from pausing.
+            if not self._engine.view.pauses.find("origin"):
+                await self._pins.outbox.until_orders_saved()
             return self._views.status()
 
     async def resume(
         self, by: Caller = THE_GATE, pause: int | None = None, *, confirm: bool = False
     ) -> Status:
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             self._engine.request(Requests.resume, by.name, pause, confirm=confirm)
+            if confirm:
+                self._pins.sweep_soon()
             return self._views.status()
 
     async def take_over(self) -> Status:
         self._takeover.take_over()
         self._lander.read_main()
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             return self._views.status()
 
     async def drain(self, machine: str, *, drained: bool, by: Caller = THE_GATE) -> None:
-        async with self._guard.confirmed():
+        async with self._guard.changing():
             if machine not in {*self._engine.state.drained, *(each.name for each in self._pool.summary())}:
                 raise NotFound(f"no machine is named {machine!r}")
             self._engine.request(Requests.drain, machine, drained=drained, by=by.name)
+            await self._pins.outbox.require_orders()
 
     def hold(self, changes: Mapping[int, str], outage: str) -> None:
         self._engine.submit(lambda gate, _: gate.pauses.forge_answered(changes, outage))

@@ -5,13 +5,14 @@ import contextlib
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 
-from tollgate.base.errors import Gone, NotFound, TollgateError, Unavailable
+from tollgate.base.errors import Conflict, Gone, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.landing.branch_state import BranchState
-from tollgate.coordinator.landing.queue_pins import QueuePins
+from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
+from tollgate.core.pause_wording import pause_in_words
 
 CONFIRM_SECONDS = 5.0
 
@@ -21,7 +22,7 @@ class AnswerGuard:
     _engine: Engine
     _archive: Archive
     _takeover: Takeover
-    _pins: QueuePins
+    _outbox: Outbox
 
     @contextlib.asynccontextmanager
     async def confirmed(self, *, caught_up: bool = True) -> AsyncIterator[None]:
@@ -45,6 +46,14 @@ class AnswerGuard:
         if refusal:
             raise refusal
 
+    @contextlib.asynccontextmanager
+    async def changing(self) -> AsyncIterator[None]:
+        """As `confirmed`, for a request that would change the gate."""
+        async with self.confirmed():
+            if backup := self._engine.view.pauses.find("backup"):
+                raise Conflict(pause_in_words(backup))
+            yield
+
     async def confirm(self) -> None:
         async with self.confirmed():
             pass
@@ -61,6 +70,13 @@ class AnswerGuard:
         await self.until_saved(change := await self.find_change(id))
         return change
 
+    async def settled_change(self, id: int) -> Change:
+        """For a request whose answer would give away an ending that must not be shown yet."""
+        change = await self.saved_change(id)
+        if id in self._engine.state.unsaved:
+            raise Unavailable(f"the origin has yet to take the ending of change {id}: try again")
+        return change
+
     async def find_change(self, id: int) -> Change:
         for change in await self._archive.changes([id]):
             return change
@@ -69,8 +85,8 @@ class AnswerGuard:
         raise NotFound(f"there is no change {id}")
 
     async def until_saved(self, *changes: Change) -> None:
-        """An ending is told only once the origin has it, so that a restore can't take it back."""
+        """An ending is told only once the origin has it. If this wait is in vain, `Views` hides it."""
         await self.until_endings_saved(change.id for change in changes if change.state != "queued")
 
     async def until_endings_saved(self, ids: Iterable[int]) -> None:
-        await self._pins.until_saved(ids)
+        await self._outbox.until_saved(ids)

@@ -25,10 +25,13 @@ from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import describe_build, pause_reason
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.model import Change
 from tollgate.pool.pool import LogChunk, Pool
 from tollgate.pool.roster import MachineSummary
 
 STORY_BUILDS = 100
+# A page of events stops short of one of these until the origin has it. A landing takes its own along.
+ENDINGS = ("rejected", "withdrawn", "arrived")
 
 
 @dataclass
@@ -46,10 +49,11 @@ class Queries:
             return self._views.status()
 
     async def change(self, id: int) -> ChangeView:
-        if id not in self._engine.state.changes and id < self._engine.state.next_change:
+        state = self._engine.state
+        if id not in state.changes and id not in state.unsaved and id < state.next_change:
             # An archived change is final, so it may be read while the term is being confirmed.
             archived, _ = await asyncio.gather(self._archive.changes([id]), self._guard.confirm())
-            if archived and id not in self._engine.state.changes:
+            if archived and id not in state.changes:
                 await self._guard.until_saved(*archived)
                 return self._views.change(archived[0])
         async with self._guard.confirmed():
@@ -79,7 +83,7 @@ class Queries:
         """With `ended` as None, the queued ones come first and the ended ones follow."""
         async with self._guard.confirmed():
             search, state = Search.parse(query, author or ""), self._engine.state
-            queued = [] if ended else [state.changes[id] for id in state.queue]
+            queued = [] if ended else await self._shown_as_queued()
             if search.narrows:
                 queued = list(filter(search.matches, queued))
             page = ChangePage(
@@ -92,9 +96,16 @@ class Queries:
                 listed = {view.id for view in page.changes}
                 found = await self._archive.changes([id for id in ids if id not in listed])
                 await self._guard.until_saved(*found)
-                page.changes += map(self._views.change, found)
-                page.total += total
+                page.changes += (self._views.change(each) for each in found if each.id not in state.unsaved)
+                page.total += total - sum(each.id in state.unsaved for each in found)
             return page
+
+    async def _shown_as_queued(self) -> list[Change]:
+        state = self._engine.state
+        archived = await self._archive.changes([id for id in state.unsaved if id not in state.changes])
+        changes = [state.changes[id] for id in (*state.queue, *state.unsaved) if id in state.changes]
+        changes += (each for each in archived if each.id in state.unsaved)
+        return sorted(changes, key=lambda change: change.place)
 
     async def flakes(self, limit: int) -> Flakes:
         async with self._guard.confirmed():
@@ -136,8 +147,10 @@ class Queries:
     async def events(self, after: int, limit: int) -> EventPage:
         async with self._guard.confirmed():
             events = await self._archive.events(after, limit)
-            ended = (event["change"] for event in events if event["type"] in ("rejected", "withdrawn"))
-            await self._guard.until_endings_saved(ended)
+            ended = {n: each["change"] for n, each in enumerate(events) if each["type"] in ENDINGS}
+            await self._guard.until_endings_saved(ended.values())
+            unsaved = self._engine.state.unsaved
+            events = events[: next((n for n, id in ended.items() if id in unsaved), None)]
             return EventPage(events=events, next=events[-1]["index"] if events else after)
 
     async def trends(self) -> Trends:

@@ -8,7 +8,12 @@ from tollgate.base.config import Config
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.status.backlog import backlog
-from tollgate.coordinator.status.describe import describe_change, main_failure, pause_reason
+from tollgate.coordinator.status.describe import (
+    describe_approval,
+    describe_change,
+    main_failure,
+    pause_reason,
+)
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.main_health import likely_fix
@@ -29,8 +34,18 @@ class Views:
     _stall: Callable[[], str | None]
 
     def change(self, change: Change) -> ChangeView:
+        if change.id in self._engine.state.unsaved:
+            return self._still_queued(change)
         view = describe_change(self._config, self._engine.view, self._forecast, change, self._engine.now())
         view.stalled = self._stall() if change.state == "queued" else None
+        return view
+
+    def _still_queued(self, change: Change) -> ChangeView:
+        """A restore would undo its ending, so that can't be shown yet."""
+        view = describe_approval(change)
+        view.position, view.phase = self._engine.state.position(change) + 1, "waiting"
+        view.waiting_for = "the origin to take its ending"
+        view.paused = pause_reason(self._config, self._engine.view)
         return view
 
     def status(self) -> Status:
@@ -46,7 +61,7 @@ class Views:
             paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
             pause_id=pause_ids[-1] if pause_ids else None,
             window=self._engine.view.policy.window,
-            queued=len(state.queue),
+            queued=len(state.queue) + len(state.unsaved),
             backlog=backlog(self._engine.view, self._forecast, self._engine.now()),
             workers=Workers(live=self._pool.live, busy=self._pool.busy),
             epoch=self._term.epoch,

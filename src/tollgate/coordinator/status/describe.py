@@ -15,10 +15,9 @@ from tollgate.core.state import State
 log = structlog.get_logger()
 
 
-def describe_change(
-    config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
-) -> ChangeView:
-    view = ChangeView(
+def describe_approval(change: Change) -> ChangeView:
+    """All that was true of it while it was queued."""
+    return ChangeView(
         id=change.id,
         seq=change.id,
         commit=change.commit,
@@ -28,20 +27,28 @@ def describe_change(
         ref=change.ref,
         after=change.after,
         covers=change.covers,
-        state=change.state,
+        state="queued",
         urgent=change.urgent,
         approved_at=change.approved_at,
-        ended_at=change.ended_at,
-        build=change.build,
-        reason=change.reason,
-        merged_as=change.merged_as,
-        note=change.note,
+        ended_at=None,
+        build=None,
+        reason=None,
+        merged_as=None,
+        note="",
         pull=change.pull,
         approved_by=change.by,
         promoted_by=change.promoted_by,
-        withdrawn_by=change.withdrawn_by,
     )
+
+
+def describe_change(
+    config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
+) -> ChangeView:
+    view = describe_approval(change)
     if change.state != "queued":
+        view.state, view.ended_at, view.note = change.state, change.ended_at, change.note
+        view.build, view.reason, view.merged_as = change.build, change.reason, change.merged_as
+        view.withdrawn_by = change.withdrawn_by
         view.because_of, view.passes_alone = because_of(change), bool(change.passed_alone)
         view.evidence = tuple(filter(None, (*change.evidence, change.finding)))
         view.verdict, view.searching = _verdict(change), gate.seeks_partner(change.id)

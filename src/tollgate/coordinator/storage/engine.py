@@ -67,7 +67,10 @@ class Engine:
 
     @property
     def mark(self) -> Mark:
-        return Mark(self._term.epoch, self.stored_index, self.state.next_change, self.state.next_build)
+        state = self.state
+        return Mark(
+            self._term.epoch, state.event_index(self.stored_index), state.next_change, state.next_build
+        )
 
     def submit(
         self, event: Callable[Concatenate[Gate, float, P], T], *arguments: P.args, **options: P.kwargs

@@ -155,6 +155,11 @@ class Mirror:
         """The origin's value of it, at the last `refresh`."""
         return self._from_origin.ref(name)
 
+    async def refs(self, folder: str) -> dict[str, str]:
+        """Their values, at the last `refresh` that asked for them."""
+        listed = await self._run(self._fetched, "for-each-ref", "--format=%(refname) %(objectname)", folder)
+        return dict(line.decode(errors="replace").split(" ") for line in listed.splitlines())
+
     async def pins(self, folder: str) -> bytes:
         """`REF<NUL>COMMIT<NUL>MESSAGE<NUL>` for each ref of pins, at the last `refresh`."""
         fields = "--format=%(refname)%00%(object)%00%(contents)%00"

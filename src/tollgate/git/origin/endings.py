@@ -4,9 +4,11 @@ The push that drops some pins also adds one commit, whose message lists the endi
 commits form a chain that hangs from the fence. So the origin has a pin or an ending for every approval.
 """
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
+from msgspec import Struct
 
 from tollgate.core.model import Ending
 from tollgate.git.command import Run
@@ -14,6 +16,7 @@ from tollgate.git.objects import Objects
 
 # The id lets a reader skip, unread, the commits that tell only of older changes.
 _SUBJECT = "Tollgate's endings up to change "
+COMMITS_AT_ONCE = 1000
 
 
 def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending]) -> str:
@@ -24,11 +27,36 @@ def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending
 
 async def read_endings(git: Run, newest: str, lowest_id: int) -> list[Ending]:
     """In order of id. A change whose ending was written twice has the later one."""
-    subjects = (await git("log", "--reverse", "--format=%H %s", newest, "--")).decode().splitlines()
-    wanted = "".join(f"{line[:40]}\n" for line in subjects if int(line.rpartition(" ")[2]) >= lowest_id)
-    if not wanted:
-        return []
-    bodies = await git("log", "--no-walk=unsorted", "--format=%b", "--stdin", stdin=wanted.encode())
-    batches = msgspec.json.Decoder(list[Ending]).decode_lines(bodies)
-    endings = {ending.change.id: ending for batch in batches for ending in batch}
+    decoder = msgspec.json.Decoder(list[Ending])
+    endings: dict[int, Ending] = {}
+    async for body in _bodies(git, newest, lowest_id):
+        endings |= {ending.change.id: ending for ending in decoder.decode(body)}
     return [endings[id] for id in sorted(endings) if id >= lowest_id]
+
+
+class _Id(Struct):
+    id: int
+
+
+class _Ended(Struct):
+    change: _Id
+
+
+async def ended_ids(git: Run, newest: str | None) -> set[int]:
+    decoder = msgspec.json.Decoder(list[_Ended])
+    if not newest:
+        return set()
+    return {each.change.id async for body in _bodies(git, newest, 1) for each in decoder.decode(body)}
+
+
+async def _bodies(git: Run, newest: str, lowest_id: int) -> AsyncIterator[bytes]:
+    """Oldest first. The chain is never cut, so the event loop gets a turn after each."""
+    subjects = (await git("log", "--reverse", "--format=%H %s", newest, "--")).splitlines()
+    for first in range(0, len(subjects), COMMITS_AT_ONCE):
+        page = subjects[first : first + COMMITS_AT_ONCE]
+        wanted = b"".join(line[:40] + b"\n" for line in page if int(line.rpartition(b" ")[2]) >= lowest_id)
+        if wanted:
+            bodies = await git("log", "--no-walk=unsorted", "--format=%b", "--stdin", stdin=wanted)
+            for body in filter(None, bodies.split(b"\n")):
+                yield body
+                await asyncio.sleep(0)

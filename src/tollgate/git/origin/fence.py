@@ -1,8 +1,9 @@
-"""The fence's commit: who holds a branch, how far their record had got, and their last landing.
+"""The fence's commit: who holds a branch, how far their record had got, their last landing and orders.
 
 Its parents are the newest commit of the squash history, if there is one, and then that of the endings.
 """
 
+import contextlib
 import secrets
 from typing import Literal
 
@@ -10,6 +11,7 @@ import msgspec
 from msgspec import Struct, field
 
 from tollgate.git.mirror import squash_history as history
+from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.objects import Objects
 
@@ -30,6 +32,28 @@ class Owner(Struct, frozen=True):
     copy: str = ""
 
 
+class Freeze(Struct, frozen=True):
+    reason: str
+    by: str
+
+
+class Promotion(Struct, frozen=True):
+    changes: tuple[int, ...]
+    urgent: bool
+    by: str
+
+
+class Orders(Struct, frozen=True, omit_defaults=True):
+    """What admins have ordered, and a restore must bring back."""
+
+    # The event of the last order.
+    index: int
+    freeze: Freeze | None = None
+    drained: tuple[str, ...] = ()
+    # The front of the queue, in order.
+    promoted: tuple[Promotion, ...] = ()
+
+
 class Fence(Struct, frozen=True):
     """An origin that the gate has never written to has a mark of zeros."""
 
@@ -40,6 +64,7 @@ class Fence(Struct, frozen=True):
     owner: Owner = field(default_factory=Owner)
     # The newest commit of the endings.
     endings: str | None = None
+    orders: Orders | None = None
     version: Literal[1] = 1
 
 
@@ -67,3 +92,15 @@ def read_fence(objects: Objects, ref: str, commit: str) -> FenceCommit:
         raise UnreadableFence(f"the origin's {ref} is not one that this version can read: {error}") from None
     first_parent = history.recorded(objects, commit)
     return FenceCommit(fence, commit, None if first_parent == fence.endings else first_parent)
+
+
+async def branches_of(mirror: Mirror, gate: str) -> list[str]:
+    """The branches whose fences name this gate."""
+    await mirror.refresh(pins=False, also=[FENCE.format("*")])
+    before, after = FENCE.split("{}")
+    found = []
+    for ref, commit in (await mirror.refs(before)).items():
+        with contextlib.suppress(UnreadableFence):
+            if ref.endswith(after) and read_fence(mirror.objects, ref, commit).fence.owner.gate == gate:
+                found.append(ref.removeprefix(before).removesuffix(after))
+    return found

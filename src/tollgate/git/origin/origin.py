@@ -20,7 +20,7 @@ from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
-from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Owner, read_fence, write_fence
+from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Orders, Owner, read_fence, write_fence
 from tollgate.git.origin.pins import Edits, OtherKey, Pin, Pins
 from tollgate.git.origin.push import PushRefused, push
 from tollgate.git.origin.squash import write_squash
@@ -68,6 +68,10 @@ class Origin:
         # The fence as last read or written. None whenever a push may have changed it unseen.
         self._seen: FenceCommit | None = None
         self._main: Main | None = None
+        # The fence that the origin last took from this leader, and those that it may have taken since.
+        self._own_fences: set[str | None] = set()
+        # The endings under the last of those that it was seen to have.
+        self.newest_endings: str | None = None
         # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
         self.pins = Pins(mirror)
         self._generation = mirror.generation
@@ -76,13 +80,18 @@ class Origin:
         """With `holder`, it raises unless the fence is still that leader's."""
         async with self._lock:
             main, seen = await self._read()
-        if holder:
-            self._require_holding(holder, seen)
+            if holder:
+                self._require_holding(holder, seen)
         return main
 
     async def read_fence(self) -> Fence:
         async with self._lock:
             return (await self._read())[1].fence
+
+    async def last_fence(self) -> Fence:
+        """At the last read or push."""
+        async with self._lock:
+            return (await self._recall())[1].fence
 
     async def has_fence(self) -> bool:
         """At the last read."""
@@ -95,7 +104,9 @@ class Origin:
             main, seen = await self._recall()
             for _ in range(FENCE_TRIES):
                 self._require_leading(mark, seen, replacing)
-                kept = seen.history if seen.commit else await self._relink(mark, main, seen.history)
+                # A fence that was deleted, or is an older one, may not know of the last landings.
+                is_current = seen.commit and seen.fence.commits[-1:] == (main.commit,)
+                kept = seen.history if is_current else await self._relink(mark, main, seen.history)
                 try:
                     await self._push_fenced(
                         seen, replace(seen.fence, mark=mark, owner=self._owner()), kept, {}
@@ -105,7 +116,7 @@ class Origin:
                     if seen == before:
                         raise
                 else:
-                    self._main = self._main if seen.commit else None
+                    self._main = self._main if seen.commit and kept == seen.history else None
                     return seen.fence
             raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
 
@@ -117,6 +128,7 @@ class Origin:
         steps: Sequence[LandingStep],
         unpin: Sequence[str] = (),
         endings: Sequence[Ending] = (),
+        orders: Orders | None = None,
     ) -> tuple[tuple[str, ...], Main]:
         """Moves main from `base` through one commit for each step, or not at all.
 
@@ -137,7 +149,7 @@ class Origin:
                 commits, landed = await self._write_landing(main, steps)
                 kept = landed.history if landed.history != landed.commit else seen.history
                 fence = replace(seen.fence, mark=mark, landing=landing_id, commits=commits)
-                fence = self._with_endings(fence, _with_commits(endings, steps, commits))
+                fence = self._carrying(fence, _with_commits(endings, steps, commits), orders)
                 edits = self._dropping(unpin, with_landing=True) if with_pins else {}
                 try:
                     await self._push_fenced(seen, fence, kept, edits, (base, landed.commit))
@@ -176,7 +188,9 @@ class Origin:
         """A pin has no lease. If the fence is unmoved after it, whoever moves that next will find the pin."""
         self._require_leading(mark, self._parse_fence(await self._mirror.peek_fence()))
 
-    async def unpin(self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = ()) -> bool:
+    async def unpin(
+        self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = (), orders: Orders | None = None
+    ) -> bool:
         """Also gathers pins that have spread over many refs. Pushes only if there is something to do.
 
         Returns False if the host took the endings alone, as it won't delete pins.
@@ -186,14 +200,14 @@ class Origin:
             for _ in range(FENCE_TRIES):
                 self._require_holding(mark, seen)
                 edits = self._dropping(names, with_landing=False) if with_pins else {}
-                if not (edits or endings):
+                if not (edits or endings or orders):
                     return with_pins
-                fence = self._with_endings(replace(seen.fence, mark=mark), endings)
+                fence = self._carrying(replace(seen.fence, mark=mark), endings, orders)
                 try:
                     await self._push_fenced(seen, fence, seen.history, edits)
                 except PushRefused:
                     before, seen = seen, (await self._read())[1]
-                    if seen == before and not (edits and endings):
+                    if seen == before and not (edits and (endings or orders)):
                         raise
                     with_pins &= seen != before
                 else:
@@ -302,10 +316,9 @@ class Origin:
                 return replace(read_fence(self._objects, mirror.fence_ref, mirror.last_fence), commit=None)
         return FenceCommit()
 
-    def _with_endings(self, fence: Fence, endings: Sequence[Ending]) -> Fence:
-        if not endings:
-            return fence
-        return replace(fence, endings=write_endings(self._objects, fence.endings, endings))
+    def _carrying(self, fence: Fence, endings: Sequence[Ending], orders: Orders | None) -> Fence:
+        newest = write_endings(self._objects, fence.endings, endings) if endings else fence.endings
+        return replace(fence, endings=newest, orders=orders or fence.orders)
 
     async def _relink(self, mark: Mark, main: Main, kept: str | None) -> str | None:
         """The squash history for a new fence: what this mirror saw of it, and the landings since."""
@@ -337,8 +350,9 @@ class Origin:
     def _require_holding(self, mark: Mark, seen: FenceCommit) -> None:
         """An old leader may not push on a missing fence: its successor's may be the one that was deleted."""
         self._require_leading(mark, seen)
-        if not seen.commit or seen.fence.mark.epoch != mark.epoch:
+        if seen.commit not in self._own_fences or seen.fence.mark.epoch != mark.epoch:
             raise FenceLost(f"someone has deleted or replaced {self._mirror.fence_ref}: it is being put back")
+        self.newest_endings = seen.fence.endings
 
     async def _write_landing(self, main: Main, steps: Sequence[LandingStep]) -> tuple[tuple[str, ...], Main]:
         commits = []
@@ -371,9 +385,10 @@ class Origin:
             leases[self._mirror.branch] = move[0]
             refspecs.insert(0, f"{move[1]}:{self._mirror.branch}")
         self._seen = None
+        self._own_fences.add(new.commit)
         await push(self._mirror, [*refspecs, *self.pins.refspecs(edits)], leases)
         self.pins.apply(edits)
-        self._seen = new
+        self._seen, self._own_fences, self.newest_endings = new, {new.commit}, fence.endings
 
     async def _doomed_push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> PushRefused | None:
         try:

@@ -1,0 +1,40 @@
+"""An admin's standing orders, from the state to the fence and back."""
+
+import itertools
+from collections.abc import Iterator
+
+from tollgate.core import records as r
+from tollgate.core.model import Change
+from tollgate.core.state import State
+from tollgate.git.origin.fence import Freeze, Orders, Promotion
+
+
+def orders_of(state: State) -> Orders:
+    promoted = itertools.takewhile(_is_promoted, map(state.changes.__getitem__, state.queue))
+    runs = itertools.groupby(promoted, lambda change: (change.urgent, change.promoted_by))
+    pause = state.pauses.get("admin")
+    return Orders(
+        state.orders_index,
+        Freeze(pause.detail, pause.by) if pause else None,
+        tuple(sorted(state.drained)),
+        tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
+    )
+
+
+def _is_promoted(change: Change) -> bool:
+    return change.place != change.id or change.urgent or bool(change.promoted_by)
+
+
+def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
+    """The records that give the state these orders, unless its own are newer."""
+    if told.index <= (own := orders_of(state)).index:
+        return
+    if told.freeze != own.freeze:
+        freeze = told.freeze
+        yield r.Paused(now, freeze.reason, by=freeze.by) if freeze else r.Resumed(now, ended=("admin",))
+    for machine in sorted({*told.drained} ^ {*own.drained}):
+        yield r.Drained(now, machine, machine not in own.drained)
+    queued = set(state.queue)
+    for promotion in reversed(told.promoted) if told.promoted != own.promoted else ():
+        if changes := tuple(filter(queued.__contains__, promotion.changes)):
+            yield r.Promoted(now, changes, promotion.urgent, promotion.by)

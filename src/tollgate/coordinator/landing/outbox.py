@@ -1,0 +1,245 @@
+"""The endings and orders that the origin has yet to take, and the answers that wait for them."""
+
+import asyncio
+import contextlib
+import heapq
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, NoReturn
+
+import structlog
+from msgspec.structs import replace
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.orders import orders_of
+from tollgate.coordinator.storage.archive import Archive, BuildRow
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.model import Change, Ending, Landing
+from tollgate.core.records import EndingsSaved, Explained, Record, Searched
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.endings import ended_ids
+from tollgate.git.origin.fence import Fence, Orders
+from tollgate.git.origin.origin import Origin
+from tollgate.runtime.notifier import Notifier
+
+log = structlog.get_logger()
+
+# An answer waits this long for the origin to take what it tells of.
+ENDING_SECONDS = 5.0
+# Under a pace, a push may have to wait for the turns of a pin and of a landing.
+PACED_TURNS = 3
+ENDINGS_A_PUSH = 500
+RETRY_SECONDS = 5.0
+
+
+class Parcel(NamedTuple):
+    """What one fenced push takes along. All of it is in the store already."""
+
+    endings: list[Ending]
+    orders: Orders | None
+
+
+class Outbox:
+    """In a dry run it holds nothing, and makes nobody wait."""
+
+    def __init__(
+        self, engine: Engine, archive: Archive, mirror: Mirror, origin: Origin, lander_is_due: asyncio.Event
+    ) -> None:
+        self._engine, self._state, self._archive = engine, engine.state, archive
+        self._mirror, self._origin, self._dry_run = mirror, origin, mirror.repo.dry_run
+        # Endings that may have been shown, and must be written once more. `State.unsaved` has the others.
+        self._again: set[int] = set()
+        # The withdrawn changes whose ending this leader has seen the origin take.
+        self._saved_withdrawals: set[int] = set()
+        self._saved_orders_index = 0
+        # Whether the origin is known to have every earlier ending. If not, `run` looks.
+        self._is_whole = False
+        self._must_look = asyncio.Event()
+        self._saved = Notifier()
+        self._waiting = 0
+        # Set when an answer has waited in vain. No read waits until a push has got through again.
+        self._overdue = False
+        self._lander_is_due = lander_is_due
+
+    @property
+    def due(self) -> set[int]:
+        """The changes whose endings are to be written."""
+        return self._state.unsaved | self._again
+
+    @property
+    def _has_orders(self) -> bool:
+        return self._state.orders_index > self._saved_orders_index
+
+    @property
+    def is_empty(self) -> bool:
+        return self._dry_run or not (self._state.unsaved or self._again or self._has_orders)
+
+    @property
+    def is_awaited(self) -> bool:
+        return self._waiting > 0
+
+    @property
+    def notice(self) -> str | None:
+        if self.is_empty or not (self._overdue or self._engine.view.pauses.find("origin")):
+            return None
+        if due := self.due:
+            return (
+                f"the origin has yet to take the endings of {len(due)} change(s): a restore would lose them"
+            )
+        return "the origin may lack the latest pause, promotion or drain: a restore would then lose it"
+
+    def write_again(self, ids: Iterable[int]) -> None:
+        changes = self._state.changes
+        self._again.update(id for id in ids if id not in changes or changes[id].state != "queued")
+
+    def observe(self, records: Iterable[Record]) -> None:
+        """A failure may be explained after its verdict. Its ending is then written again."""
+        if not self._dry_run:
+            self.write_again(each.change for each in records if isinstance(each, Explained | Searched))
+        elif self._state.unsaved:
+            self._record_saved(self._state.unsaved)
+
+    def fence_taken(self, fence: Fence) -> None:
+        """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
+        self._saved_orders_index = fence.orders.index if fence.orders else 0
+        # The last push may not be on record.
+        latest = [fence.endings, *self._mirror.objects.parents_of(fence.endings)] if fence.endings else []
+        self._is_whole = self._state.newest_endings in latest
+        if not self._is_whole:
+            self._saved_withdrawals.clear()
+            self._must_look.set()
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self._must_look.wait()
+            self._must_look.clear()
+            try:
+                await self._write_missing()
+            except Unavailable as error:
+                log.warning("can't tell which endings the origin lacks", error=str(error))
+                self._must_look.set()
+                await asyncio.sleep(RETRY_SECONDS)
+            self._is_whole = not self._must_look.is_set()
+            if self._is_whole and self._origin.newest_endings:
+                self._record_saved(())
+
+    async def _write_missing(self) -> None:
+        kept, end = await ended_ids(self._mirror.git, self._origin.newest_endings), self._state.next_change
+        for first in range(1, end, ENDINGS_A_PUSH):
+            ids = [id for id in range(first, min(first + ENDINGS_A_PUSH, end)) if id not in kept]
+            if missing := {each.id for each in await self._archive.changes(ids) if each.state != "queued"}:
+                log.warning("writing endings that the origin lacks", count=len(missing))
+                self._again |= missing
+                self._lander_is_due.set()
+            while not self._again.isdisjoint(missing):
+                await self._saved.wait()
+            await asyncio.sleep(0)
+
+    async def parcel(self, landing: Landing | None) -> Parcel:
+        """With a landing, it includes the endings of the changes in that."""
+        state = self._state
+        ids = heapq.nsmallest(ENDINGS_A_PUSH, self.due, key=lambda id: (id not in state.unsaved, id))
+        orders = orders_of(state) if self._has_orders else None
+        if ids or orders:
+            # The origin must not tell of anything that a crash could still undo.
+            await self._engine.stored()
+        changes = [change for change in await self._archive.changes(ids) if change.state != "queued"]
+        # These were pinned, and never recorded.
+        self._again -= set(ids).difference(change.id for change in changes)
+        changes += self._as_merged(landing) if landing else ()
+        rows = await self._archive.builds([change.build for change in changes if change.build])
+        builds = {row.build.id: row for row in rows}
+        return Parcel([_ending(change, builds.get(change.build or 0)) for change in changes], orders)
+
+    def _as_merged(self, landing: Landing) -> list[Change]:
+        outcome = {"state": "merged", "ended_at": self._engine.now(), "because_of": (), "evidence": ()}
+        return [
+            replace(self._state.changes[id], build=step.build, note=step.note_for(id), **outcome)
+            for step in landing.steps
+            for id in step.changes
+        ]
+
+    def delivered(self, parcel: Parcel) -> None:
+        for saved in (ending.change for ending in parcel.endings):
+            self._again.discard(saved.id)
+            if _revisable(self._state.changes.get(saved.id, saved)) != _revisable(saved):
+                self._again.add(saved.id)
+            if saved.state == "withdrawn":
+                self._saved_withdrawals.add(saved.id)
+        if parcel.endings:
+            self._record_saved(ending.change.id for ending in parcel.endings)
+        if parcel.orders:
+            self._saved_orders_index = parcel.orders.index
+        self._overdue = False
+        self._saved.notify()
+        if not self.is_empty:
+            self._lander_is_due.set()
+
+    def _record_saved(self, ids: Iterable[int]) -> None:
+        changes = tuple(sorted(self._state.unsaved.intersection(ids)))
+        newest = self._origin.newest_endings if self._is_whole else None
+        self._engine.submit(lambda gate, now: gate.write(EndingsSaved(now, changes, newest or "")))
+
+    async def until_saved(self, ids: Iterable[int]) -> None:
+        """Call before telling of these endings. It may give up: hide those that are still `State.unsaved`."""
+        self.observe(())
+        unsaved = self._state.unsaved
+        if not self._overdue and (due := {id for id in ids if id in unsaved or id in self._again}):
+            await self._wait_for_origin(lambda: due.isdisjoint(unsaved) and due.isdisjoint(self._again))
+
+    async def require_withdrawal(self, id: int) -> None:
+        """Call before acknowledging it. One from an earlier term is written again, to be sure."""
+        self.observe(())
+        if self._dry_run or id in self._saved_withdrawals:
+            return
+        self._again.add(id)
+        if not await self._wait_for_origin(lambda: id in self._saved_withdrawals):
+            raise Unavailable(
+                f"the store has the withdrawal of change {id}, but the origin has not taken it yet, so"
+                " restoring an older backup could queue the change again: repeat this request"
+            )
+
+    async def until_orders_saved(self) -> bool:
+        """Returns whether they are."""
+        index = self._state.orders_index
+        if self._dry_run or not self._has_orders:
+            return True
+        return await self._wait_for_origin(lambda: self._saved_orders_index >= index)
+
+    async def require_orders(self) -> None:
+        if not await self.until_orders_saved():
+            raise Unavailable(
+                "this order is in force, but the origin has not taken it yet, so restoring an older backup"
+                " would lose it: repeat this request"
+            )
+
+    async def _wait_for_origin(self, is_saved: Callable[[], bool]) -> bool:
+        try:
+            await asyncio.wait_for(self._engine.stored(), ENDING_SECONDS)
+        except TimeoutError:
+            raise Unavailable(self._engine.trouble or "the store does not answer") from None
+        self._waiting += 1
+        self._lander_is_due.set()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(ENDING_SECONDS + PACED_TURNS * self._mirror.pace.gap_seconds):
+                    while not is_saved():
+                        await self._saved.wait()
+                    return True
+            self._overdue = True
+            return False
+        finally:
+            self._waiting -= 1
+
+
+def _revisable(change: Change) -> tuple[object, ...]:
+    return change.other_keys, change.because_of, change.evidence, change.finding, change.searched
+
+
+def _ending(change: Change, row: BuildRow | None) -> Ending:
+    change = replace(change, paths=(), builds=[], candidates=[])
+    if row is None:
+        return Ending(change)
+    # Whoever can read the repository can read this, and a job's output may hold a secret.
+    results = [replace(result, excerpt="") for result in row.build.results]
+    build = replace(row.build, results=results, symptoms=[])
+    return Ending(change, build, row.tree, row.conflicts, row.ahead_runs)

@@ -1,0 +1,34 @@
+"""Keeps `store restore` from putting another gate's backup in the place of this gate's store."""
+
+import contextlib
+
+from tollgate.base.errors import Conflict, TollgateError
+from tollgate.coordinator.landing.format_1 import OLD_GATE
+from tollgate.coordinator.landing.identity import IDENTITY_KEY, read_identity
+from tollgate.coordinator.storage.snapshots import load_state
+from tollgate.store.backup import Contents
+from tollgate.store.interface import RESTORED_KEY, Store
+
+
+async def require_own_backup(backup: Contents, store: Store, branch: str) -> None:
+    row = backup.row(IDENTITY_KEY)
+    gate, its_branch = read_identity(row) if row else (OLD_GATE, "")
+    if its_branch not in ("", branch):
+        raise Conflict(
+            f"{backup.path} is a backup of the gate of {its_branch}, and this is the gate of {branch}:"
+            " check the file and --config"
+        )
+    if await _gate_with_changes(store) not in (None, gate):
+        raise Conflict(
+            f"{backup.path} is a backup of another gate than the one whose changes this store holds: check"
+            " the file and --config. If the store is only a trial's, empty it first"
+        )
+
+
+async def _gate_with_changes(store: Store) -> str | None:
+    """None too for a store that is damaged, or that an earlier restore filled and no leader took up."""
+    with contextlib.suppress(TollgateError, ValueError):
+        row, restored = await store.get([IDENTITY_KEY, RESTORED_KEY])
+        if row and not restored and (await load_state(store)).next_change > 1:
+            return read_identity(row)[0]
+    return None

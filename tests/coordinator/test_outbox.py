@@ -1,0 +1,166 @@
+"""What the gate has shown or confirmed is on the origin, and gets back there if the origin loses it."""
+
+import pytest
+
+from tests.coordinator.backups import catch_up_from, endings_on_origin, resume, take_backup
+from tests.coordinator.rig import until
+from tests.git.rig import FENCE
+from tollgate.api.schemas import ApprovalRequest
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing import outbox
+
+REFUSE_FENCE = f"! grep -q ' {FENCE}'"
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(outbox, "ENDING_SECONDS", 1)
+
+
+async def states_shown(site, change):
+    """By every way to read a change."""
+    views = [
+        await site.change(change.id),
+        await site.approve(change.commit),
+        await site.ask(lambda service: service.by_key(change.key)),
+        (await site.ask(lambda service: service.story(change.id))).change,
+        *(await site.ask(lambda service: service.changes(ended=None))).changes,
+    ]
+    events = (await site.ask(lambda service: service.events(0, 1000))).events
+    endings = [each for each in events if each["type"] in ("withdrawn", "rejected", "arrived")]
+    ended = await site.ask(lambda service: service.changes(ended=True))
+    return [view.state for view in views], len(endings), ended.total
+
+
+@pytest.mark.parametrize("ending", ["withdrawn", "failed", "merged"])
+@pytest.mark.usefixtures("impatient")
+async def test_an_ending_is_not_shown_while_the_origin_lacks_it(site, ending):
+    state = (await site.elect()).leader.engine.state
+    site.farm.held = True
+    change = await site.approve(site.host.change("broken"))
+    site.host.hook("pre-receive", REFUSE_FENCE)
+    site.farm.held = ending != "failed"
+    if ending == "withdrawn":
+        with pytest.raises(Unavailable):
+            await site.current.service.withdraw(change.id)
+    elif ending == "merged":
+        site.host.git("update-ref", "refs/heads/main", change.commit)
+    await until(lambda: not state.queue)
+    for _ in ("this leader", "the next"):
+        assert await states_shown(site, change) == (["queued"] * 5, 0, 0)
+        with pytest.raises(Unavailable):
+            await site.current.service.promote(change.id, urgent=False)
+        await site.elect()
+
+    site.host.hook("pre-receive", "exit 0")
+    await site.verdict(change.id)
+    # Once shown, it stays so, even for a leader that can't ask the origin.
+    site.host.path.rename(site.folder / "away")
+    await site.elect()
+    assert await states_shown(site, change) == ([ending] * 5, 1, 1)
+
+
+@pytest.mark.usefixtures("impatient")
+async def test_a_commit_is_not_queued_again_while_the_origin_lacks_its_ending(site):
+    leader = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    site.host.hook("pre-receive", REFUSE_FENCE)
+    with pytest.raises(Unavailable):
+        await leader.service.withdraw(change.id)
+    with pytest.raises(Unavailable, match="ending of change 1"):
+        await leader.service.approve(ApprovalRequest(commit=change.commit, key="again"))
+
+
+@pytest.mark.parametrize("failover", [False, True])
+async def test_a_fence_that_has_gone_back_is_repaired(site, monkeypatch, failover):
+    monkeypatch.setattr(outbox, "ENDINGS_A_PUSH", 2)
+    site.configure("repo", merge_method="squash")
+    host, leader = site.host, await site.elect()
+    await site.verdict((await site.approve(host.change("A"))).id)
+    older = host.git("rev-parse", FENCE)
+    parent = host.commit(host.first, {"feature": "1\n", "backdoor": "on\n"})
+    await site.verdict((await site.approve(parent)).id)
+    site.farm.held = True
+    for name in "WXY":
+        change = await site.approve(host.change(name))
+        await site.ask(lambda service: service.withdraw(change.id))  # noqa: B023
+    await site.ask(lambda service: service.pause("a freeze"))
+    await leader.leader._snapshots.save()
+    whole = endings_on_origin(site)
+    assert len(whole) == 5 and not leader.leader.engine.state.changes
+
+    if failover:
+        await leader.kill()
+    host.git("update-ref", FENCE, older)
+    if failover:
+        await site.elect()
+    await until(lambda: endings_on_origin(site) == whole and "a freeze" in host.git("log", "-1", FENCE))
+    await resume(site)
+    site.farm.held = False
+    assert (await site.verdict((await site.approve(host.commit(parent, {"backdoor": None}))).id)).merged_as
+    assert "backdoor" not in host.git("ls-tree", "--name-only", "main")
+
+
+async def test_no_pin_is_dropped_before_its_ending_when_they_take_several_pushes(site, monkeypatch):
+    monkeypatch.setattr(outbox, "ENDINGS_A_PUSH", 1)
+    leader = await site.elect()
+    site.farm.held = True
+    first = site.host.change("A")
+    changes = [await site.approve(commit) for commit in (first, site.host.change("B", parent=first))]
+    trap = leader.trap("after push unpin")
+    site.host.git("update-ref", "refs/heads/main", changes[1].commit)
+    await until(lambda: trap.sprung)
+    assert (endings_on_origin(site), site.host.pins()) == ({1: "merged"}, [2])
+
+
+@pytest.mark.parametrize("backup_has", ["no orders", "other orders"])
+async def test_promotions_pauses_and_drains_outlast_a_restore(site, backup_has):
+    leader = await site.elect()
+    site.farm.held = True
+    a, b, c = [await site.approve(site.host.change(name)) for name in "ABC"]
+    if backup_has == "other orders":
+        await leader.service.drain("machine-1", drained=True)
+        await leader.service.promote(b.id, urgent=False)
+        await leader.service.pause("an incident")
+    backup = await take_backup(site)
+    d = await site.approve(site.host.change("D"))
+    await leader.service.drain("machine-1", drained=False)
+    await leader.service.drain("machine-2", drained=True)
+    await leader.service.promote(c.id, urgent=False)
+    await leader.service.promote(d.id, urgent=True)
+    await leader.service.pause("a freeze")
+    queue = list(leader.leader.engine.state.queue)
+
+    state = (await catch_up_from(site, backup)).leader.engine.state
+    assert (state.queue, state.drained) == (queue, {"machine-2"})
+    assert (await resume(site)).paused == "a freeze"
+    site.farm.held = False
+    await site.verdict(d.id)
+    assert site.titles() == ["D"]
+    await resume(site)
+    await site.check()
+    await catch_up_from(site, backup)
+    assert (await site.change(a.id)).state == "merged" and not (await resume(site)).paused
+
+
+@pytest.mark.usefixtures("impatient")
+async def test_with_the_origin_down_an_admin_can_pause_and_other_orders_are_not_confirmed(site):
+    leader = await site.elect()
+    site.farm.held = True
+    _, second = [await site.approve(site.host.change(name)) for name in "AB"]
+    away = site.host.path.rename(site.folder / "away")
+    status = await leader.service.pause("a freeze")
+    assert status.paused == "a freeze" and "a restore would" in " ".join(status.notices)
+    for order in (
+        leader.service.promote(second.id, urgent=False),
+        leader.service.drain("machine-1", drained=True),
+    ):
+        with pytest.raises(Unavailable, match="in force, but the origin has not taken it"):
+            await order
+    backup = await take_backup(site)
+    await leader.kill()
+    away.rename(site.host.path)
+    # The backup's orders are newer than the origin's.
+    assert (await catch_up_from(site, backup)).leader.engine.state.queue[0] == second.id
+    assert (await resume(site)).paused == "a freeze"
