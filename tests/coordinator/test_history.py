@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from tests.coordinator.backups import go_back_to_backup, resume, take_backup
+from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, Trap, until
 from tollgate.base.errors import Conflict, NotFound, TollgateError
 from tollgate.coordinator.storage import snapshots
@@ -238,8 +238,7 @@ async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_resto
     await site.ask(lambda service: service.withdraw(parent.id))
     await until(lambda: site.pins == 1)
     await go_back_to_backup(site)
-    assert (await resume(site)).paused == "hold"
-    await resume(site)
+    await site.ask(lambda service: service.resume())
     assert (await site.verdict(child.id)).reason == "parent"
 
 

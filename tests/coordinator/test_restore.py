@@ -122,7 +122,11 @@ async def test_a_resume_that_is_sent_again_ends_no_other_pause(site, newest, nam
     await site.ask(lambda service: service.pause("a freeze") if newest == "a freeze" else service.changes())
     id = (await site.ask(lambda service: service.status())).pause_id if named else None
     left = [(await site.ask(lambda service: service.resume(pause=id))).paused for _ in range(2)]
-    assert left[0] == left[1] and newest not in left[0]
+    assert left[0] == left[1]
+    if newest == "a freeze":
+        assert "was restored" in left[0] and "a freeze" not in left[0]
+    else:
+        assert left[0] == ("a freeze" if named else None)
     assert (await resume(site)).paused is None
 
 
@@ -231,7 +235,6 @@ async def test_failovers_after_a_restore_do_not_pause_the_gate_again(site):
     await site.elect()
     for number in range(40):
         await site.ask(lambda service: service.pause(f"a record that will be lost: {number}"))  # noqa: B023
-    await resume(site)
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     await go_back_to_backup(site)

@@ -76,6 +76,7 @@ LISTED = {
         ("a change whose commit is gone ends", "if change.commit in gone and", "if False and"),
     ],
     "coordinator/landing/lineage.py": [
+        ("pins say whose they are", "if pin.gate != own.gate", "if False"),
         ("another branch's store is refused", 'if branch in ("", self._branch):', "if True:"),
         ("an old store's fence tells its branch", "if not branch and fence.owner.gate != gate:", "if False:"),
         ("a copy with ids of its own is refused", "if not shared or ", "if True or "),
@@ -95,8 +96,8 @@ LISTED = {
         ("an ending that the origin lacks is hidden", "change.id in self._engine.state.unsaved", "False"),
     ],
     "core/requests.py": [
-        ("a resume that is sent again ends no more", "pause is None and pauses[-1].outlasted", "False"),
-        ("a change with no trace must be confirmed", "confirm or not self._state.untraced", "True"),
+        ("a resume that is sent again ends no more", "pause is None and meant.outlasted", "False"),
+        ("a change with no trace must be confirmed", "self._state.untraced and not confirm", "False"),
     ],
     "git/origin/origin.py": [
         ("an older fence is noticed", "seen.commit not in self._own_fences", "not seen.commit")
@@ -120,7 +121,6 @@ LISTED = {
             "if self._branch not in ANSWERING:",
         ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
-        ("pins say whose they are", "if pin.gate != own.gate", "if False"),
         ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
         (
             "only a restored copy replaces its original",

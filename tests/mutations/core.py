@@ -162,7 +162,7 @@ LISTED = {
         ("a later epoch's fence is never replaced", "seen.fence.mark.epoch > mark.epoch", "False"),
         (
             "nothing is pushed on a missing fence",
-            "not seen.commit or seen.fence.mark.epoch != mark.epoch",
+            "seen.commit not in self._own_fences or seen.fence.mark.epoch != mark.epoch",
             "False",
         ),
         ("a landing needs its base", "if main.commit != base:", "if False:"),

@@ -25,6 +25,8 @@ async def pause(gate: Gate, reason: str) -> None:
 async def resume(gate: Gate, confirm: bool) -> None:
     """Lift the newest pause that an admin set, or that waits for one. Others end when their cause does."""
     async with gate.client() as client:
+        # Unlike the status, this is answered only by a leader that knows all of its pauses.
+        await client.get("/v1/changes", limit=0)
         body = {"pause": (await client.get("/v1/status")).get("pause_id"), "confirm": confirm}
         _print_merging(gate, await client.call("POST", "/v1/resume", body))
 

@@ -67,16 +67,23 @@ class Requests:
 
     @fatal_errors
     def resume(self, now: float, by: str = "", pause: int | None = None, *, confirm: bool = False) -> None:
-        """Ends the pause of that id, or else the newest. Sent again, it ends no other."""
+        """Ends the pause of that id, or else the newest, and the earlier ones. Sent again, it ends no other.
+
+        A restore's pause never ends with a later one. If it is named, it ends alone.
+        """
         pauses = list(self._state.pauses.values())
         if pause is not None:
             pauses = pauses[: next((n for n, each in enumerate(pauses, 1) if each.id == pause), 0)]
-        if not pauses or (pause is None and pauses[-1].outlasted):
+        if not pauses:
             return
-        if pauses[-1].kind != "restored":
-            self._write(r.Resumed(now, by, tuple(each.kind for each in pauses if each.kind != "restored")))
-        elif confirm or not self._state.untraced:
-            self._write(r.Resumed(now, by, ("restored",)))
+        *earlier, meant = pauses
+        if meant.kind == "restored":
+            may_be_resent = pause is None and meant.outlasted
+            if may_be_resent or (self._state.untraced and not confirm):
+                return
+            earlier = earlier if pause is None else []
+        kinds = [each.kind for each in earlier if each.kind != "restored"]
+        self._write(r.Resumed(now, by, (*kinds, meant.kind)))
 
     @fatal_errors
     def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:

@@ -175,7 +175,7 @@ async def pause(service: GateService, _: Parameters, body: views.PauseRequest, b
 
 @route("POST /v1/resume", ADMIN, views.Status)
 async def resume(service: GateService, _: Parameters, body: views.ResumeRequest, by: Caller) -> object:
-    """End a pause that waits for an admin: the one named, or else the newest if it outlasted no resume."""
+    """End a pause that waits for an admin. Name it, so that the request can end no other."""
     return await service.commands.resume(by, body.pause, confirm=body.confirm)
 
 
