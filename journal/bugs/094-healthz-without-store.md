@@ -8,6 +8,6 @@
 
 **Fix.** A leader that has renewed no lease for two leases' length says that the store does not answer, in `/healthz` and in its metrics. The write at each probe is gone.
 
-**Test.** `test_an_idle_leaders_first_answer_shows_that_the_store_is_gone`.
+**Test.** `test_an_idle_leader_that_renews_no_lease_says_that_the_store_is_gone`. A first test on real processes passed on 0.3.0 too, since its leader was not quite idle, so it was dropped.
 
 **Cost.** None.

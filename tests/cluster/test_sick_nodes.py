@@ -3,7 +3,6 @@
 import json
 import signal
 import socket
-import time
 
 import psutil
 import pytest
@@ -71,15 +70,6 @@ def test_a_new_leader_takes_over_from_an_origin_that_is_slow_for_all(gate, proje
 
     assert api.endings(api.approve(project.branch("a"))) == ["merged"]
     assert api.status()["epoch"] == before["epoch"] + 1
-
-
-def test_an_idle_leaders_first_answer_shows_that_the_store_is_gone(gate):
-    api = gate.up("--store", "etcd")
-    until(lambda: not api.status()["paused"])
-    gate.kill("store-1", "store-2", "store-3")
-    # Any earlier request could be what tells it, so this can't wait on a condition. It is five leases.
-    time.sleep(10)
-    assert health(gate, "coordinator-1") == 503
 
 
 @pytest.mark.parametrize("frozen", ["leader", "standby"])

@@ -16,7 +16,7 @@ from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, json_response, serve
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens, create_tokens
-from tollgate.store.interface import Term
+from tollgate.store.interface import StoreUnavailable, Term
 
 
 @pytest.fixture
@@ -97,3 +97,29 @@ async def test_a_leader_that_no_standby_can_connect_to_makes_way(pair):
     assert watch.notices == ["coordinator b can't connect to the leader"]
     with pytest.raises(Stranded, match="takes no connections"):
         await make_way(pair, "a", leader("takes no connections"))
+
+
+async def test_an_idle_leader_that_renews_no_lease_says_that_the_store_is_gone(pair, monkeypatch):
+    async def renew(_):
+        if store_is_gone:
+            raise StoreUnavailable("no quorum")
+
+    async def idle(_):
+        await asyncio.Event().wait()
+
+    pair.store.renew = pair.store.resign = renew
+    store_is_gone, node = False, Election(pair, "a")
+    node.leader, node._lease_seconds = (
+        SimpleNamespace(own_problem=None, engine=SimpleNamespace(trouble=None)),
+        0.05,
+    )
+    monkeypatch.setattr(node, "_serve", idle)
+
+    async def watch():
+        nonlocal store_is_gone
+        await until(lambda: not node.health().error)
+        store_is_gone = True
+        await until(lambda: node.health().error == "the store does not answer")
+        return True
+
+    assert await race(node._lead(Term(1, "a", "unused")), watch())
