@@ -7,8 +7,9 @@ from tollgate.git.merge.selection import (
     NEAREST,
     StandIn,
     before_recent_landings,
+    touched_between,
     write_base,
-    write_base_since,
+    write_showing,
 )
 
 FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/deep/lib.py": "1"}
@@ -21,14 +22,14 @@ async def selected(leader, host, change, base=None, stand_in=NEAREST):
     made = await write_base(
         leader.mirror.objects, base or main.commit, main.tree, change, fork, 10**9, stand_in
     )
-    git_dir = leader.mirror.git_dir
-    run_git(git_dir, "fsck", "--no-dangling", made)
-    assert run_git(git_dir, "rev-parse", f"{made}^") == (base or main.commit)
-    return (
-        run_git(git_dir, "diff", "--name-status", "--no-renames", made, main.tree)
-        .replace("\t", " ")
-        .split("\n")
-    )
+    assert run_git(leader.mirror.git_dir, "rev-parse", f"{made}^") == (base or main.commit)
+    return shown(leader, made, main.tree)
+
+
+def shown(leader, base, tree):
+    run_git(leader.mirror.git_dir, "fsck", "--no-dangling", base)
+    listing = run_git(leader.mirror.git_dir, "diff", "--name-status", "--no-renames", base, tree)
+    return listing.replace("\t", " ").split("\n")
 
 
 @pytest.mark.parametrize(
@@ -102,15 +103,22 @@ async def test_until_the_gate_has_landed_something_anybodys_commits_are_recent(l
     assert before_recent_landings(leader.mirror.objects, main.commit) == host.first
 
 
-async def test_a_base_since_a_commit_selects_what_the_gate_landed_and_not_what_others_pushed(leader, host):
+@pytest.mark.parametrize(
+    ("edits", "held", "also"),
+    [
+        ({"b/deep/lib.py": "2"}, ["M b/deep/lib.py"], ["M b/deep/lib.py"]),
+        ({"b/deep/lib.py": None}, ["A b/deep/lib.py"], ["A b/deep/lib.py"]),
+        ({"a/new.py": ""}, ["D a/new.py"], ["A a/main.py"]),
+        ({"c/new.py": ""}, ["D c/new.py"], [""]),
+        ({"a.b": None, "a.b/now-a-folder.md": ""}, ["A a.b"], ["A a.b"]),
+    ],
+)
+async def test_work_that_the_tree_lacks_or_has_undone_still_shows(leader, host, edits, held, also):
     host.set_main(host.commit(host.first, FILES))
-    since = (await leader.land(host.commit(host.main, {"earlier": ""}))).commit
-    await leader.land(host.commit(since, {"a/main.py": "2", "a.b": None}), host.commit(since, {"c/new": ""}))
-    host.set_main(host.commit(host.main, {"b/notes.md": "pushed"}))
-    await leader.land(host.commit(host.main, {"b/deep/lib.py": "2"}))
-    host.set_main(host.commit(host.main, {"d/pushed": ""}))
-    main, objects = (await leader.origin.read_main()).commit, leader.mirror.objects
-    made = await write_base_since(objects, main, main, since, 10**9)
-    seen = run_git(leader.mirror.git_dir, "diff", "--name-only", "--no-renames", made, main).split()
-    assert seen == ["a.b", "a/main.py", "b/deep/lib.py", "c/new"]
-    assert await write_base_since(objects, main, main, "0" * 40, 10**9) == main
+    change = host.commit(host.main, edits)
+    main, objects = await leader.origin.read_main(), leader.mirror.objects
+    await leader.mirror.require([change])
+    touched = [await touched_between(objects, main.commit, change)]
+    for groups, seen in (((touched, []), held), (([], touched), also)):
+        made = await write_showing(objects, main.commit, main.tree, *groups, 10**9)
+        assert shown(leader, made, main.tree) == seen

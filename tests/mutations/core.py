@@ -52,7 +52,7 @@ LISTED = {
         ),
     ],
     "core/controls.py": [
-        ("a control runs the same tests", "control.base_depth > build.base_depth or ", ""),
+        ("a control runs the same tests", "not bases.selects_all_of(control, build) or ", ""),
         ("a control starts first", "0 < control.started_index < build.started_index", "True"),
         ("an old control needs an earlier failure", "> build.started_index or follows_a", "> 0 or follows_a"),
         ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
@@ -77,15 +77,21 @@ LISTED = {
         ("a flake excuses nothing", ">= FAILURES_IN_A_ROW", "> 0"),
     ],
     "core/bases.py": [
-        ("a retry keeps the base", "if build.binds)\n    kept", "if False)\n    kept"),
-        ("a void failure keeps its base", "*failed, *kept,", "*failed,"),
+        ("a retry keeps the base", "*filter(None, failed), ", ""),
+        ("a companion's paths are shown", "if id not in held]", "if False]"),
+        ("what landed before a push is shown", "() if base.depth else state.landed_before_push", "()"),
         ("a carrier shares the base", "return min(base, Base.of(nearest))", "pass"),
     ],
     "core/apply_bases.py": [
         ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
-        ("a push keeps the failed tests", "state.base_before_push = oldest.commit", "pass"),
-        ("a second push keeps them too", "elif oldest.depth or not state.base_before_push:", "else:"),
-        ("a failure that did not repeat binds", "_mark(state, [candidate], repeated=False)", "pass"),
+        ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
+        ("a second push keeps them too", "if oldest is None or oldest.depth:", "if True:"),
+        ("a promotion keeps them", "        if has_failed:", "        if False:"),
+        ("so does a failure after it", "state.companions.values() if failed.also else ()", "()"),
+    ],
+    "core/state.py": [
+        ("a void failure bars a newer base", "build.base_depth <= failed.depth", "True"),
+        ("a failure bars a build without its companions", "build.id >= candidate.lands_from", "True"),
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
@@ -139,7 +145,7 @@ LISTED = {
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
         ("a pass of some shards clears nothing", "if not build.only:", "if True:"),
-        ("a new merge keeps failed tests", "apply_bases.keep_failed(state, [record.candidate])", "pass"),
+        ("a failed test binds before its build ends", "if record.symptom.test:", "if False:"),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
     "core/lost_builds.py": [
@@ -184,6 +190,9 @@ LISTED = {
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
+    ],
+    "git/merge/selection.py": [
+        ("an undone edit shows", "for path in touched.keys() - shown", "for path in ()"),
     ],
     "git/merge/attributes.py": [
         ("changed attributes are read again", "NAME in names or ", ""),

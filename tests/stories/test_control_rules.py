@@ -73,7 +73,7 @@ def test_a_control_from_before_a_red_spell_shows_nothing_after_it(gate):
 def test_nobody_is_blamed_while_main_fails_the_tests_of_others(gate):
     for name in "BC":
         suspect(gate, name)
-    gate.fails("-B", "-C")
+    gate.fails("-C", "-B")
     own = suspect(gate, "A")
     gate.passes(*(name for name in gate.running if name == "-A"))
     assert gate.paused and not reject(gate, fail(gate, own))

@@ -5,6 +5,7 @@ import pytest
 from tests.stories.test_proposals import candidate, land, passed, start, withdraw_the_rest
 from tollgate.base.config import Job
 from tollgate.core import bases
+from tollgate.core.model import Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
 
@@ -38,7 +39,7 @@ def test_retries_and_carriers_get_the_base_of_the_build_that_failed_and_scouts_d
     gate.fails("AB")
     land_a(gate)
     assert {start(gate, names).base for names in ("B", "BC")} == {first.base}
-    assert start(gate, "B", "scout").base == start(gate, "C").base == gate.origin.main != first.base
+    assert start(gate, "B", "scout").base == start(gate, "C", "scout").base == gate.origin.main != first.base
     gate.passes(*gate.running)
 
 
@@ -131,24 +132,123 @@ def queued(gate):
     return [gate.world.change(id).commit for id in gate.world.state.queue]
 
 
-def test_a_change_that_has_passed_keeps_no_base_for_a_void_failure_on_top(gate):
+def test_a_failure_on_top_does_not_bind_a_change_that_has_passed(gate):
     passed(gate, "AB")
     start(gate, "ABC")
     gate.fails("ABC")
     land_a(gate)
     gate.promote("G")
-    assert start(gate, "GB").base == gate.origin.main != start(gate, "GBC").base
+    gate.withdraw("C")
+    assert start(gate, "GB").base == gate.origin.main
 
 
-def test_a_withdrawal_binds_no_change_behind_the_first_failure_and_spoils_no_pass(gate):
-    for names in ("ABC", "ABCD"):
-        start(gate, names)
-        gate.fails(names)
+def test_a_build_takes_the_base_of_any_other_whose_failure_would_bar_it(gate):
+    doomed = start(gate, "ABC")
     land_a(gate)
-    earlier = passed(gate, "C")
+    assert start(gate, "C").base == doomed.base
+    gate.fails("ABC")
+    gate.promote("G")
+    assert start(gate, "G").base == doomed.base
+
+
+def diff(gate, build):
+    return set(gate.world.diff(gate.workers.history[build.id][0]))
+
+
+def test_a_pass_on_a_newer_base_lands_nothing_that_has_failed_in_a_void_build(gate, monkeypatch):
+    start(gate, "AB")
+    gate.fails("AB")
+    land_a(gate)
+    gate.promote("G")
+    monkeypatch.setattr(bases, "of_chain_build", lambda state, *_: bases.of_main(state))
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, passed(gate, "GB"))
+
+
+def test_a_failure_binds_every_change_behind_it_and_bars_the_passes_that_they_have(gate, monkeypatch):
+    first = start(gate, "ABC")
+    start(gate, "ABCD")
+    land_a(gate)
+    with monkeypatch.context() as patch:
+        patch.setattr(bases, "of_chain_build", lambda state, *_: bases.of_main(state))
+        earlier = passed(gate, "C")
+    gate.fails("ABC", "ABCD")
+    assert start(gate, "D").base == first.base
     gate.withdraw("B")
-    assert start(gate, "D").base == gate.origin.main
-    assert land(gate, earlier)
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, earlier)
+
+
+def test_a_failed_test_binds_though_its_build_is_cancelled_before_it_ends(gate):
+    first = start(gate, "AB")
+    gate.world.gate.symptom_seen(gate.world.now, first.id, Symptom(0, 1, "a/test"))
+    gate.planner.cancel(first, "a change ahead is expected to fail")
+    land_a(gate)
+    assert start(gate, "B").base == first.base
+
+
+def test_a_failure_that_an_outage_excuses_still_binds(gate):
+    chain = ["ABCDEFG"[:count] for count in range(1, 8)]
+    builds = [start(gate, names) for names in chain]
+    gate.fails(*chain)
+    gate.passes("A")
+    land(gate, gate.world.state.passed(candidate(gate, "A")))
+    gate.pushes_to_main("X")
+    assert builds[1].excused and "A" in diff(gate, start(gate, "B"))
+
+
+PARTINGS = {
+    "it is left out": lambda gate: None,
+    "it is withdrawn": lambda gate: gate.withdraw("A"),
+    "it is overtaken": lambda gate: gate.promote("B"),
+    "it is pushed by hand": lambda gate: gate.pushes_to_main("A"),
+    "it is withdrawn, and main moves": lambda gate: (gate.withdraw("A"), gate.pushes_to_main("X")),
+}
+
+
+@pytest.mark.parametrize("parting", PARTINGS)
+def test_a_change_keeps_the_paths_of_one_that_was_ahead_of_it_when_it_failed(gate, parting):
+    start(gate, "AB")
+    gate.fails("AB")
+    PARTINGS[parting](gate)
+    gate.world.archive_ended(100)
+    assert diff(gate, start(gate, "B")) == {"A", "B"}
+
+
+def test_a_build_shows_the_changes_that_it_leaves_out_so_their_failures_spoil_nothing(gate):
+    without = passed(gate, "B")
+    start(gate, "AB")
+    gate.fails("AB")
+    gate.withdraw("A")
+    assert diff(gate, without) == {"A", "B"} and land(gate, without)
+
+
+def test_a_search_for_a_fix_does_not_and_so_lands_nothing_after_such_a_failure(gate):
+    without = start(gate, "B", purpose="fix_search")
+    gate.passes("B")
+    start(gate, "AB")
+    gate.fails("AB")
+    gate.withdraw("A")
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, without)
+
+
+def test_a_build_that_fails_after_its_change_was_promoted_binds_what_it_showed(gate):
+    start(gate, "AB")
+    gate.fails("AB")
+    start(gate, "C")
+    gate.promote("C")
+    gate.fails("C")
+    assert "A" in diff(gate, start(gate, "C"))
+
+
+def test_those_paths_are_not_shown_ahead_of_it_nor_for_good(gate):
+    start(gate, "BC")
+    gate.fails("BC")
+    gate.withdraw("B")
+    first = passed(gate, "A")
+    assert diff(gate, first) == {"A"} and land(gate, first) and land(gate, passed(gate, "C"))
+    assert diff(gate, start(gate, "D")) == {"D"}
 
 
 def test_a_cancelled_build_binds_no_base(gate):
@@ -200,35 +300,8 @@ def test_a_straggler_that_lands_restarts_nothing(gate, slow):
     assert late.live
 
 
-@pytest.mark.parametrize("again", ["fails", "passes"])
-def test_a_failure_binds_a_slow_base_unless_it_repeats_without_the_slow_change(gate, slow, again):
+def test_a_failure_binds_a_slow_base_too(gate, slow):
     first = start(gate, "BCD")
     gate.fails("ABCD")
     land_slow(gate, slow)
-    (repeat,) = (build for build in gate.builds("ABCD") if build.live)
-    ahead = start(gate, "C")
-    assert (repeat.base, ahead.base) == (gate.origin.main, first.base)
-    getattr(gate, again)("ABCD")
-    assert ahead.live == (again == "passes")
-    assert start(gate, "C").base == (first if again == "passes" else repeat).base
-
-
-def test_a_failure_that_has_repeated_without_the_slow_change_still_needs_its_tests_to_land(gate, slow):
-    first = start(gate, "BCD")
-    gate.fails("ABCD")
-    land_slow(gate, slow)
-    gate.fails("ABCD")
-    with pytest.raises(RuleViolation, match="ran more tests"):
-        land(gate, passed(gate, "CD"))
-    assert start(gate, "CD").base == first.base
-
-
-def test_a_suspect_whose_failure_has_repeated_gets_a_control_without_the_slow_change(gate, slow):
-    start(gate, "BC")
-    gate.fails("ABC")
-    gate.planner.suspect(candidate(gate, "BC"), 0)
-    gate.settle()
-    land_slow(gate, slow)
-    repeat = gate.builds("ABC")[-1]
-    gate.shard_ends(gate.workers.history[repeat.id][0], 0, "failed")
-    assert [build.base for build in gate.builds("-C") if build.live] == [gate.origin.main]
+    assert {start(gate, names).base for names in ("C", "CD")} == {first.base}

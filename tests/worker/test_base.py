@@ -31,6 +31,14 @@ async def test_the_difference_from_the_base_holds_every_change_that_has_not_land
     machine.git("fsck")
 
 
+async def test_a_deleted_file_shows_though_another_change_adds_its_like(machine):
+    host = machine.host
+    await machine.build(
+        host.commit(host.first, {"README": None}), host.commit(host.first, {"copy": "hello\n"})
+    )
+    assert machine.git("diff", "--name-only", "origin/main...HEAD").split() == ["README", "copy"]
+
+
 @pytest.mark.parametrize(
     "command",
     [

@@ -26,6 +26,8 @@ def apply(state: State, record: r.Record) -> None:
             state.builds[record.build].began[record.shard] = None if record.preparing else record.at
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
+            if record.symptom.test:
+                apply_bases.bind(state, state.builds[record.build])
         case r.Extended():
             _extend(state, record)
         case r.Assembled():
@@ -49,7 +51,6 @@ def apply(state: State, record: r.Record) -> None:
             candidate.rivals = record.rivals
             _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
         case r.Voided():
-            apply_bases.keep_failed(state, [record.candidate])
             _void(state, [record.candidate], record.why)
         case r.Approved():
             _approve(state, record)
@@ -60,7 +61,6 @@ def apply(state: State, record: r.Record) -> None:
             _promote(state, record)
             apply_orders.note_order(state)
         case r.Withdrawn():
-            apply_bases.keep_failed(state, state.changes[record.change].candidates)
             change = _end_change(state, record.change, "withdrawn", record.at)
             state.unsaved.add(change.id)
             change.note, change.withdrawn_by = record.note, record.by
@@ -80,7 +80,7 @@ def apply(state: State, record: r.Record) -> None:
                 _lengthen_timeout(state, change.commit)
         case r.Arrived():
             # The move of main that would void them may be lost in a crash, and then be undone.
-            apply_bases.keep_failed(state, tops := state.changes[record.change].candidates)
+            tops = state.changes[record.change].candidates
             _void(state, tops, f"main was moved to {record.merged_as[:12]} from outside")
             change = _end_change(state, record.change, "merged", record.at)
             state.unsaved.add(change.id)
@@ -95,10 +95,10 @@ def apply(state: State, record: r.Record) -> None:
         case r.MainMoved():
             from_outside = state.main and record.commit != state.recovered_landing
             state.outside_push = (record.commit, record.at) if from_outside else None
-            state.recovered_landing = None
-            state.main = record.commit
             _end_pause_over(state, r.MAIN)
-            _new_root(state, record.root, record.tree, f"main was moved to {record.commit[:12]} from outside")
+            why = f"main was moved to {record.commit[:12]} from outside"
+            _new_root(state, record.root, record.commit, record.tree, why)
+            state.recovered_landing = None
             for id, covers in record.covers.items():
                 _uncover(state, change := state.changes[id])
                 change.covers = covers
@@ -108,7 +108,7 @@ def apply(state: State, record: r.Record) -> None:
                 state.passes.clear()
             state.job, state.merge_method = record.job, record.merge_method
             tree = state.root.tree if state.main else None
-            _new_root(state, record.root, tree, "the job definitions or the merge method changed")
+            _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
         case r.Elected():
             if state.format < 4 <= record.format:
                 apply_orders.begin_format_4(state)
@@ -185,11 +185,11 @@ def _promote(state: State, record: r.Promoted) -> None:
     if tuple(state.queue[:count]) == record.changes:
         return
     state.progress_at = record.at
-    apply_bases.keep_failed(state, [state.root_id])
     first = min(0, state.changes[state.queue[0]].place) - count
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
+    apply_bases.promoted(state, record.changes)
     # A gate that takes over gets its promotions before it first reads main.
     if state.main:
         _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
@@ -226,7 +226,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)
     state.untraced.discard(id)
-    state.failed_bases.pop(id, None)
+    apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
     return change
 
@@ -300,15 +300,18 @@ def _land(state: State, record: r.Landed) -> None:
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
         apply_bases.landed(state, state.builds[step.build])
         for id in step.changes:
+            # Every older base shows it from now on.
+            state.companions.pop(id, None)
             change = _end_change(state, id, "merged", record.at)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     state.landing = None
 
 
-def _new_root(state: State, id: int, tree: str | None, why: str) -> None:
+def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> None:
     apply_doubt.main_replaced(state, sound_from=state.index)
-    apply_bases.main_replaced(state)
+    apply_bases.main_replaced(state, main)
+    state.main = main
     _void(state, [state.root_id], why)
     _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
@@ -340,7 +343,7 @@ def _plan(state: State, record: r.Planned) -> None:
         change=None if record.kind == "main" else candidate.change,
         base=record.base,
         base_depth=state.root.depth - record.landed_since,
-        also_since=record.also_since,
+        also=record.also,
         job=record.job,
         shards=record.shards,
         only=record.only,
@@ -355,7 +358,7 @@ def _plan(state: State, record: r.Planned) -> None:
         planned_at=record.at,
     )
     candidate.builds.append(build.id)
-    apply_bases.note_base(state, build)
+    apply_bases.planned(state, build)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
     state.live_builds.add(build.id)
@@ -370,7 +373,9 @@ def _count_attempt(state: State, build: Build) -> None:
 
 def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     build.results.append(result)
-    if result.outcome == "passed":
+    if result.outcome != "passed":
+        apply_bases.bind(state, build)
+    else:
         # A job that tests only what changed has nothing to do on main.
         if result.silence is not None and build.kind != "main":
             state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
@@ -388,7 +393,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.aborted_on, build.witnesses = record.aborted_on, len(losses.witnesses(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
     state.trend.add_build(build, record.at)
-    apply_bases.build_ended(state, build)
+    apply_bases.note_base(state, build)
     if build.state == "passed":
         state.last_pass_index = state.index
         if not build.only:
@@ -427,6 +432,7 @@ def _trim_trunk(state: State) -> None:
     first, oldest_base = state.root, min(bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]
+    apply_bases.forget_before(state, oldest_base)
     above = _detach(state, first)
     while landed := above:
         above = _detach(state, landed)

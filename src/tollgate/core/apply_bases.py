@@ -1,9 +1,9 @@
 """The transitions of what the state knows about bases. Only `apply` calls these, and `bases` reads them."""
 
-from collections.abc import Iterable
-from itertools import takewhile
+from collections.abc import Sequence
 
-from tollgate.core.model import Base, Build, Candidate, SlowLanding
+from tollgate.core import bases
+from tollgate.core.model import EVERYTHING, Base, Build, Change, Companion, SlowLanding, Span
 from tollgate.core.state import State
 
 # A straggler or a slow machine takes up to about three times as long as usual.
@@ -20,57 +20,100 @@ def note_base(state: State, build: Build) -> None:
         each.oldest_base = oldest
 
 
-def build_ended(state: State, build: Build) -> None:
-    """Once a tree fails without the slow landing too, the failures on slow bases stop binding other builds.
-
-    That holds for the trees on top as well. Such a failure binds again if its own tree then passes.
-    """
-    note_base(state, build)
-    candidate = state.candidates[build.candidate]
-    if build.kind != "chain" or not state.slow_landing or state.is_slow(Base.of(build)):
+def bind(state: State, failed: Build) -> None:
+    """A test has failed in this build. What it selected stays with its changes, whatever becomes of it."""
+    candidate = state.candidates[failed.candidate]
+    if failed.kind != "chain" or candidate.void or candidate is state.root:
         return
-    if build.state == "passed":
-        _mark(state, [candidate], repeated=False)
-    elif build.reason == "tests" and not build.excused and state.is_slow(candidate.oldest_base):
-        _mark(state, state.subtree(candidate), repeated=True)
+    lineage = list(state.lineage(candidate, state.root.depth))
+    # Any change in it may be the cause, back to the last that has passed.
+    for each in lineage:
+        if each is not candidate and state.passed(each):
+            break
+        _keep_base(state, each.change or 0, Base.of(failed))
+    own, *ahead = (state.changes[each.change or 0] for each in lineage)
+    _accompany(state, ahead)
+    for companion in state.companions.values() if failed.also else ():
+        # The change has been promoted since the build began.
+        if companion.place is not None and companion.place > own.place and companion.span in failed.also:
+            companion.place = None
+    held = {change.id for change in ahead}
+    for other in filter(None, map(state.candidates.get, own.candidates)):
+        for id, companion in () if other.void else bases.companions(state, other, failed.base_depth):
+            if id in held or companion.since <= failed.id:
+                other.lands_from = max(other.lands_from, companion.since)
 
 
-def _mark(state: State, candidates: Iterable[Candidate], *, repeated: bool) -> None:
-    for build in (build for each in candidates for build in state.chain_builds(each)):
-        if build.failure and state.is_slow(Base.of(build)):
-            build.repeated = repeated
-            note_base(state, build)
+def planned(state: State, build: Build) -> None:
+    note_base(state, build)
+    if build.kind == "chain":
+        _accompany(state, bases.new_companions(state, state.candidates[build.candidate], build.purpose))
 
 
-def keep_failed(state: State, tops: Iterable[int]) -> None:
-    """Keeps the bases of failed builds. Call it before these candidates, and those on top, become void.
-
-    The first failure on a branch may explain the rest. Any change in it may have caused it, back to the last
-    that has passed. Only their later builds take its base, so no pass is thrown away.
-    """
-    kept, stack = state.failed_bases, [state.candidates[top] for top in tops if top in state.candidates]
-    while stack:
-        if (candidate := stack.pop()).void:
-            continue
-        failed = [Base.of(each) for each in state.chain_builds(candidate) if each.binds and not each.excused]
-        if not failed or candidate is state.root or state.passed(candidate):
-            stack += (state.candidates[child] for child in candidate.children.values())
-            continue
-        lineage = state.lineage(candidate, state.root.depth)
-        for each in takewhile(lambda each: not state.passed(each), lineage):
-            if each.change and state.changes[each.change].state == "queued":
-                kept[each.change] = min(*failed, kept.get(each.change, failed[0]))
+def _accompany(state: State, changes: Sequence[Change]) -> None:
+    for change in changes:
+        if change.id not in state.companions:
+            span = Span(state.main, change.commit)
+            state.companions[change.id] = Companion(span, state.next_build, change.place)
 
 
-def main_replaced(state: State) -> None:
-    """Call it while the root is still the old one. Depths are about to start again from 0."""
-    keep_failed(state, [state.root_id])
+def _keep_base(state: State, change: int, base: Base) -> None:
+    state.failed_bases[change] = min(base, state.failed_bases.get(change, base))
+
+
+def promoted(state: State, changes: Sequence[int]) -> None:
+    """A change that has failed takes along the paths of those that it overtakes."""
+    has_failed = any(id in state.failed_bases for id in changes)
+    for id, companion in state.companions.items():
+        if has_failed:
+            companion.place = None
+        elif id in changes and companion.place is not None:
+            companion.place = state.changes[id].place
+
+
+def change_left(state: State, change: Change) -> None:
+    """Call it before the doubt forgets the change."""
+    state.failed_bases.pop(change.id, None)
+    if not state.queue:
+        state.companions.clear()
+        state.landed_before_push.clear()
+    elif change.state != "merged" and change.id in state.doubt.failing:
+        # Main fails these tests. Left in every diff, they would keep up the pause that the withdrawal ends.
+        state.companions.pop(change.id, None)
+    elif companion := state.companions.get(change.id):
+        companion.until_depth = state.root.depth
+
+
+def forget_before(state: State, depth: int) -> None:
+    """No build has an older base, or ever will."""
+    for id, companion in list(state.companions.items()):
+        if companion.until_depth is not None and companion.until_depth < depth:
+            del state.companions[id]
+
+
+def main_replaced(state: State, main: str) -> None:
+    """Call it while main and the root are still the old ones. Depths are about to start again from 0."""
+    if state.recovered_landing:
+        # Any queued change may have failed in the lost records.
+        for id in state.queue:
+            _keep_base(state, id, bases.of_main(state) if state.main else Base(0, ""))
     oldest = min(state.failed_bases.values(), default=None)
-    if oldest is None:
-        state.base_before_push = ""
-    elif oldest.depth or not state.base_before_push:
-        state.base_before_push = oldest.commit
-    state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, state.main))
+    if oldest is None or oldest.depth:
+        state.landed_before_push.clear()
+    if oldest and oldest.commit != state.main:
+        state.landed_before_push.append(Span(oldest.commit, state.main, of_main=True))
+    if state.recovered_landing and state.head:
+        # An empty store knows no main, but none from before the first change's fork can matter.
+        since = state.main or state.head.commit
+        state.landed_before_push.append(Span(since, state.recovered_landing, of_main=True))
+    if len(state.landed_before_push) > bases.MOST_SPANS:
+        state.landed_before_push = [EVERYTHING]
+    if state.main:
+        forget_before(state, oldest.depth if oldest else state.root.depth + 1)
+    for companion in state.companions.values():
+        if companion.until_depth is not None:
+            companion.until_depth = 0
+    state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, main))
     state.slow_landing = None
 
 

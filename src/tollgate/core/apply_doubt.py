@@ -1,6 +1,6 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
-from tollgate.core import controls, outages
+from tollgate.core import bases, controls, outages
 from tollgate.core.doubt import Doubt
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN
@@ -32,6 +32,8 @@ def _is_of_interest(state: State, build: Build) -> bool:
     if build.subject is None or state.queue[:1] == [build.subject]:
         return True
     # An old base selects the tests of landed changes, which may fail though nobody else runs them.
+    if any(each.span in build.also for id, each in state.companions.items() if id in state.doubt.failing):
+        return False
     return build.subject in state.queue and build.base_depth == state.root.depth
 
 
@@ -100,7 +102,7 @@ def _excuse(state: State, started_before: int) -> None:
 def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
     """`passed` is a build of the candidate, or one that has landed it."""
     for build in state.builds_of(candidate):
-        same_tests = build.subject == passed.subject and passed.base_depth <= build.base_depth
+        same_tests = build.subject == passed.subject and bases.selects_all_of(passed, build)
         if same_tests and build.failure and not build.excused and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
                 _mark(state, struck)

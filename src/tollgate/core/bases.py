@@ -4,18 +4,24 @@ A job may test only what differs from that base, so a newer base can mean fewer 
 test of A's. The build of main+A+B fails. Once A has landed, the same tree on the new main would skip that
 test, and B would land as a flake. So a retry or a carrier gets the base of the build that failed.
 
+The failed build may also have held a change that a later one lacks, such as one that was withdrawn. That is
+a *companion*, and the later build's diff still shows its paths. So it does with what had landed before main
+moved from outside. `git/merge/selection.py` makes the commit that shows all this.
+
 An old base also keeps a slow change's tests in the run after it has landed. So it is kept only where a
 failure, or a build that may yet fail, calls for it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
-from tollgate.core.model import Base, Build, Candidate
+from tollgate.core.model import EVERYTHING, Base, Build, Candidate, Change, Companion, Purpose, Span
 from tollgate.core.state import State
 
 # A shared base adds landed changes to the diff, and so tests to the run. That is worth it only with some
 # other changes in the chain, and only up to so many landed changes for each of them.
 SHARED_FROM_OTHERS, MOST_LANDED_PER_OTHER = 4, 4
+# This bounds a record. A diff that would show more shows everything.
+MOST_SPANS = 1000
 
 
 def of_main(state: State) -> Base:
@@ -29,7 +35,7 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     otherwise the next build could hardly ever carry a flake.
     """
     carried = _carried(state, candidate, max_carry)
-    base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base]))
+    base = min([required(state, candidate, max_carry), *_that_may_bind(state, candidate, max_carry)])
     nearest = next((build for each in carried for build in state.chain_builds(each) if build.live), None)
     # Near the front of a long chain, a flake that nothing can carry holds up all the rest.
     others = max(candidate.depth - state.root.depth, min(len(state.queue), len(state.live_builds))) - 1
@@ -43,28 +49,81 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     return base
 
 
+def _that_may_bind(state: State, candidate: Candidate, max_carry: int) -> Iterator[Base]:
+    """The bases of builds, in any future, whose failure would bar a pass on a newer one."""
+    for carried in _carried(state, candidate, max_carry):
+        for each in filter(None, map(state.candidates.get, state.changes[carried.change or 0].candidates)):
+            if each.oldest_base and not each.void and (carried is candidate or each is not carried):
+                yield each.oldest_base
+    # Those behind it will be built on top of it.
+    place = state.changes[candidate.change or 0].place
+    yield from (base for id, base in state.failed_bases.items() if state.changes[id].place > place)
+
+
 def required(state: State, candidate: Candidate, max_carry: int) -> Base:
     """The newest base on which its pass can land it, and those that it carries.
 
     Nor is it newer than that of a build on top: that one might fail a test which this one skips, and the
     wrong change would be blamed.
     """
-    carried = list(_carried(state, candidate, max_carry))
-    failed = (Base.of(build) for each in carried for build in state.chain_builds(each) if build.binds)
-    kept = filter(None, (state.failed_bases.get(each.change or 0) for each in carried))
-    return min([of_main(state), *failed, *kept, *state.bases_on_top(candidate)])
+    failed = (state.failed_bases.get(each.change or 0) for each in _carried(state, candidate, max_carry))
+    return min([of_main(state), *filter(None, failed), *state.bases_on_top(candidate)])
+
+
+def also_shown(
+    state: State, candidate: Candidate, base: Base, purpose: Purpose = "queue"
+) -> tuple[Span, ...]:
+    """What the diff of its chain build on that base shows besides its changes and the landings since."""
+    spans = [companion.span for _, companion in companions(state, candidate, base.depth)]
+    spans += (Span(state.main, change.commit) for change in new_companions(state, candidate, purpose))
+    spans += () if base.depth else state.landed_before_push
+    return (EVERYTHING,) if len(spans) > MOST_SPANS else tuple(spans)
+
+
+def new_companions(state: State, candidate: Candidate, purpose: Purpose) -> list[Change]:
+    """The changes that it leaves out. A build that holds them may yet fail, and must not spoil this one.
+
+    The search for a fix leaves out the whole queue, so it takes that risk.
+    """
+    position = state.position(state.changes[candidate.change or 0])
+    if purpose == "fix_search" or position < candidate.depth - state.root.depth:
+        return []
+    held = {each.change for each in state.lineage(candidate, state.root.depth)}
+    return [
+        state.changes[id] for id in state.queue[:position] if id not in held and id not in state.companions
+    ]
+
+
+def companions(state: State, candidate: Candidate, base_depth: int) -> list[tuple[int, Companion]]:
+    """Those that it lacks and must show, each with its change's id."""
+    place = state.changes[candidate.change or 0].place
+    ahead = [
+        (id, each)
+        for id, each in state.companions.items()
+        if each.place is None or each.place < place
+        if each.until_depth is None or base_depth <= each.until_depth
+    ]
+    held = {each.change for each in state.lineage(candidate, state.root.depth)} if ahead else set()
+    return [(id, each) for id, each in ahead if id not in held]
+
+
+def selects_all_of(build: Build, other: Build) -> bool:
+    """Whether its diff shows all that the other's does, apart from their changes."""
+    return shows(build, other.base_depth, other.also)
+
+
+def shows(build: Build, base_depth: int, also: Iterable[Span]) -> bool:
+    shown = {span.new for span in build.also}
+    return build.base_depth <= base_depth and (
+        EVERYTHING in build.also or all(each.new in shown for each in also)
+    )
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:
     """This one or one just ahead, if all the builds that would carry its failure began on too new a base."""
     carried = _carried(state, failed, max_carry)
-    have_failed = (each for each in carried if _needs_a_carrier(state.chain_builds(each)))
+    have_failed = (each for each in carried if any(build.failure for build in state.chain_builds(each)))
     return next((each for each in have_failed if _is_stranded(state, each, max_carry)), None)
-
-
-def _needs_a_carrier(builds: list[Build]) -> bool:
-    """Not while a slow failure is followed up on a quicker base, where no pass could land it."""
-    return any(build.failure for build in builds) and not any(build.repeated for build in builds)
 
 
 def _is_stranded(state: State, candidate: Candidate, max_carry: int) -> bool:

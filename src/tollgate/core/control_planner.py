@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tollgate.core import bases, controls
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import FIRST, Base, Build, Candidate, Change
+from tollgate.core.model import FIRST, Base, Build, Candidate, Change, Span
 from tollgate.core.pauses import Pauses
 from tollgate.core.state import State
 
@@ -57,7 +57,7 @@ class ControlPlanner:
         selection = _next(state, [each for each in state.builds_of(ahead) if each.subject == change.id])
         why = f"runs the tests of change {change.id} without it"
         for _ in range(1 if is_in_doubt else copies or 1 + bisect_left(COPY_AT, holds_up)):
-            self._start(ahead, change, priority, why, base, selection)
+            self._start(ahead, change, priority, why, base, selection, bases.also_shown(state, suspect, base))
         for other in (self.others_than(change) or [None]) if is_in_doubt else ():
             self.test_main(other, f"tells whether main fails only the tests of change {change.id}")
 
@@ -85,10 +85,13 @@ class ControlPlanner:
         why: str,
         base: Base,
         selection: _Selection,
+        also: tuple[Span, ...] = (),
     ) -> None:
         planned = self._ledger.planned(tested, "main", self._shards, priority, why, base)
         subject = change.id if change else None
-        self._ledger.begin(replace(planned, purpose="control", subject=subject, **selection._asdict()))
+        self._ledger.begin(
+            replace(planned, also=also, purpose="control", subject=subject, **selection._asdict())
+        )
 
 
 def _next(state: State, earlier: Sequence[Build]) -> _Selection:

@@ -11,6 +11,7 @@ build fails the control too:
 These are questions about the state. `Planner.suspect` starts the builds, and `rules` demands them.
 """
 
+from tollgate.core import bases
 from tollgate.core.doubt import RED_AFTER_FAILURES
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
@@ -42,7 +43,7 @@ def first_failing(state: State) -> Change | None:
 
 def stands_beside(state: State, control: Build, build: Build) -> bool:
     """Whether the control's pass rules out that an outage failed this build. Either may still be live."""
-    if control.base_depth > build.base_depth or not (control.live or control.state == "passed"):
+    if not bases.selects_all_of(control, build) or not (control.live or control.state == "passed"):
         return False
     if build.state == "waiting":
         return control.id < build.id and can_serve_again(state, control, build.base_depth)

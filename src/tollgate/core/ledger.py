@@ -94,7 +94,6 @@ class Ledger:
             candidate=candidate.id,
             base=base.commit,
             landed_since=state.root.depth - base.depth,
-            also_since="" if base.depth else state.base_before_push,
             job=state.job,
             shards=shards,
             fail_fast=True,

@@ -145,6 +145,30 @@ class Base(Struct, frozen=True, order=True, gc=False):
         return Base(build.base_depth, build.base)
 
 
+class Span(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Stands for the paths that were touched on the way to the commit `new`, since it forked from `old`."""
+
+    old: str
+    new: str
+    # `new` was main, so each of its landings counts, even one that a later one undid.
+    of_main: bool = False
+
+
+EVERYTHING = Span("", "")
+
+
+class Companion(Struct, gc=False):
+    """A change whose paths a chain build behind it has shown. They may have selected a test that failed."""
+
+    span: Span
+    # The first build that was planned with this known.
+    since: int
+    # The builds of the changes behind this place show it. None: those of all changes.
+    place: int | None
+    # Once it has left the queue: the depth of the last base whose builds show it.
+    until_depth: int | None = None
+
+
 class SlowLanding(Struct, frozen=True, gc=False):
     """A landing whose pass took far longer than most."""
 
@@ -180,6 +204,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     patience: int = 1
     # The oldest base of the chain builds of it, or on top of it, that have failed or still may.
     oldest_base: Base | None = None
+    # Fix searches with a lower id lack paths that a failed build of its change showed, so they can't land it.
+    lands_from: int = 0
     builds: list[int] = field(default_factory=list)
 
 
@@ -223,8 +249,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # The commit of main that its job compares the tree with, and that commit's depth. See `bases`.
     base: str
     base_depth: int
-    # If set, its job's diff also shows what the gate landed between this commit of main and `base`.
-    also_since: str = ""
+    # What its job's diff shows besides its changes and the landings since `base`.
+    also: tuple[Span, ...] = ()
     job: str
     # How many the job definitions have.
     shards: int
@@ -245,8 +271,6 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     failed_stand_ins: int = 0
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
-    # It failed with a slow landing in its diff, and the same changes have failed again without. See `bases`.
-    repeated: bool = False
     planned_at: float
     state: BuildState = "waiting"
     # Which try at its tree this is, from 1. Set once the tree is known.
@@ -278,8 +302,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def binds(self) -> bool:
-        """Whether it has failed, and other builds must take its base for that."""
-        return not self.repeated and self.failure is not None
+        """Whether a test has failed in it, though it may not have ended."""
+        return self.failure is not None or any(symptom.test for symptom in self.symptoms)
 
     @property
     def seconds(self) -> float:

@@ -120,7 +120,9 @@ class Planner:
             else bases.of_main(state)
         )
         planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
-        return self._ledger.begin(replace(planned, fail_fast=fail_fast, only=only, purpose=purpose))
+        also = bases.also_shown(state, candidate, base, purpose) if kind == "chain" else ()
+        planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
+        return self._ledger.begin(planned)
 
     @fatal_errors
     def prioritize(self, build: Build, priority: int) -> None:
@@ -146,8 +148,7 @@ class Planner:
         failed = self.failures(candidate)
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
-        own = [each for each in failed if not each.repeated]
-        own += (each for each in state.chain_builds(candidate) if each.live)
+        own = [*failed, *(each for each in state.chain_builds(candidate) if each.live)]
         # No control helps to judge a tree that has yet to run, and each would bring one more build.
         if own and not failed and lost_builds.aborts(state, candidate, "chain"):
             return None
@@ -166,7 +167,9 @@ class Planner:
         if candidate.parent == state.root_id and rules.verdict(state, candidate, self._pauses.machines):
             return None
         base = bases.of_chain_build(state, candidate, self.max_carry)
-        if beside or not any(controls.can_serve_again(state, each, base.depth) for each in earlier):
+        also = bases.also_shown(state, candidate, base)
+        able = (each for each in earlier if bases.shows(each, base.depth, also))
+        if beside or not any(controls.can_serve_again(state, each, base.depth) for each in able):
             if (due := self.controls.next_round_at(candidate)) != self.now:
                 return due
             self.controls.start_round(candidate, priority, base, copies and copies - len(beside))

@@ -17,6 +17,7 @@ from tollgate.core.model import (
     Reason,
     Seat,
     ShardResult,
+    Span,
     Symptom,
 )
 
@@ -202,7 +203,7 @@ class Planned(Fact, frozen=True):
     purpose: Purpose = "queue"
     # How many changes have landed since `base`.
     landed_since: int = 0
-    also_since: str = ""
+    also: tuple[Span, ...] = ()
     subject: int | None = None
     with_landed: bool = False
     stand_in: int = 0

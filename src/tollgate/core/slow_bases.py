@@ -1,15 +1,14 @@
 """Gets the queue off the bases from before a slow change, once that has landed.
 
 A job that tests what changed runs the slow change's tests for as long as its diff holds it. A build that is
-on such a base for no good reason starts again on main. A failure is a good reason, so its tree is tried once
-on the slow landing's own commit. If it fails there too, the search for the culprit goes on from there.
+on such a base for no good reason starts again on main. A failure is a good reason.
 """
 
 import math
 
 from tollgate.core import bases, controls
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import FIRST, Base, Candidate, SlowLanding
+from tollgate.core.model import Base, Candidate, SlowLanding
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
 
@@ -20,7 +19,6 @@ WORTH_RESTARTING_RUNS = 2
 def leave_slow_bases(ledger: Ledger, planner: Planner) -> None:
     state = ledger.state
     if (slow := state.slow_landing) and (candidates := _on_slow_bases(state)):
-        _repeat_failures(ledger, planner, slow, candidates)
         _cancel_needless(ledger, planner, slow, candidates)
 
 
@@ -31,23 +29,6 @@ def _on_slow_bases(state: State) -> list[Candidate]:
         children = (state.candidates[id] for id in candidate.children.values())
         found += (each for each in children if not each.void and state.is_slow(each.oldest_base))
     return found[1:]
-
-
-def _repeat_failures(
-    ledger: Ledger, planner: Planner, slow: SlowLanding, candidates: list[Candidate]
-) -> None:
-    """Only the first on each branch, since it may explain those on top."""
-    state, explained = ledger.state, set[int | None]()
-    for candidate in candidates:
-        builds = state.chain_builds(candidate)
-        has_failed = any(each.binds and each.reason == "tests" and not each.excused for each in builds)
-        if candidate.parent in explained:
-            explained.add(candidate.id)
-        elif has_failed and not state.passed(candidate):
-            explained.add(candidate.id)
-            if all(state.is_slow(Base.of(each)) for each in builds):
-                why = "tells whether it also fails without the tests of a slow change that has landed"
-                ledger.begin(ledger.planned(candidate, "chain", planner.shards, FIRST, why, slow.base))
 
 
 def _cancel_needless(

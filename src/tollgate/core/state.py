@@ -8,7 +8,19 @@ from msgspec import Struct, field
 
 from tollgate.core.doubt import Doubt
 from tollgate.core.hangs import Passes
-from tollgate.core.model import Base, Build, Candidate, Change, Health, Landing, Pause, PauseKind, SlowLanding
+from tollgate.core.model import (
+    Base,
+    Build,
+    Candidate,
+    Change,
+    Companion,
+    Health,
+    Landing,
+    Pause,
+    PauseKind,
+    SlowLanding,
+    Span,
+)
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
 
@@ -70,10 +82,12 @@ class State(Struct, kw_only=True):
     # For the last commits that were failed by a timeout: the patience that they get if approved again.
     patience: dict[str, int] = field(default_factory=dict)
 
-    # For queued changes whose failed builds have become void: the oldest of those builds' bases.
+    # For each queued change that may have failed a chain build: the oldest of those builds' bases.
     failed_bases: dict[int, Base] = field(default_factory=dict)
-    # The oldest of those when main last moved from outside. A base of depth 0 stands for it from then on.
-    base_before_push: str = ""
+    # What had landed since those bases when main moved from outside. A base of depth 0 shows it.
+    landed_before_push: list[Span] = field(default_factory=list)
+    # By change id.
+    companions: dict[int, Companion] = field(default_factory=dict)
     # How long the pass took that landed last, and the last such pass that was slow.
     landed_seconds: float = 0.0
     slow_landing: SlowLanding | None = None
@@ -206,8 +220,9 @@ class State(Struct, kw_only=True):
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
-        failed = (each for each in self.chain_builds(candidate) if each.failure)
-        return all(build.base_depth <= each.base_depth for each in failed)
+        failed = self.failed_bases.get(candidate.change or 0)
+        is_whole = build.purpose != "fix_search" or build.id >= candidate.lands_from
+        return is_whole and (failed is None or build.base_depth <= failed.depth)
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""

@@ -9,6 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.merging.lanes import Lanes, Turns
 from tollgate.coordinator.merging.probes import Probes
 from tollgate.coordinator.storage.engine import Engine
@@ -19,7 +20,6 @@ from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
-from tollgate.git.merge.selection import StandIn, before_recent_landings, write_base, write_base_since
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.pool import Pool
@@ -61,10 +61,7 @@ class Assembler:
         self._chain_lane = Lanes(1, self._serve)
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self._rivals, self.probes = ConflictFinder(mirror, merger), Probes(engine, mirror, merger)
-        # Of the live controls, by build.
-        self._made_bases: dict[int, str] = {}
-        self._bases_since: dict[tuple[str, str, str], str] = {}
-        mirror.maintenance.in_use["bases"] = lambda: [*self._made_bases.values(), *self._bases_since.values()]
+        self._bases = JobBases(self._state, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
@@ -248,7 +245,6 @@ class Assembler:
     async def _dispatch(self, batch: list[Dispatch]) -> None:
         """The whole batch is packed at once, since each pack costs two runs of git."""
         state, ready = self._state, list[tuple[Dispatch, Build, str]]()
-        self._made_bases = {id: each for id, each in self._made_bases.items() if id in state.live_builds}
         pairs, seen = list[tuple[int, str, str]](), set[int]()
         has_commit = functools.cache(self._mirror.has)
         for dispatch in batch:
@@ -275,22 +271,7 @@ class Assembler:
         """The commit that the job compares its tree with."""
         if build.purpose == "partner":
             return self.probes.base_of(build)
-        mirror, state = self._mirror, self._state
-        base = before_recent_landings(mirror.objects, build.base) if build.with_landed else build.base
-        if build.also_since:
-            # Every build on this main shares it.
-            if (key := (base, build.base, build.also_since)) not in self._bases_since:
-                self._bases_since = {old: id for old, id in self._bases_since.items() if old[1:] == key[1:]}
-                self._bases_since[key] = await write_base_since(mirror.objects, *key, build.planned_at)
-            base = self._made_bases[build.id] = self._bases_since[key]
-        if subject := state.changes.get(build.subject or 0):
-            fork = await self._merger.fork_of(subject.commit, self.require_main().history)
-            stand_in = StandIn(build.stand_in, build.failed_stand_ins)
-            base = await write_base(
-                mirror.objects, base, tree, subject.commit, fork, build.planned_at, stand_in
-            )
-            self._made_bases[build.id] = base
-        return base
+        return await self._bases.base_of(build, tree, self.require_main())
 
     def _differences_to(
         self, candidate: Candidate, tree: str, seen: set[int]
@@ -323,6 +304,5 @@ class Assembler:
             # If an object has gone missing, merging again writes it again.
             self._merged = {id: each for id, each in self._merged.items() if id == self._state.root_id}
             self._in_hand.clear()
-            self._bases_since.clear()
             self._merger.forget()
         await asyncio.sleep(RETRY_SECONDS)

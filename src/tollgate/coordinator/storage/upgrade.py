@@ -1,10 +1,10 @@
-"""Reads a snapshot of format 1 or 2. Their records and archive rows need no conversion."""
+"""Reads a snapshot of formats 1 to 3. Their records and archive rows need no conversion."""
 
 import msgspec
 from msgspec import Struct
 
-from tollgate.core.apply_bases import note_base
-from tollgate.core.model import Pause
+from tollgate.core.apply_bases import bind, note_base
+from tollgate.core.model import Pause, Span
 from tollgate.core.state import State
 
 
@@ -34,6 +34,12 @@ class _OldPauses(Struct):
         return pauses
 
 
+class _OldBases(Struct):
+    """The field that `State.landed_before_push` replaced in format 4."""
+
+    base_before_push: str = ""
+
+
 def upgrade_snapshot(state: State, first_line: bytes) -> None:
     """Fills in what `state`, decoded from that line, could not take from an older format."""
     if state.format < 3:
@@ -41,3 +47,11 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
         state.pauses = {pause.kind: pause for pause in old.oldest_first()}
         for build in state.builds.values():
             note_base(state, build)
+    if state.format < 4:
+        if since := msgspec.json.decode(first_line, type=_OldBases).base_before_push:
+            pushed = min(state.failed_bases.values(), default=None)
+            if pushed and not pushed.depth:
+                state.landed_before_push.append(Span(since, pushed.commit, of_main=True))
+        for build in state.builds.values():
+            if build.binds:
+                bind(state, build)

@@ -1,8 +1,10 @@
-"""Makes the bases on which a build selects other tests than its own, as a control does its suspect's.
+"""Makes the commits that jobs compare their trees with.
 
-A job may test only what `git diff $TOLLGATE_BASE HEAD` shows. So a control's base differs from its tree in
-each path of the suspect. A file that the suspect adds is not in the tree, and a job may choke on a path that
-is missing. Its nearest neighbours in the tree stand in for it.
+A job may test only what `git diff $TOLLGATE_BASE HEAD` shows, and a diff compares content. So where a path
+must show though base and tree agree on it, as after an undo, the base gets another version of it.
+
+A control's base differs from its tree in each path of the suspect. A file that the suspect adds is not in the
+tree, and a job may choke on a path that is missing. Its nearest neighbours in the tree stand in for it.
 """
 
 import asyncio
@@ -10,7 +12,7 @@ import functools
 import posixpath
 import stat
 from collections import deque
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -22,7 +24,9 @@ RECENT_LANDINGS = 8
 # A stand-in is looked for among this many files.
 NEAREST_FILES = 2000
 PATHS_PER_TURN = 200
-MOST_COMMITS_SINCE = 10_000
+
+# By path, the files that some work touched.
+Touched = Mapping[bytes, Difference]
 
 
 class StandIn(NamedTuple):
@@ -50,29 +54,56 @@ def before_recent_landings(objects: Objects, commit: str) -> str:
     return commit
 
 
-async def write_base_since(objects: Objects, base: str, main: str, since: str, at: float) -> str:
-    """A child of `base` that also differs from `main` where the gate's landings after `since` edit.
+async def touched_between(objects: Objects, old: str, new: str) -> Touched:
+    return {changed.path: changed async for changed in _changed_files(objects, old, new)}
 
-    What others pushed meanwhile is left out, since it may fail tests that no queued change selects.
-    If main was rewritten, and no longer comes from `since`, this is `base` itself.
+
+async def write_showing(
+    objects: Objects, base: str, tree: str, held: Sequence[Touched], also: Sequence[Touched], at: float
+) -> str:
+    """`base`, or a child of it, that differs from `tree` in all these paths.
+
+    `held` is what the build's changes and the landings since `base` touch. `also` is other work, which the
+    tree may lack.
     """
-    landings, commit = list[list[str]](), main
-    for _ in range(MOST_COMMITS_SINCE):
-        if commit == since or not (parents := objects.parents_of(commit)):
-            break
-        if _is_landing(objects, commit):
-            if not landings or landings[-1][0] != commit:
-                landings.append([commit, commit])
-            landings[-1][0] = parents[0]
-        commit = parents[0]
-        await asyncio.sleep(0)
-    if commit != since or not landings:
-        return base
-    edits = dict[bytes, Entry]()
-    for before, after in landings:
-        async for changed in _changed_files(objects, before, after):
-            edits[changed.path] = ABSENT if _is_folder(changed.old) else changed.old
-    return _write_child(objects, base, edits, f"what landed since {since}", at)
+    sides = bytes.fromhex(objects.tree_of(base)), bytes.fromhex(tree)
+    shown = {changed.path async for changed in _differing_files(objects, *sides)}
+    start, tested, edits = _Tree(objects, sides[0]), _Tree(objects, sides[1]), dict[bytes, Entry]()
+    hidden = (
+        (touched[path], is_held)
+        for is_held, group in ((True, held), (False, also))
+        for touched in group
+        for path in touched.keys() - shown
+    )
+    for count, (changed, is_held) in enumerate(hidden, start=1):
+        for path, entry in _revealing(tested, changed, is_held=is_held).items():
+            if path not in shown and not edits.get(path, ABSENT).id and not start.is_blocked(path):
+                edits[path] = entry
+        if count % PATHS_PER_TURN == 0:
+            await asyncio.sleep(0)
+    return _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
+
+
+def write_empty(objects: Objects, base: str, at: float) -> str:
+    """A child of `base` against which every file shows."""
+    return objects.write_commit(None, [base], "A base that selects every test\n", at=int(at))
+
+
+def _revealing(tested: "_Tree", changed: Difference, *, is_held: bool) -> dict[bytes, Entry]:
+    """What the base must hold, by path, to show a path on which it agrees with the tree."""
+    folder, _, name = changed.path.rpartition(b"/")
+    present = tested.listing(folder).get(name, ABSENT)
+    old, new = (ABSENT if _is_folder(side) else side for side in (changed.old, changed.new))
+    if present.id and not _is_folder(present):
+        return {changed.path: old if new == present else new}
+    if tested.is_blocked(changed.path):
+        return {}
+    # A file that was only edited and is now gone has been renamed, and a job may choke on its old name.
+    if not new.id or (is_held and not old.id):
+        return {changed.path: new if new.id else old}
+    # Beyond its own folder, a neighbour is some other package.
+    is_near = not is_held and folder and tested.listing(folder)
+    return dict.fromkeys(tested.nearest_files(folder, _suffix(changed.path))[:1] if is_near else (), ABSENT)
 
 
 async def write_base(
@@ -92,9 +123,12 @@ def _is_landing(objects: Objects, commit: str) -> bool:
     return parse_landed(commit, "", objects.message_of(commit)) is not None
 
 
-async def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]:
-    sides = [bytes.fromhex(objects.tree_of(commit)) for commit in commits]
-    for count, changed in enumerate(differences(objects.entries_of, *sides), start=1):
+def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]:
+    return _differing_files(objects, *(bytes.fromhex(objects.tree_of(commit)) for commit in commits))
+
+
+async def _differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Difference]:
+    for count, changed in enumerate(differences(objects.entries_of, *trees), start=1):
         if not changed.is_directory:
             yield changed
         if count % PATHS_PER_TURN == 0:
@@ -129,6 +163,12 @@ class _Tree:
         """Empty if there is no such folder."""
         nearest, id = self._folders_to(folder)[0]
         return self._entries(id) if nearest == folder else {}
+
+    def is_blocked(self, path: bytes) -> bool:
+        """Whether it is a folder, or a file has the name of a folder above it."""
+        nearest, id = self._folders_to(path)[0]
+        name, slash, _ = path.removeprefix(nearest).lstrip(b"/").partition(b"/")
+        return nearest == path or bool(slash and name in self._entries(id))
 
     def _nearest_files(self, folder: bytes, suffix: bytes) -> list[bytes]:
         """Jobs select by folder or by type of file: so one of that folder, and the nearest of that type."""

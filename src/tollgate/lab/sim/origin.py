@@ -152,15 +152,13 @@ class Origin(ABC, Generic[AnyPatch]):
             commit = before.get(commit, commit)
         return commit
 
-    def landed_between(self, old: str, new: str) -> list[str]:
-        """The patches that the gate brought in between these commits. None if main was rewound past `old`."""
-        landed = list[str]()
-        while new != old:
-            if new not in self._parents:
-                return []
-            landed += self.content(new).minus(self.content(self.landed_on.get(new, new)))
-            new = self._parents[new]
-        return landed
+    def touched(self, old: str, new: str) -> Content:
+        """The patches that one commit has and an older one lacks. Each is of main, or is a patch."""
+        before, after = (
+            self.content(each) if each in self.commits else self.empty.plus(self.ancestry(each))
+            for each in (old, new)
+        )
+        return after.minus(before)
 
     def ancestry(self, name: str | None) -> list[str]:
         """The commit, and those that it was made on."""

@@ -73,7 +73,7 @@ class Attempt:
     path: Path
     candidate: int
     base: str
-    also_since: str
+    also: list[Json]
     # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
     subject: int | None
     with_landed: bool
@@ -110,8 +110,10 @@ class Referee:
         self._main = ""
         # Main, and the commits from which the gate's own landings led to it.
         self._bases: set[str] = set()
-        # The chain builds in which a shard has failed.
-        self._failures: dict[Path, list[Attempt]] = defaultdict(list)
+        # The chain builds in which a shard has failed, by their last change.
+        self._failures: dict[int, list[Attempt]] = defaultdict(list)
+        # The changes whose tests have failed without them.
+        self._red_for: set[int | None] = set()
         self._records = 0
         # What the gate has landed since main last moved from outside.
         self._landed = Path()
@@ -148,8 +150,8 @@ class Referee:
         origin, build = self._origin, self.builds[id]
         base = origin.before_recent_landings(build.base) if build.with_landed else build.base
         diff = origin.trees[tree].minus(origin.content(base))
-        if build.also_since:
-            diff = diff.plus(origin.landed_between(build.also_since, build.base))
+        for span in build.also:
+            diff = diff.plus(origin.touched(span["old"], span["new"]) if span["new"] else origin.patches)
         selected = self._probes.get(build.candidate, {}).get("also_selects")
         return diff.plus(origin.ancestry(self._commit(build.subject) if build.subject else selected))
 
@@ -167,6 +169,7 @@ class Referee:
         promise(2, id > next(reversed(self._approvals), 0), f"id {id} does not rise")
         promise(2, approval["key"] not in self._keys, "a key twice")
         inside = [other for other in self._queued(self._covered_by[commit]) if commit in self._covers(other)]
+        inside = [other for other in inside if self._commit(other) == commit or not self._is_doomed(other)]
         promise(2, not inside, f"{commit} is queued twice, the first time in {inside}")
         covers = approval.get("covers", ())
         contained = {other for each in covers for other in self._queued(self._changes_of[each])}
@@ -176,6 +179,12 @@ class Referee:
         self._changes_of[commit].add(id)
         self._cover(id, covers)
         self.queue.append(id)
+
+    def _is_doomed(self, change: int) -> bool:
+        return any(
+            self.endings[parent] != "merged" if parent in self.endings else self._is_doomed(parent)
+            for parent in self._parents[change]
+        )
 
     def _queued(self, changes: set[int]) -> set[int]:
         return {id for id in changes if id not in self.endings}
@@ -210,10 +219,6 @@ class Referee:
     def _on_promoted(self, record: Json) -> None:
         promise(2, not self._intent, "the queue was reordered under a landing")
         front = record["changes"]
-        if self.queue[: len(front)] != front:
-            self._failures = defaultdict(
-                list, {path: each for path, each in self._failures.items() if self._follows(path, front)}
-            )
         self.queue = [*front, *(id for id in self.queue if id not in front)]
         self._reach.clear()
         for position, id in enumerate(self.queue):
@@ -221,12 +226,6 @@ class Referee:
         self._urgent |= set(front) if record["urgent"] else set()
         for build in self.builds.values():
             build.displaced = self._is_void(build)
-
-    def _follows(self, path: Path, front: list[int]) -> bool:
-        """A promotion voids the builds that leave out any of the promoted changes."""
-        return all(
-            id == promoted for id, promoted in zip(list(path)[self._landed.length :], front, strict=False)
-        )
 
     def _on_paused(self, record: Json) -> None:
         self._pauses.add(record["change"])
@@ -287,7 +286,7 @@ class Referee:
         shards = record.get("only") or list(range(record["shards"]))
         build = self.builds[id] = Attempt(
             *(id, record["kind"], record["job"], shards, path, record["candidate"]),
-            *(record["base"], record["also_since"], record["subject"], record["with_landed"]),
+            *(record["base"], record["also"], record["subject"], record["with_landed"]),
         )
         build.displaced = bool(probe)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
@@ -351,7 +350,9 @@ class Referee:
         promise(4, real, f"build {build.id} took a result that is not its own")
         build.outcomes.add((result["shard"], result["outcome"]))
         if build.kind == "chain" and result["outcome"] != "passed":
-            self._failures[build.path].append(build)
+            self._failures[build.path.last].append(build)
+        elif result["outcome"] != "passed":
+            self._red_for.add(build.subject)
 
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
@@ -370,7 +371,7 @@ class Referee:
         content, changes = self._origin.content(landing["base"]), list[int]()
         for step in landing["steps"]:
             build = self.builds[step["build"]]
-            self._check_selection(build, self._landed.plus(changes), step["changes"])
+            self._check_selection(build, step["changes"])
             changes += step["changes"]
             promise(2, changes == self.queue[: len(changes)], f"{changes} land out of the queue's order")
             promise(
@@ -393,13 +394,18 @@ class Referee:
             self.seen["carried"] += len(step["changes"]) > 1
         self._check_not_paused(changes)
 
-    def _check_selection(self, passed: Attempt, path: Path, changes: list[int]) -> None:
-        for id in changes:
-            path = path.plus([id])
-            for failed in self._failures.get(path, ()):
-                excuses = self._is_void(failed) or self._holds_diff_of(passed, failed)
-                promise(4, excuses, f"build {passed.id} may have skipped the test that failed in {failed.id}")
-                self.seen["landed on an older base"] += passed.base != self._main
+    def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
+        """Only the paths of a change that was withdrawn while main failed its tests may be dropped."""
+        for failed in (each for id in changes for each in self._failures.get(id, ())):
+            lacking = self._diff_of(failed).minus(self._diff_of(passed))
+            given_up = (id for id in self._red_for if id and self.endings.get(id) in ("withdrawn", "failed"))
+            dropped = {name for id in given_up for name in self._origin.ancestry(self._commit(id))}
+            excuses = dropped.issuperset(lacking)
+            promise(4, excuses, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had")
+            self.seen["landed on an older base"] += passed.base != self._main
+
+    def _diff_of(self, build: Attempt) -> Content:
+        return self.diff(build.id, self._runs(build)[0].tree)
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
         return not self._origin.content(build.base).minus(self._origin.content(other.base))
@@ -446,7 +452,7 @@ class Referee:
         promise(3, 0 < control.started < build.started, f"control {control.id} began after the failed build")
         if control.state == "passed":
             return
-        runs = {each.id for each in self._failures[build.path]}
+        runs = {each.id for each in self._failures[change] if each.path is build.path}
         others_pass = any(
             other.state == "passed" and other.path is self._landed and other.started < build.started
             for other in map(self.builds.get, range(control.id + 1, build.id))

@@ -13,7 +13,9 @@ FILES = {
     "info/exclude": "",
     # As in a recursive clone, every submodule counts as initialised.
     "config": "[core]\n\trepositoryformatversion = 0\n\tfilemode = true\n\tbare = false\n"
-    "[submodule]\n\tactive = .\n",
+    "[submodule]\n\tactive = .\n"
+    # `git diff --name-only` would leave out a deleted file that it can pair with a similar new one.
+    "[diff]\n\trenames = false\n",
 }
 # A job has no login for the origin. It fetches from itself, and so finds main at the build's base.
 REMOTE = """[remote "origin"]
