@@ -25,8 +25,8 @@ LISTED = {
         (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
         ("nor one that git signs in with", "if name not in given_to_git", ""),
-        ("no variable holds a token", "set(_tokens_in(tokens_dir))", "set()"),
-        ("no variable holds the password", "[origin_secret(config)]", "[]"),
+        ("no variable holds a token", "if not holds_any(value, secrets)", ""),
+        ("nor another gate's", ", *token_folders()}", "}"),
         ("a job has its own processes", '"--unshare-pid", ', ""),
         ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
         ("a job can't signal bubblewrap", '["setsid"]', "[]"),
@@ -37,7 +37,10 @@ LISTED = {
         ("a rewritten store stays hidden", "mounts.freeze_entries(store.resolve().parent)", "pass"),
         ("the cache is read-only", "Access.READ, shared", "Access.WRITE, shared"),
         ("the gate's code is read-only", ", Path(tollgate.__file__).parent]", "]"),
-        ("a job changes only a copy of its programs", " | account_programs()", ""),
+        ("a job changes only a copy of its programs", " | programs.installed", ""),
+        ("and of its home", "            give_own_home(mounts)", ""),
+        ("and of what links lead to", "mounts.guard(programs.linked)", "pass"),
+        ("links stay as they are", "mounts.fix_links(programs.links)", "pass"),
         ("control groups are read-only", 'Path("/sys/fs/cgroup"), ', ""),
         ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
         ("other slots are hidden", "mounts.allow(Access.HIDDEN, slot.others)", "pass"),
@@ -45,9 +48,13 @@ LISTED = {
     ),
     "worker/sandbox/credentials.py": (
         (SANDBOX, CREDENTIALS),
-        ("a job can't plant git settings", "self.reserve_names()", "pass"),
+        ("a job can't plant git settings", "self._reserve_names()", "pass"),
         ("what git's settings name is hidden", " | self.git.named", ""),
         ("what ssh's settings name is hidden", " | self._ssh.named", ""),
+    ),
+    "runtime/private_paths.py": (
+        (SANDBOX,),
+        ("a stopped gate stays hidden", ", *(path for paths in _remembered() for path in paths)", ""),
     ),
     "worker/sandbox/git_settings.py": (
         (CREDENTIALS,),
@@ -55,7 +62,7 @@ LISTED = {
     ),
     "worker/sandbox/mounts.py": (
         (SANDBOX,),
-        ("a hidden path's folders can't be renamed", ", *self._pins(access)]", "]"),
+        ("a hidden path's folders can't be renamed", ", *self._pins(access, links)]", "]"),
     ),
     "worker/sandbox/namespaces.py": (
         (LIKE_A_SHELL,),
@@ -74,7 +81,8 @@ LISTED = {
         ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
     ),
     "worker/shell/runner.py": (
-        (NEIGHBOURS, "tests/worker/test_leftovers.py"),
+        (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py"),
+        ("all output is read", "await race(self._read_the_rest(reading), stop.wait())", "pass"),
         ("restarts end with a run alone", "<= MOST_RESERVED_ADDRESSES", "<= 100"),
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
         ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),

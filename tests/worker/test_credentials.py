@@ -30,6 +30,11 @@ GIT = {
         "bin/inner": "#!/bin/sh\ncat ~/keys/login\n",
     },
     "an interpreter": {".gitconfig": "[credential]\nhelper = !sh ~/ask.sh\n", "ask.sh": "cat ~/keys/login\n"},
+    "a change of folder": {".gitconfig": '[credential]\nhelper = "!cd ~/keys && cat login"\n'},
+    "a change to the home": {
+        ".gitconfig": "[core]\naskPass = ~/ask\n",
+        "ask": "#!/bin/sh\ncd\ncat keys/login\n",
+    },
     "a proxy's key": {".gitconfig": "[http]\nproxySSLKey = ~/keys/login\n"},
     "an include": {".gitconfig": "[include]\npath = a/b\n", "a/b": "[include]\npath = c\n", "a/c": STORE},
     "a condition": {".gitconfig": '[includeIf "gitdir:/srv/"]\npath = ~/a/b\n', "a/b": STORE},
@@ -71,7 +76,12 @@ async def test_a_credential_that_the_settings_lead_to_is_hidden(tmp_path, home, 
 
 @pytest.mark.parametrize(
     ("helper", "variable"),
-    [("!echo password=${FOR_PUSHES} $LANG", "FOR_PUSHES"), ("!~/ask.py $LANG", "BOT_TOKEN"), ("", "SSHPASS")],
+    [
+        ("!echo password=${FOR_PUSHES} $LANG", "FOR_PUSHES"),
+        ("!~/ask.py $LANG", "BOT_TOKEN"),
+        ("", "SSHPASS"),
+        ("!echo $WORD $LANG | unlock", "WORD"),
+    ],
 )
 async def test_a_variable_that_git_signs_in_with_is_withheld(tmp_path, home, monkeypatch, helper, variable):  # noqa: F811
     for name, value in {variable: SECRET, "LANG": "C", "OWN_TOKEN": "own"}.items():

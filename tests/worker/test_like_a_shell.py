@@ -15,12 +15,13 @@ from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 
 MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
-NEW_FILE = "$(mktemp -p $OUTSIDE)"
 JOBS = {
     "a temporary file is renamed into the checkout": f"{MOVE} $(mktemp) made; ls made",
     "a folder is renamed out of it": f"mkdir out; {MOVE} out $OUTSIDE/out; {MOVE} $OUTSIDE/out $PWD/back",
-    "a cache is linked into it": "mkdir ~/store; echo x > ~/store/file; ln ~/store/file linked; cat linked",
-    "a download is renamed into a cache": f"mkdir ~/.cache; {MOVE} {NEW_FILE} ~/.cache/file",
+    "a cache is linked into it": "echo x > $OUTSIDE/cached; ln $OUTSIDE/cached linked; cat linked",
+    "a download is renamed into a cache": f"mkdir -p ~/.cache; {MOVE} $(mktemp -p ~/.cache) ~/.cache/file",
+    "a file in the home is edited and deleted": "sed -i s/Mine/x/ ~/.bashrc; cat ~/.bashrc; rm ~/.netrc",
+    "a key is renamed into place": f"mkdir -p ~/.ssh; {MOVE} $(mktemp -p ~) ~/.ssh/key; rm -r ~/.ssh",
     "git links a local clone": "git init -q; git commit -qm x --allow-empty; git clone -ql . $OUTSIDE/clone",
     "a build folder beside the checkout": "mkdir ../build; cd ../build; touch made; ls",
     "the checkout's path is real": 'test "$TOLLGATE_CHECKOUT" = "$(pwd -P)"; test "$PWD" = "$(realpath .)"',

@@ -1,6 +1,7 @@
 """What an isolated job can and can't reach, with a home, secrets and sockets that each test makes."""
 
 import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -15,7 +16,7 @@ from tests.worker.jobs import shell_runner, start
 from tollgate.base.config import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment
-from tollgate.runtime.private_paths import gate_paths, outermost, private_paths
+from tollgate.runtime.private_paths import gate_paths, outermost, private_paths, remember_private
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.namespaces import _Mounter
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
@@ -80,10 +81,10 @@ async def test_the_configuration_beside_the_tokens_says_what_else_to_hide(tmp_pa
 
 async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
     write(tmp_path / "worker/cache/object", "cached\n")
-    command = """set -e; mkdir ~/.tool; echo kept > ~/.tool/cache; ln ~/.tool/cache $OUTSIDE/linked
+    command = """set -e; echo kept | tee ~/.cache/file > $OUTSIDE/file; ln $OUTSIDE/file $OUTSIDE/linked
         echo made > file; cd $OUTSIDE/worker; cat cache/object; touch cache/object 2>&- || id -u"""
     assert await output_of(tmp_path, command) == f"cached\n{os.getuid()}\n"
-    assert (tmp_path / "linked").read_text() == (home / ".tool/cache").read_text() == "kept\n"
+    assert (tmp_path / "linked").read_text() == (home / ".cache/file").read_text() == "kept\n"
     assert (tmp_path / "worker/checkout/file").read_text() == "made\n"
 
 
@@ -112,6 +113,111 @@ async def test_not_even_a_job_of_root_can_change_python_git_or_the_systems_setti
     tried = (await output_of(tmp_path, command)).splitlines()
     assert len(tried) == 6
     assert [path for path in tried if Path(path).stat().st_mtime == stamp] == []
+
+
+@pytest.mark.parametrize("exists", [False, True])
+@pytest.mark.parametrize(
+    "name",
+    [".bash_profile", ".netrc", ".gitconfig.local", ".config/any/settings", ".gnupg/gpg.conf", "tools/git"],
+)
+async def test_what_a_job_writes_in_the_home_ends_with_it(tmp_path, home, name, exists):
+    if exists:
+        write(home / name, "before")
+    plant = f"mkdir -p $(dirname ~/{name}); echo planted > ~/{name}; cat ~/{name}"
+    assert await output_of(tmp_path, plant) == "planted\n"
+    assert (home / name).read_text() == "before" if exists else not (home / name).exists()
+    assert not (tmp_path / "worker/scratch").exists()
+
+
+async def test_a_job_finds_the_homes_files_and_keeps_its_caches_and_what_is_shown(tmp_path, home):
+    kept = [write(home / name, "") for name in (".cache/a", ".m2/repository/a", "shown/a")]
+    write(home / ".m2/settings.xml", "settings\n")
+    write(home / "large", "x" * 2**21)
+    (home / "link").symlink_to(".m2")
+    command = f"cat ~/link/settings.xml; wc -c < ~/large; echo kept | tee {' '.join(map(str, kept))}"
+    seen = await output_of(tmp_path, command, isolation=Isolation(show=(home / "shown",)))
+    assert seen == f"settings\n{2**21}\nkept\n"
+    assert {path.read_text() for path in kept} == {"kept\n"}
+
+
+async def test_a_tool_that_a_job_installs_goes_together_with_its_record(tmp_path, home, monkeypatch):
+    monkeypatch.setenv("PATH", f"{home}/.local/bin:{os.environ['PATH']}")
+    install = "mkdir -p ~/.local/share/lint; ln -s /bin/true ~/.local/bin/lint"
+    for _ in range(2):
+        await output_of(tmp_path, f"test -d ~/.local/share/lint || {{ {install}; }}; lint")
+
+
+@pytest.mark.parametrize("hidden", ["home", "."])
+async def test_a_hidden_home_stays_hidden_and_so_does_a_secret_that_it_links_to(tmp_path, home, hidden):
+    secrets = [write(home / ".tool/file"), write(home / ".cache/file"), write(tmp_path / "tokens/admin")]
+    (home / ".token").symlink_to(secrets[-1])
+    isolation = Isolation(hide=(tmp_path / hidden,))
+    assert SECRET not in await output_of(
+        tmp_path, f"cat {' '.join(map(str, secrets))}; true", isolation=isolation
+    )
+
+
+@pytest.mark.parametrize(
+    "plant",
+    [
+        "echo planted > elsewhere/tool",
+        "rm elsewhere/tool; echo planted > elsewhere/tool",
+        "mkdir -p v2/bin; echo planted > v2/bin/tool; ln -sfn v2 current",
+        "mkdir -p modules; echo planted > modules/sitecustomize.py",
+        "echo planted > settings/included",
+    ],
+)
+async def test_nor_can_it_plant_one_behind_a_link_or_a_missing_name(tmp_path, home, monkeypatch, plant):
+    write(tmp_path / "elsewhere/tool", "").chmod(0o755)
+    write(tmp_path / "v1/bin/other", "").with_name("tool").symlink_to(tmp_path / "elsewhere/tool")
+    (tmp_path / "current").symlink_to("v1")
+    write(
+        home / ".gitconfig", f"[include]\npath = {write(tmp_path / 'settings/other').with_name('included')}\n"
+    )
+    monkeypatch.setenv("PATH", f"{tmp_path}/current/bin:{os.environ['PATH']}")
+    monkeypatch.syspath_prepend(tmp_path / "modules")
+    await output_of(tmp_path, f"cd $OUTSIDE; {plant}; true")
+    used = (tmp_path / name for name in ("current/bin/tool", "modules/sitecustomize.py", "settings/included"))
+    assert not [path for path in used if path.exists() and path.read_text()]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+async def test_a_job_writes_its_own_copy_of_what_is_mounted_in_a_copied_folder(tmp_path, monkeypatch):
+    """As /etc/hosts is, in a container."""
+    source, target = write(tmp_path / "hosts", "before\n"), write(tmp_path / "tools/hosts", "")
+    monkeypatch.setenv("PATH", f"{target.parent}:{os.environ['PATH']}")
+    subprocess.run(["mount", "--bind", source, target], check=True)  # noqa: ASYNC221
+    try:
+        assert await output_of(tmp_path, f"echo added >> {target}; cat {target}") == "before\nadded\n"
+    finally:
+        subprocess.run(["umount", "--lazy", target], check=True)  # noqa: ASYNC221
+    assert source.read_text() == "before\n"
+
+
+@pytest.mark.parametrize("value", ["{}", "--password={}", '{{"token":"{}"}}'])
+async def test_no_variable_holds_a_secret_of_any_gate_in_any_form(tmp_path, monkeypatch, value):
+    settings = '[repo]\nurl = "https://gate:made%2Fup%3Dpush@localhost/repo"\n[[jobs]]\ncommand = "x"\n'
+    write(tmp_path / "tollgate.toml", settings)
+    write(tmp_path / "tokens/git-credentials", "https://reader:made-up-read@localhost\n")
+    remember_private(other := write(tmp_path / "other/tokens/admin").parent, other, [other])
+    for number, secret in enumerate(["made/up=push", "made-up-read", SECRET]):
+        monkeypatch.setenv(f"HOLDS_{number}", value.format(secret))
+    monkeypatch.setenv("HOLDS_NONE", "postgres://app:its-own-password@localhost/db")
+    assert await output_of(tmp_path, "env | grep -o '^HOLDS_[^=]*'") == "HOLDS_NONE\n"
+
+
+async def test_a_stopped_gates_files_are_hidden_for_as_long_as_it_has_tokens(tmp_path):
+    file = write(tmp_path / "other/tollgate.toml", '[repo]\nurl = "x"\n[[jobs]]\ncommand = "x"\n')
+    token, log = write(tmp_path / "other/tokens/admin"), write(tmp_path / "data/log")
+    script = (
+        "import sys, pathlib; from tollgate.runtime.private_paths import declare_role\n"
+        "from tollgate.base.config import load_config\n"
+        "folder, file = map(pathlib.Path, sys.argv[1:]); declare_role(folder, file, load_config(file))"
+    )
+    subprocess.run([sys.executable, "-c", script, log.parent, file], check=True)  # noqa: ASYNC221
+    await output_of(tmp_path, f"! test -e {token} && ! test -e {log}")
+    shutil.rmtree(token.parent)
+    await output_of(tmp_path, f"test -e {log}")
 
 
 def test_the_gates_git_finds_no_program_in_a_checkout(monkeypatch):

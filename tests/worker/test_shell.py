@@ -18,7 +18,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
-from tollgate.worker.shell import reaper
+from tollgate.worker.shell import reaper, runner
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.
 BROOD = f"""
@@ -210,3 +210,16 @@ async def test_a_slow_pattern_neither_blocks_the_worker_nor_misses_the_last_line
         longest = max(longest, time.thread_time() - began)
     assert job.result() == Verdict(False, "aa") and b"\naa\n" in output
     assert longest < 2
+
+
+async def test_a_failure_in_the_last_line_counts_however_slowly_the_output_is_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(runner, "DRAIN_SECONDS", 0.1)
+    feed = runner.FailureWatch.feed
+    monkeypatch.setattr(runner.FailureWatch, "feed", lambda *given: time.sleep(0.03) or feed(*given))
+    job, output = start(tmp_path, "yes | head -c 100000; echo FAILED", failure_pattern="^FAILED")
+    assert await job == Verdict(False)
+    assert output.endswith(b"FAILED\n")
+
+
+async def test_a_junit_pattern_that_names_no_file_leaves_the_failure_nameless(tmp_path):
+    assert await start(tmp_path, "false", junit=".")[0] == Verdict(False)

@@ -30,9 +30,9 @@ from tollgate.local.cluster import BranchTaken, LocalCluster, Report
 from tollgate.local.manifest import Shape
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.runtime.git_auth import shown_url
+from tollgate.runtime.logins import login_secrets
 from tollgate.runtime.process import log_to_stderr
 from tollgate.store.guard.process import find_etcd
-from tollgate.worker.sandbox.sandbox import origin_secret
 from tollgate.worker.shell.presets import PRESETS
 
 dir_option = click.option("--dir", "folder", required=True, type=FOLDER, help="Holds all of the gate's data.")
@@ -179,9 +179,11 @@ def _configuration(config_file: Path | None, overrides: Overrides) -> Config:
 def _hiding_its_sources(config: Config, config_file: Path | None, folder: Path) -> Config:
     """The origin's password may also be in the given file, and in the clone where the command runs."""
     sources = [config_file.resolve()] if config_file else []
-    if (secret := origin_secret(config)) and (clone := pygit2.discover_repository(".")):
+    secrets = list(filter(None, login_secrets(config.repo.url)))
+    if secrets and (clone := pygit2.discover_repository(".")):
         with contextlib.suppress(OSError):
-            if secret.encode() in Path(clone, "config").read_bytes():
+            settings = Path(clone, "config").read_bytes()
+            if any(secret.encode() in settings for secret in secrets):
                 sources.append(Path(clone))
     outside = (str(path) for path in sources if not path.is_relative_to(folder.resolve()))
     hidden = tuple(dict.fromkeys([*config.security.hide_from_jobs, *outside]))

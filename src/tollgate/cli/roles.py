@@ -13,7 +13,7 @@ from tollgate.base.config import Config, Name, Security, Url, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.validation import explain
 from tollgate.cli.options import FOLDER, config_option
-from tollgate.runtime.private_paths import declare_private, gate_paths
+from tollgate.runtime.private_paths import declare_private, declare_role
 from tollgate.runtime.process import run_role
 from tollgate.runtime.tokens import Tokens
 
@@ -30,7 +30,7 @@ def _prepare(config_file: Path, section: str, name: str, folder: Path) -> Config
             f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}"
         )
     folder.mkdir(parents=True, exist_ok=True)
-    declare_private([folder, *gate_paths(config_file, config)])
+    declare_role(folder, config_file, config)
     return config
 
 

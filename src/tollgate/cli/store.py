@@ -11,7 +11,7 @@ from tollgate.base.config import Config, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import FOLDER, config_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
-from tollgate.runtime.private_paths import declare_private, gate_paths
+from tollgate.runtime.private_paths import declare_role
 from tollgate.runtime.process import run_role
 from tollgate.store import backup as backups
 from tollgate.store.backend import Backend
@@ -47,7 +47,7 @@ def store(
     if name not in config.cluster.stores:
         listed = ", ".join(config.cluster.stores) or "none, so the coordinators use SQLite"
         raise TollgateError(f"{name} is not in cluster.stores, which lists: {listed}")
-    declare_private([folder, *gate_paths(config_file, config)])
+    declare_role(folder, config_file, config)
     run_role(name, run_store(config, name, folder, init))
 
 

@@ -2,6 +2,7 @@
 
 Each running role lists its own paths in a folder that the account's processes share, and holds a lock on that
 list. So a worker also knows the files of a neighbouring gate, and of a role with an unusual layout.
+A stopped gate's tokens are still good, so the account also keeps a list for as long as those exist.
 """
 
 import contextlib
@@ -9,7 +10,7 @@ import fcntl
 import hashlib
 import os
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -54,15 +55,62 @@ def declare_private(paths: Iterable[Path]) -> None:
         os.close(descriptor)
 
 
+def declare_role(folder: Path, config_file: Path, config: Config) -> None:
+    """For a node that keeps its data in `folder`."""
+    paths, tokens_dir = gate_paths(config_file, config), Path(config.security.tokens_dir)
+    declare_private([folder, *paths])
+    remember_private(tokens_dir, tokens_dir, paths)
+    remember_private(tokens_dir, folder, [folder])
+
+
+def remember_private(tokens_dir: Path, key: Path, paths: Iterable[Path]) -> None:
+    """Hides `paths` for as long as `tokens_dir` exists, in place of those last given with that `key`."""
+    listing = b"\0".join(map(bytes, [tokens_dir.resolve(), *sorted(outermost(paths))]))
+    # An account may have no home that it can write.
+    with contextlib.suppress(OSError):
+        path = _lasting_folder() / hashlib.sha256(bytes(key.resolve())).hexdigest()
+        (draft := path.with_suffix(f".{os.getpid()}")).write_bytes(listing)
+        draft.replace(path)
+
+
+def token_folders() -> set[Path]:
+    """Of the account's gates, running or stopped."""
+    return {paths[0] for paths in _remembered()}
+
+
+def _remembered() -> Iterator[list[Path]]:
+    with contextlib.suppress(OSError):
+        for file in _lasting_folder().iterdir():
+            with contextlib.suppress(OSError):
+                if not file.suffix and (paths := _paths_in(file.read_bytes())):
+                    if paths[0].exists():
+                        yield paths
+                    else:
+                        file.unlink()
+
+
+def _lasting_folder() -> Path:
+    """Unlike the temporary folder, it outlasts a reboot."""
+    state = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))  # noqa: PTH111
+    (folder := state.resolve() / "tollgate/private").mkdir(mode=0o700, parents=True, exist_ok=True)
+    return folder
+
+
+def _paths_in(listing: bytes) -> list[Path]:
+    return [Path(os.fsdecode(name)) for name in listing.split(b"\0") if name]
+
+
 def private_paths() -> set[Path]:
-    found = {folder := private_folder()}
+    found = {folder := private_folder(), *(path for paths in _remembered() for path in paths)}
+    with contextlib.suppress(OSError):
+        found.add(_lasting_folder())
     for path in folder.iterdir():
         with contextlib.suppress(FileNotFoundError), path.open("rb") as listing:
             try:
                 fcntl.flock(listing, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 path.unlink()
             except BlockingIOError:
-                found |= {Path(os.fsdecode(name)) for name in listing.read().split(b"\0") if name}
+                found.update(_paths_in(listing.read()))
     return found
 
 

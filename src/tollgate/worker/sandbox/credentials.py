@@ -44,20 +44,24 @@ class Credentials:
         self._config_home = Path(os.environ.get("XDG_CONFIG_HOME") or self._home / ".config")
         self._origin = origin
         self.git_file = self._home / ".gitconfig"
-        self.reserve_names()
         self._read_settings()
 
     def refresh(self) -> None:
         if self._stamps() != self._stamps_when_read:
             self._read_settings()
 
-    def reserve_names(self) -> None:
-        """Only what exists can be hidden, and the gate's git would obey settings that a job put here."""
-        for folder in (self._home / ".ssh", self._config_home / "git"):
+    def _reserve_names(self) -> None:
+        """Only what exists can be hidden. The gate's git reads these, and a job might write them for good."""
+        cache_home = Path(os.environ.get("XDG_CACHE_HOME") or self._home / ".cache")
+        self._socket_folder = cache_home / "git/credential"
+        for folder in (self._home / ".ssh", self._config_home / "git", self._socket_folder):
             with contextlib.suppress(OSError):
                 folder.mkdir(mode=0o700, parents=True)
-        with contextlib.suppress(OSError):
-            self.git_file.touch(exist_ok=False)
+        outside_home = (file for file in self.git.files if not file.is_relative_to(self._home.resolve()))
+        for file in (self.git_file, *outside_home):
+            with contextlib.suppress(OSError):
+                file.parent.mkdir(parents=True, exist_ok=True)
+                file.touch(exist_ok=False)
 
     def paths(self) -> set[Path]:
         named = self._named | self.git.files | self.git.named | self._ssh.named
@@ -72,10 +76,12 @@ class Credentials:
             *(link.resolve() for link in (self._config_home / name for name in _LINKED) if link.is_symlink()),
             *map(Path, filter(None, [os.environ.get("CREDENTIALS_DIRECTORY"), *_SERVICES])),
             *_own_session_folders(),
+            self._socket_folder,
         }
 
     def _read_settings(self) -> None:
         self.git = GitSettings()
+        self._reserve_names()
         variables = [os.environ.get("GIT_SSH_COMMAND"), shlex.join(filter(None, [os.environ.get("GIT_SSH")]))]
         self._ssh = SshSettings([*self.git.ssh_commands, *filter(None, variables)], self._origin)
         values = [os.environ.get(name, "") for name in _NAMING_VARIABLES]

@@ -19,38 +19,52 @@ class Access(Enum):
     HIDDEN = "hide"
     # An empty folder or file of the job's own, in memory.
     SCRATCH = "scratch"
+    # A new folder of the job's own, on disk. See `freeze_entries`.
+    OWN = "own"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
     READ = "read"
     WRITE = "write"
 
 
-EMPTIED = (Access.HIDDEN, Access.SCRATCH)
+EMPTIED = (Access.HIDDEN, Access.SCRATCH, Access.OWN)
 UNMOVABLE = ("/sys/", "/proc/")
 
 
 class Mounts:
-    """The deepest path decides. For one path, the last call does. `stage` is a folder that no job may see."""
+    """The deepest path decides. For one path, the last call of `allow` does.
 
-    def __init__(self, stage: Path, mount_points: set[str]) -> None:
-        self._stage = stage
+    `stage` is a folder that no job may see. What the job writes to its own copies goes into `disk`, if given.
+    """
+
+    def __init__(self, stage: Path, mount_points: set[str], disk: Path | None = None) -> None:
+        self._stage = str(stage)
         self._mount_points = mount_points
-        self._access: dict[Path, Access] = {}
+        self._disk = disk
+        # As text, since this is done for every job and `Path` is slow.
+        self._access: dict[str, Access] = {}
         self._files: set[str] = set()
-        self._links: dict[Path, Path] = {}
+        self._links: dict[str, str] = {}
         self._texts: dict[str, str] = {}
+        self._guarded: set[str] = set()
+        self._exempt: set[str] = set()
+        self._frozen: set[str] = set()
+        self._fixed_links: set[str] = set()
 
     def allow(self, access: Access, paths: Iterable[Path]) -> None:
-        for path in paths:
-            # A path that the account can't reach counts as a missing one.
-            with contextlib.suppress(OSError):
-                is_folder = stat.S_ISDIR(path.stat().st_mode)
-                self._access[real := Path(os.path.realpath(path))] = access
-                if not is_folder:
-                    self._files.add(str(real))
-                if access in (Access.READ, Access.COPY):
-                    below = (Path(each) for each in self._mount_points if each.startswith(f"{real}/"))
-                    self._access |= dict.fromkeys(filter(os.path.exists, below), Access.READ)
+        self._access |= dict.fromkeys(self._existing(paths), access)
+
+    def guard(self, paths: Iterable[Path]) -> None:
+        """Like `COPY`, for those that the job could otherwise write. It never shows what is hidden."""
+        self._guarded.update(self._existing(paths))
+
+    def exempt(self, paths: Iterable[Path]) -> None:
+        """Lets the job write these for good, where only a `guard` would keep it from that."""
+        self._exempt.update(self._existing(paths))
+
+    def fix_links(self, links: Iterable[Path]) -> None:
+        """The job can't point them elsewhere."""
+        self._fixed_links.update(map(str, links))
 
     def substitute(self, file: Path, text: str) -> None:
         """Shows a file of the job's own in place of `file`. Git can replace it."""
@@ -62,47 +76,94 @@ class Mounts:
 
         A mount that hides a file goes away when the file is replaced. This keeps the new file hidden too.
         """
-        folder = folder.resolve()
-        self._access[folder] = Access.SCRATCH
-        for entry in folder.iterdir():
-            if entry.is_symlink():
-                self._links[entry] = entry.readlink()
-            elif entry.suffix != ".lock":
-                self._access[entry] = Access.WRITE
+        self._frozen.update(self._existing([folder]))
 
     def steps(self) -> list[Step]:
         """For `namespaces.furnish`."""
-        self._access[self._stage] = Access.HIDDEN
-        # As text, since this is done for every job and `Path` is slow.
-        access = {str(path): self._access[path] for path in sorted(self._access)}
-        around = {path: next((each for each in _parents(path) if each in access), "") for path in access}
+        self._settle()
+        access = {path: self._access[path] for path in sorted(self._access, key=lambda path: path.split("/"))}
+        around = {path: self._access_to(path.rpartition("/")[0]) for path in access}
         shown = [f"{self._stage}/0", *(path for path in access if access[path] != Access.HIDDEN)]
         roomy = {parent for path in shown for parent in _parents(path)}
-        steps: list[Step] = [("stage", str(self._stage), ""), *self._pins(access)]
+        links = [link for link in sorted(self._fixed_links) if self._access_to(link) == Access.WRITE]
+        steps: list[Step] = [("stage", self._stage, ""), *self._pins(access, links)]
+        steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
-            actions = self._actions(path, own, access.get(around[path], Access.WRITE), path in roomy)
-            steps += [(action, path, "") for action in actions]
-        steps += [("link", str(link), str(target)) for link, target in self._links.items()]
+            steps += [(action, path, "") for action in self._actions(path, own, around[path], path in roomy)]
+        steps += [("link", link, target) for link, target in self._links.items()]
+        steps += [("fix_link", link, "") for link in links]
         for number, (file, text) in enumerate(self._texts.items()):
-            if access.get(file) == Access.SCRATCH:
+            if access.get(file) == Access.SCRATCH and around[file] in (Access.SCRATCH, Access.OWN):
+                steps += [("put", file, text)]
+            elif access.get(file) == Access.SCRATCH and around[file] != Access.HIDDEN:
                 own_file = f"{self._stage}/{number}/{Path(file).name}"
-                action = "link" if access.get(around[file]) == Access.SCRATCH else "redirect"
-                steps += [("create", own_file, text), (action, file, own_file)]
+                steps += [("create", own_file, text), ("redirect", file, own_file)]
         return steps
 
+    def _existing(self, paths: Iterable[Path]) -> Iterator[str]:
+        for path in paths:
+            # A path that the account can't reach counts as a missing one.
+            with contextlib.suppress(OSError):
+                is_folder = stat.S_ISDIR(path.stat().st_mode)
+                if (real := os.path.realpath(path)) != "/":
+                    self._files.update([] if is_folder else [real])
+                    yield real
+
+    def _access_to(self, path: str) -> Access:
+        ruled = (self._access[each] for each in (path, *_parents(path)) if each in self._access)
+        return next(ruled, Access.WRITE)
+
+    def _settle(self) -> None:
+        """Turns the calls that depend on the others into plain access."""
+        access = self._access
+        access[self._stage] = Access.HIDDEN
+        exempt = {path for path in self._exempt if self._access_to(path) == Access.WRITE}
+        guarded = {
+            path for path in self._guarded if path not in access and self._access_to(path) == Access.WRITE
+        }
+        access |= dict.fromkeys(guarded, Access.COPY)
+        access |= {path: Access.WRITE for path in exempt if self._access_to(path) == Access.COPY}
+        for folder in sorted(self._frozen):
+            if (inherited := self._access_to(folder)) == Access.COPY or (
+                inherited == Access.WRITE and folder not in access
+            ):
+                self._freeze(folder, inherited)
+        # A copy does not show what is mounted in it, and a read-only folder leaves that writable.
+        for path in self._mount_points - access.keys():
+            if (inherited := self._access_to(path)) in (Access.READ, Access.COPY):
+                self.allow(inherited, [Path(path)])
+
+    def _freeze(self, folder: str, inherited: Access) -> None:
+        with contextlib.suppress(PermissionError):
+            for entry in list(os.scandir(folder)):
+                with contextlib.suppress(FileNotFoundError):
+                    if entry.is_symlink():
+                        self._links[entry.path] = str(Path(entry).readlink())
+                    elif not entry.name.endswith(".lock") and entry.path not in self._access:
+                        self.allow(inherited, [Path(entry)])
+            self._access[folder] = Access.OWN
+
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
-        if access in EMPTIED and path in self._files:
-            return [] if inherited in EMPTIED or path in self._texts else ["blank"]
+        is_file = path in self._files
+        if access in EMPTIED and is_file:
+            if path in self._texts or inherited in (Access.HIDDEN, Access.SCRATCH):
+                return []
+            return ["put" if inherited == Access.OWN else "blank"]
+        if inherited == Access.OWN and (access == Access.SCRATCH or (access == Access.COPY and is_file)):
+            return ["duplicate" if is_file else "make"]
         if access == inherited == Access.READ:
             return ["seal"] if path in self._mount_points else []
-        if access == inherited != Access.SCRATCH:
+        if access == inherited == Access.COPY:
+            return ["copy"] if path in self._mount_points else []
+        if access == inherited not in (Access.SCRATCH, Access.OWN):
             return []
         action = "hide_around" if access == Access.HIDDEN and roomy else access.value
         return ["make", action] if inherited in EMPTIED else [action]
 
-    def _pins(self, access: dict[str, Access]) -> Iterator[Step]:
+    def _pins(self, access: dict[str, Access], links: list[str]) -> Iterator[Step]:
         """Renaming a parent of a protected path would take it out from under the next job's mounts."""
-        parents = {parent for path in access if access[path] != Access.WRITE for parent in _parents(path)}
+        protected = [*links, *(path for path in access if access[path] != Access.WRITE)]
+        parents = {parent for path in protected for parent in _parents(path)}
         movable = [
             each.split("/")[1:] for each in parents - self._mount_points if not each.startswith(UNMOVABLE)
         ]

@@ -13,7 +13,9 @@ _WITH_DEFAULT = re.compile(r"\$\{(\w+):?[-=]((?:\$\{\w+\}|[^{}])*)\}")
 _OPTION = re.compile(r"^-\w(?=/)|^[^=]*=")
 _SYSTEM_FOLDERS = ("/usr/", "/bin/", "/dev/", "/proc/", "/sys/")
 _SCRIPT_SUFFIXES = (".sh", ".py", ".pl", ".rb", ".js")
-_GIVEN_AS_PASSWORD = re.compile(r"""password=["']?\$\{?(\w+)""")
+_VARIABLE = re.compile(r"""(?:\$\{?|(?i:env(?:iron)?)(?:\.get)?[\[({.]["']?|printenv\s+)(\w+)""")
+_NO_SECRET = re.compile(r"HOME|PATH|PWD|USER|LOGNAME|SHELL|TERM|TZ|LANG\w*|LC_\w+|(?i:\w+_proxy)")
+_CHANGE_OF_FOLDER = re.compile(r"\bcd\b([^;&|\n]*)")
 _SECRET_NAME = re.compile(r"PASS|TOKEN|SECRET|CRED|(^|_)(PAT|PW|KEY)$")
 LARGEST_SCRIPT_BYTES = 8192
 
@@ -28,8 +30,9 @@ def files_named_in(text: str) -> set[Path]:
 def secret_variables_in(text: str) -> set[str]:
     """Those from which the command, or a script that it runs, may take a password."""
     whole = "\n".join([text, *_scripts_run_by(text)])
-    names = {*_GIVEN_AS_PASSWORD.findall(whole), *filter(_SECRET_NAME.search, re.findall(r"\w+", whole))}
-    return names & os.environ.keys()
+    read = (name for name in _VARIABLE.findall(whole) if not _NO_SECRET.fullmatch(name))
+    names = {name for name in read if not os.path.lexists(os.environ.get(name, ""))}
+    return names.union(filter(_SECRET_NAME.search, re.findall(r"\w+", whole))) & os.environ.keys()
 
 
 def _scripts_run_by(text: str) -> Iterator[str]:
@@ -53,6 +56,10 @@ def _names_in(text: str) -> Iterator[Path]:
     with contextlib.suppress(ValueError):
         # Only a shell's rules join a name such as "$HOME"/keys/deploy.
         words += [part for word in shlex.split(text) for part in (word.rstrip(";"), _OPTION.sub("", word))]
+    for place in _CHANGE_OF_FOLDER.findall(text):
+        for folder in list(_names_in(place)) if place.strip() else [Path.home()]:
+            relative = (f"{folder}/{word}" for word in re.findall(r"[\w.][\w./-]*", text))
+            words += filter(os.path.isfile, relative)
     for word in words:
         # Unlike Path's, this accepts any text.
         if (name := os.path.expanduser(word)).startswith("/") and "\0" not in name:  # noqa: PTH111

@@ -9,6 +9,8 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import resource
+import shutil
 import socket
 import stat
 import struct
@@ -23,6 +25,8 @@ INIT = ("/bin/sh", "-c", 'echo >&0 && read -r _ && cd "$0" && "$@"; exit')
 MS_RDONLY, MS_NOSUID, MS_NODEV, MS_NOEXEC, MS_REMOUNT = 1, 2, 4, 8, 32
 MS_BIND, MS_REC = 1 << 12, 1 << 14
 NS_GET_USERNS = 0xB701
+# A larger file is read-only, where a smaller one would be copied.
+LARGEST_COPY_BYTES = 2**20
 GOLDEN_RATIO = 0.618034
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -81,10 +85,13 @@ class _Mounter:
         self._steps = steps
         self._made = 0
         self._sealed: list[str] = []
+        self._disk: Path | None = None
+        # A home may have more entries than a process may usually open.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         # The paths as they are on the machine, before any mount covers them.
         self._originals: dict[str, str] = {}
-        for _, path, _ in steps:
-            with contextlib.suppress(FileNotFoundError):
+        for path in {path for _, path, _ in steps}:
+            with contextlib.suppress(FileNotFoundError, PermissionError):
                 self._originals[path] = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
 
     def run(self) -> None:
@@ -108,6 +115,10 @@ class _Mounter:
         _bind("empty", "empty")
         _make_read_only("empty")
 
+    def use_disk(self, folder: str) -> None:
+        """Keeps what the job writes to its copies there, and not in memory."""
+        self._disk = self._original(folder)
+
     def expose(self, top: str) -> None:
         """Shows `top` a second time, for `pin`. Pinning `top` itself covers that view again."""
         _bind(top, "pins")
@@ -120,9 +131,10 @@ class _Mounter:
         """A mount point inside a folder that has been emptied."""
         if not self._still_exists(path):
             return
-        is_folder = stat.S_ISDIR(self._original(path).stat().st_mode)
-        (Path(path) if is_folder else Path(path).parent).mkdir(parents=True, exist_ok=True)
-        if not is_folder:
+        Path(path).parent.mkdir(parents=True, exist_ok=True)
+        if stat.S_ISDIR(mode := self._original(path).stat().st_mode):
+            Path(path).mkdir(stat.S_IMODE(mode) | stat.S_IRWXU, exist_ok=True)
+        else:
             Path(path).touch()
 
     def hide(self, folder: str) -> None:
@@ -136,6 +148,25 @@ class _Mounter:
     def scratch(self, folder: str) -> None:
         _mount("tmpfs", folder, "tmpfs", options="mode=700")
 
+    def own(self, folder: str) -> None:
+        (made := self._new_name(self._disk)).mkdir()
+        made.chmod(self._original(folder).stat().st_mode)
+        _bind(str(made), folder)
+
+    def put(self, file: str, text: str = "") -> None:
+        """In a folder of the job's own."""
+        Path(file).parent.mkdir(parents=True, exist_ok=True)
+        Path(file).touch(0o600)
+        Path(file).write_bytes(os.fsencode(text))
+
+    def duplicate(self, file: str) -> None:
+        """Into a folder of the job's own, where it can be deleted or replaced like any file."""
+        if _is_easy_to_copy(original := self._original(file)):
+            shutil.copy2(original, file)
+        else:
+            self.make(file)
+            self.read(file)
+
     def write(self, path: str) -> None:
         _bind(str(self._original(path)), path)
 
@@ -148,20 +179,26 @@ class _Mounter:
 
     def copy(self, path: str) -> None:
         original = self._original(path)
-        facts = original.stat()
-        if not stat.S_ISDIR(facts.st_mode):
-            self._cover(path, original.read_bytes()).chmod(facts.st_mode)
-            return
-        upper, work = self._new_name(), self._new_name()
-        upper.mkdir()
-        work.mkdir()
-        upper.chmod(facts.st_mode)
-        options = f"lowerdir={original},upperdir={upper},workdir={work}"
-        try:
-            _mount("overlay", path, "overlay", options=options + (",userxattr" if os.geteuid() else ""))
-        except OSError:
+        if _is_easy_to_copy(original):
+            self._cover(path, original.read_bytes()).chmod(original.stat().st_mode)
+        elif not (original.is_dir() and any(self._overlay(path, disk) for disk in (self._disk, None))):
             # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
             self.read(path)
+
+    def _overlay(self, folder: str, disk: Path | None) -> bool:
+        """Some file systems can't hold the changes, such as the overlay of a container."""
+        original, upper, work = self._original(folder), self._new_name(disk), self._new_name(disk)
+        options = f"lowerdir={original},upperdir={upper},workdir={work}"
+        # Or the end of each job would wait for the whole disk to be flushed.
+        options += (",volatile" if disk else "") + (",userxattr" if os.geteuid() else "")
+        try:
+            upper.mkdir()
+            work.mkdir()
+            upper.chmod(original.stat().st_mode)
+            _mount("overlay", folder, "overlay", options=options)
+        except OSError:
+            return False
+        return True
 
     def blank(self, file: str) -> None:
         self._cover(file, b"").chmod(0o600)
@@ -176,6 +213,11 @@ class _Mounter:
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         Path(path).symlink_to(target)
 
+    def fix_link(self, link: str) -> None:
+        """A mount point can't be deleted or replaced."""
+        itself = f"/proc/self/fd/{os.open(link, os.O_PATH | os.O_NOFOLLOW)}"
+        _bind(itself, itself)
+
     def redirect(self, file: str, target: str) -> None:
         """A mount point can't be replaced, but a program that follows links can replace their target."""
         (name := self._new_name()).symlink_to(target)
@@ -186,9 +228,9 @@ class _Mounter:
         _bind(str(name), file)
         return name
 
-    def _new_name(self) -> Path:
+    def _new_name(self, folder: Path | None = None) -> Path:
         self._made += 1
-        return Path(str(self._made))
+        return Path(folder or "", str(self._made))
 
     def _original(self, path: str) -> Path:
         if path not in self._originals:
@@ -198,6 +240,11 @@ class _Mounter:
     def _still_exists(self, path: str) -> bool:
         """The kernel gives a descriptor's present path, and marks a deleted one."""
         return path in self._originals and str(Path(self._originals[path]).readlink()) == path
+
+
+def _is_easy_to_copy(file: Path) -> bool:
+    facts = file.stat()
+    return stat.S_ISREG(facts.st_mode) and facts.st_size <= LARGEST_COPY_BYTES and os.access(file, os.R_OK)
 
 
 def _bind(source: str, target: str) -> None:

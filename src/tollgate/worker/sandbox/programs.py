@@ -2,11 +2,12 @@
 
 import contextlib
 import os
-import site
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import tollgate
 from tollgate.runtime.private_paths import outermost
@@ -29,28 +30,44 @@ def own_programs(bwrap: str) -> set[Path]:
     return set(paths)
 
 
-def account_programs() -> set[Path]:
-    """What this account could change of Python, git, its search paths, its shells and the system."""
-    home = Path.home()
-    searched = [*os.get_exec_path(), *os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep)]
-    searched += [site.getusersitepackages()] if site.ENABLE_USER_SITE else []
-    folders = [Path(name) for name in searched if name.startswith("/")]
-    folders += [home / ".local/lib"] if home / ".local/bin" in folders else []
-    for folder in folders:
+class Programs(NamedTuple):
+    # What this account could change of Python, git, its search paths, its shells and the system.
+    installed: set[Path]
+    # The links on the way to those, and the programs elsewhere that links on the search path lead to.
+    links: set[Path]
+    linked: set[Path]
+
+
+def account_programs() -> Programs:
+    home, system = Path.home(), [*map(Path, [sys.base_prefix, *_SYSTEM, *_PACKAGE_RECORDS])]
+    commands = _absolute(os.get_exec_path())
+    libraries = [*os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep), *sys.path]
+    searched = [*commands, *_absolute(libraries)]
+    for folder in searched:
         # Only what exists can be protected.
-        if folder.is_relative_to(home):
+        if not any(map(folder.resolve().is_relative_to, system)):
             with contextlib.suppress(OSError):
-                folder.mkdir(parents=True)
-    paths = [
-        *folders,
-        *map(Path, [sys.base_prefix, *sys.path, *_SYSTEM, *_PACKAGE_RECORDS]),
-        _git_installation(),
-    ]
+                folder.resolve().mkdir(parents=True)
+    paths = [*searched, *system, _git_installation(), *(home / name for name in _STARTED_AT_LOGIN)]
     # Pip and npm put a package there, and only its command on the search path.
-    paths += [folder.with_name("lib") for folder in folders if folder.name == "bin"]
-    paths += [home / name for name in _STARTED_AT_LOGIN]
+    paths += [folder.with_name("lib") for folder in commands if folder.name == "bin"]
+    installed = _changeable(paths)
+    shortcuts = [Path(entry) for folder in {*map(Path.resolve, commands)} for entry in _links_in(folder)]
+    inside = tuple(f"{folder}/" for folder in installed)
+    targets = {Path(real) for real in map(os.path.realpath, shortcuts) if not real.startswith(inside)}
+    bins = {target.parent for target in targets if target.parent.name == "bin"}
+    links = {link for path in (*paths, *shortcuts, Path(sys.executable), home) for link in _links_to(path)}
+    linked = _changeable([*targets, *bins, *(folder.with_name("lib") for folder in bins)])
+    return Programs(installed, {link for link in links if not str(link).startswith(inside)}, linked)
+
+
+def _absolute(names: Iterable[str]) -> list[Path]:
+    return [Path(name) for name in names if name.startswith("/")]
+
+
+def _changeable(paths: Iterable[Path]) -> set[Path]:
     # Jobs need these, even if a search path names one.
-    needed = [home.resolve(), Path(tempfile.gettempdir()).resolve()]
+    needed = [Path.home().resolve(), Path(tempfile.gettempdir()).resolve()]
     return outermost(
         path
         for path in paths
@@ -58,6 +75,20 @@ def account_programs() -> set[Path]:
         and os.access(path, os.W_OK)
         and not any(each.is_relative_to(path.resolve()) for each in needed)
     )
+
+
+def _links_in(folder: Path) -> Iterator[os.DirEntry[str]]:
+    with contextlib.suppress(OSError), os.scandir(folder) as entries:
+        yield from (entry for entry in entries if entry.is_symlink() and os.access(entry, os.X_OK))
+
+
+def _links_to(path: Path, most: int = 40) -> Iterator[Path]:
+    """Each link that the kernel follows on its way there, if this account could replace it."""
+    for step in (path, *path.parents):
+        if most and os.path.islink(step):  # noqa: PTH114
+            link = step.parent.resolve() / step.name
+            yield from [link] if os.access(link.parent, os.W_OK) else []
+            yield from _links_to(link.parent / link.readlink(), most - 1)
 
 
 def _git_installation() -> Path:

@@ -1,8 +1,8 @@
 """Isolates a job with bubblewrap, in mount and process namespaces of its own.
 
 The gate's files and processes, other checkouts, and the account's credentials are out of the job's reach, and
-what it writes over the programs that the gate runs ends with it. The rest of the machine, and its network,
-stay as they are, since jobs keep their tools and caches there.
+what it writes in the home or over the programs that the gate runs ends with it. The rest of the machine, and
+its network, stay as they are, since jobs keep their caches and services there.
 """
 
 import contextlib
@@ -15,23 +15,31 @@ import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import psutil
 from msgspec import Struct
 
 import tollgate
-from tollgate.base.config import CONFIG_FILE, Config, load_config
+from tollgate.base.config import CONFIG_FILE, load_config
 from tollgate.base.errors import TollgateError
-from tollgate.runtime.logins import CREDENTIALS_FILE, SHORTEST_TOKEN, login_secrets
-from tollgate.runtime.private_paths import declare_private, gate_paths, private_folder, private_paths
-from tollgate.runtime.tokens import Tokens
+from tollgate.runtime.logins import login_secrets
+from tollgate.runtime.private_paths import (
+    declare_private,
+    gate_paths,
+    private_folder,
+    private_paths,
+    remember_private,
+    token_folders,
+)
+from tollgate.worker.checkout.leftovers import clear, remove
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
+from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
+from tollgate.worker.sandbox.home import give_own_home
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, own_programs
-from tollgate.worker.sandbox.slots import Slot
+from tollgate.worker.sandbox.slots import SCRATCH, Slot
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
 ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
@@ -71,9 +79,12 @@ class Sandbox:
     def __init__(self, isolation: Isolation, dir: Path, tokens_dir: Path) -> None:
         self.user = isolation.user
         self._isolation = isolation
-        dir = dir.resolve()
+        self._dir = dir = dir.resolve()
         self._hidden = {dir, tokens_dir, tokens_dir.parent / CONFIG_FILE, *isolation.hide}
-        self._secrets = set(_tokens_in(tokens_dir))
+        # A worker's folder may be a link to another disk.
+        self._hidden |= set(filter(os.path.islink, dir.glob("*")))
+        # A token that was rotated since may still be in this process's variables.
+        self._first_secrets = gate_secrets(tokens_dir)
         # Both `up` and `init` keep the configuration beside the tokens, and the nodes' folders together.
         config_file, origin = tokens_dir.parent / CONFIG_FILE, None
         with contextlib.suppress(TollgateError):
@@ -81,8 +92,7 @@ class Sandbox:
             origin = config.repo.url
             nodes = config.cluster.coordinators | config.cluster.cells | config.cluster.stores
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
-            self._secrets.update(filter(None, [origin_secret(config)]))
-        self._tokens_dir, self._origin = tokens_dir, origin
+        self._tokens_dir = tokens_dir
         self._credentials: Credentials | None = None
         if not isolation.enabled:
             return
@@ -90,12 +100,12 @@ class Sandbox:
         self._capabilities = _root_capabilities() if os.geteuid() == 0 else []
         self._credentials = None if self.user else Credentials(origin)
         self._own_programs = own_programs(self._bwrap)
-        self._programs = set() if self.user else self._own_programs | account_programs()
+        self._programs = None if self.user else account_programs()
         self._disks = list(_open_disks())
-        self._mount_points = {each.mountpoint for each in psutil.disk_partitions(all=True)}
 
     def declare(self) -> None:
         declare_private(self._hidden)
+        remember_private(self._tokens_dir, self._dir, [self._dir, self._tokens_dir])
 
     def check(self) -> None:
         """Raises unless a job can start on this machine."""
@@ -119,26 +129,28 @@ class Sandbox:
 
     def secrets(self, command: str = "") -> set[str]:
         """Every credential that this worker knows of now, for masking in the output of `command`."""
-        tokens = Tokens(self._tokens_dir)
-        urls = [self._origin or "", *" ".join([command, *os.environ.values()]).split()]
-        with contextlib.suppress(OSError):
-            urls += tokens.text(CREDENTIALS_FILE).split()
+        urls = " ".join([command, *os.environ.values()]).split()
         variables = (name for name in os.environ if name.startswith(WITHHELD_VARIABLES))
         return {
             *(secret for url in urls for secret in login_secrets(url)),
             *(os.environ[name] for name in variables if name.endswith("_TOKEN")),
-            *(token for token in (*self._secrets, *_tokens_in(self._tokens_dir)) if "://" not in token),
+            *self._gates_secrets(),
         }
+
+    def _gates_secrets(self) -> set[str]:
+        """Of all the account's gates."""
+        return self._first_secrets.union(*map(gate_secrets, {self._tokens_dir, *token_folders()}))
 
     def environment(self) -> dict[str, str]:
         """The worker's own, without what holds or leads to a secret."""
         given_to_git = self._credentials.variables if self._credentials else set()
+        secrets = self._gates_secrets()
         variables = {
             name: value
             for name, value in os.environ.items()
             if name not in given_to_git
             if not name.startswith(WITHHELD_VARIABLES) or name.startswith(HARMLESS_VARIABLES)
-            if self._secrets.isdisjoint([value, *re.split(r"[\s=@:]|//", value)])
+            if not holds_any(value, secrets)
         }
         if self.user:
             account = pwd.getpwnam(self.user)
@@ -153,15 +165,25 @@ class Sandbox:
         if not self._isolation.enabled:
             yield Launch(self._launcher(checkout), checkout, [])
             return
-        slot = Slot(checkout, self.user)
+        slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
+
+        def enter() -> None:
+            _delete(scratch)
+            scratch.mkdir(mode=0o700)
+            slot.enter()
+
+        def leave() -> None:
+            slot.leave()
+            _delete(scratch)
+
         try:
-            await to_the_end(slot.enter)
-            mounts = self._mounts(shared)
+            await to_the_end(enter)
+            mounts = self._mounts(shared, scratch)
             mounts.allow(Access.HIDDEN, slot.others)
             mounts.allow(Access.WRITE, [slot.folder])
             yield Launch(self._launcher(slot.checkout), slot.checkout, mounts.steps())
         finally:
-            await to_the_end(slot.leave)
+            await to_the_end(leave)
 
     def _launcher(self, checkout: Path) -> list[str]:
         command = []
@@ -177,16 +199,18 @@ class Sandbox:
             command += ["--init-groups", "--inh-caps=-all"]
         return command
 
-    def _mounts(self, shared: Iterable[Path]) -> Mounts:
-        mounts = Mounts(private_folder(), self._mount_points)
-        if credentials := self._credentials:
+    def _mounts(self, shared: Iterable[Path], scratch: Path | None = None) -> Mounts:
+        mounts = Mounts(
+            private_folder(), {each.mountpoint for each in psutil.disk_partitions(all=True)}, scratch
+        )
+        if (credentials := self._credentials) and (programs := self._programs):
             credentials.refresh()
+            give_own_home(mounts)
             for store in filter(os.path.isfile, credentials.git.stores):
-                if store.resolve().parent == Path.home().resolve():
-                    # Jobs can't add to the folder for good, and this is where most would.
-                    (Path.home() / ".cache").mkdir(exist_ok=True)
                 mounts.freeze_entries(store.resolve().parent)
-            mounts.allow(Access.COPY, self._programs)
+            mounts.allow(Access.COPY, self._own_programs | programs.installed)
+            mounts.guard(programs.linked)
+            mounts.fix_links(programs.links)
             mounts.allow(Access.SCRATCH, [*credentials.paths(), *self._disks, *_session_folder()])
             mounts.substitute(credentials.git_file, credentials.git.harmless())
             # Through the control groups, a job could freeze or kill the gate's processes.
@@ -205,19 +229,11 @@ def claims_file() -> Path:
     return private_folder("claims") / "turns"
 
 
-def origin_secret(config: Config) -> str | None:
-    """The password or token in the origin's URL."""
-    with contextlib.suppress(ValueError):
-        url = urlsplit(config.repo.url)
-        return url.password or (url.username if len(url.username or "") >= SHORTEST_TOKEN else None)
-    return None
-
-
-def _tokens_in(folder: Path) -> Iterable[str]:
-    tokens = Tokens(folder)
-    for path in folder.glob("*"):
-        with contextlib.suppress(OSError, ValueError):
-            yield from (line.split()[0] for line in tokens.lines(path.name))
+def _delete(scratch: Path) -> None:
+    try:
+        remove(scratch)
+    except OSError:
+        clear(scratch.parent, [scratch])
 
 
 def _find_bubblewrap() -> str:

@@ -102,7 +102,7 @@ def first_junit_failure(
     """A report that is older than `since` came with the tree, perhaps as a test's input."""
     try:
         reports = sorted(checkout.glob(pattern))
-    except (OSError, ValueError, NotImplementedError):
+    except (OSError, ValueError, IndexError, NotImplementedError):
         # The job has failed all the same, and only its test's name is missing.
         return None
     for path in reports:

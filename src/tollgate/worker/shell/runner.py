@@ -26,11 +26,11 @@ from tollgate.worker.shell.room import RoomWatch
 READ_BYTES = 64 * 1024
 # Patterns get this much output between turns of the event loop.
 MATCH_BYTES = 4096
-# How long output is still read once the reaper has gone, and how long the reaper gets to kill the job.
+# How long output is read in any case once the reaper has gone, and how long it gets to kill the job.
 DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
-# How much longer a slow pattern gets to reach the end of the output.
-MATCH_SECONDS = 60.0
+# More than a pipe and the reader's buffers hold.
+MOST_UNREAD_BYTES = 4 * 2**20
 # A job that meets its neighbours at more addresses than this runs alone on the machine.
 MOST_RESERVED_ADDRESSES = 2
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
@@ -57,6 +57,7 @@ class ShellRunner(Runner):
         self._needs: list[int] = []
         self._job: JobProcess | None = None
         self._check = ""
+        self._bytes_read = 0
 
     @property
     def _checkout(self) -> Path:
@@ -158,8 +159,7 @@ class ShellRunner(Runner):
                     await asyncio.to_thread(kill_strays, self.workspace.folder)
                 self._running_flag.unlink(missing_ok=True)
                 await asyncio.wait([reading], timeout=DRAIN_SECONDS)
-            if watch.gave_up:
-                await race(asyncio.wait([reading], timeout=MATCH_SECONDS), stop.wait())
+            await race(self._read_the_rest(reading), stop.wait())
             if reading.done():
                 reading.result()
         if ending.startswith(reaper.TAKEN):
@@ -172,6 +172,15 @@ class ShellRunner(Runner):
         fault, why = CUT_SHORT[ending]
         raise fault(why)
 
+    async def _read_the_rest(self, reading: asyncio.Task[None]) -> None:
+        """Its last line may fail the job. But a process outside the job may hold the pipe open for ever."""
+        enough, idle_rounds = self._bytes_read + MOST_UNREAD_BYTES, 0
+        # A stall of this process looks like one idle round.
+        while not reading.done() and self._bytes_read < enough and idle_rounds < 2:
+            before = self._bytes_read
+            await asyncio.wait([reading], timeout=DRAIN_SECONDS / 4)
+            idle_rounds = idle_rounds + 1 if self._bytes_read == before else 0
+
     async def _read(
         self, output: asyncio.StreamReader, log: LogSink, watch: FailureWatch, stop: asyncio.Event
     ) -> None:
@@ -180,6 +189,7 @@ class ShellRunner(Runner):
             log(data)
             for start in range(0, len(data) or 1, MATCH_BYTES):
                 watch.feed(data[start : start + MATCH_BYTES])
+                self._bytes_read += min(MATCH_BYTES, len(data) - start)
                 if watch.failed:
                     stop.set()
                 # A job that floods its output must not hold up the heartbeats.
