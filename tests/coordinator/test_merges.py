@@ -1,8 +1,11 @@
 """Tangled histories under real leaders. Every candidate's merge is compared with plain git's."""
 
 import contextlib
+import os
 import random
 import subprocess
+import tempfile
+from collections import defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -19,34 +22,60 @@ from tollgate.packs.publish.packer import Packer
 APPROVALS = 24
 
 
-def by_git(git_dir, history: str, commits: list[str]) -> str | None:
+def by_git(git_dir, onto: str, commits: list[str], *, squashes: bool = True) -> str | None:
+    """Each squash is given its approved commit as a second parent."""
+    log = run_git(git_dir, "log", "--no-merges", "--format=%H %P %(trailers:key=Tollgate-Change)", onto)
+    found = [words for words in map(str.split, log.splitlines()) if squashes and len(words) > 2]
     tree = None
-    for commit in commits:
-        done = subprocess.run(["git", "-C", git_dir, "merge-tree", history, commit], capture_output=True)
-        assert done.returncode in (0, 1), done.stderr
-        if done.returncode:
-            return None
-        tree = done.stdout.decode().strip()
-        history = run_git(git_dir, "commit-tree", "-mm", "-p", history, "-p", commit, tree)
+    with tempfile.NamedTemporaryFile("w") as grafts:
+        grafts.writelines(f"{words[0]} {words[1]} {words[4]}\n" for words in found)
+        grafts.flush()
+        for commit in commits:
+            command = ["git", "-C", git_dir, "merge-tree", onto, commit]
+            done = subprocess.run(
+                command, capture_output=True, env=os.environ | {"GIT_GRAFT_FILE": grafts.name}
+            )
+            assert done.returncode in (0, 1), done.stderr
+            if done.returncode:
+                return None
+            tree = done.stdout.decode().strip()
+            onto = run_git(git_dir, "commit-tree", "-mm", "-p", onto, "-p", commit, tree)
     return tree
 
 
 @pytest.fixture
 def compared(monkeypatch):
     """For each merge of a candidate that could land: its tree, and git's."""
-    pairs, merge = [], Assembler._merge
+    pairs, merge, set_main = [], Assembler._merge, Assembler.set_main
+    # By change: the commits that main has held while it was queued.
+    landed = defaultdict(set)
+
+    def noting(self, main):
+        held = run_git(self._mirror.git_dir, "rev-list", main.history).split()
+        for id in self._state.queue:
+            landed[id].update(held)
+        set_main(self, main)
 
     async def comparing(self, onto, candidate):
         state = self._state
         if candidate.void or candidate.broken or not self.main:
             return await merge(self, onto, candidate)
         commits = [state.changes[each.change].commit for each in state.lineage(candidate, state.root.depth)]
-        expected = by_git(self._mirror.git_dir, self.main.history, commits[::-1])
+        change, git_dir, main = state.changes[candidate.change], self._mirror.git_dir, self.main
+        brought = run_git(git_dir, "rev-list", commits[0], "--not", main.history, *commits[1:]).split()
+        is_approved = (set(change.covers) - landed[change.id]).issuperset(brought)
+        expected = by_git(git_dir, main.commit, commits[::-1]) if is_approved else None
         merged = await merge(self, onto, candidate)
+        if "have been undone" in candidate.note:
+            # Then a clone, which knows nothing of squashes, must merge it differently.
+            ahead = run_git(git_dir, "commit-tree", "-mm", "-p", main.commit, onto.tree)
+            plain = by_git(git_dir, ahead, commits[:1], squashes=False)
+            expected = None if plain != expected else expected
         pairs.append((merged and merged.tree, expected))
         return merged
 
     monkeypatch.setattr(Assembler, "_merge", comparing)
+    monkeypatch.setattr(Assembler, "set_main", noting)
     return pairs
 
 
@@ -87,7 +116,7 @@ async def test_every_merge_is_gits_with_shared_commits_rewinds_and_sweeps(
         commit = chance.choice((host.first, host.main, *commits[-4:]))
         for part in range(chance.choice((1, 2))):
             commits.append(commit := toggle(site, chance, commit, f"c{number}-{part}"))
-        if chance.random() < 0.1 and (tree := by_git(host.path, commit, [host.main])):
+        if chance.random() < 0.1 and (tree := by_git(host.path, commit, [host.main], squashes=False)):
             commit = host.git("commit-tree", "-mm", "-p", commit, "-p", host.main, tree)
             host.git("update-ref", f"refs/heads/merge-{number}", commit)
         with contextlib.suppress(Conflict):

@@ -30,10 +30,11 @@ async def test_a_commit_covers_what_lies_between_main_and_it(host, leader):
     child = host.commit(parent, {"docs/é b.txt": "b", "README": None}, "Title\n\nBody", author="Bo")
     empty = host.commit(host.first, {}, "")
     host.set_main(host.change("elsewhere"))
+    fork = host.first, frozenset([host.first])
     assert await inspect(leader, child, parent, empty) == [
-        Inspected(child, (child, parent), ("README", "docs/é b.txt", "src/a.txt"), "Bo", "Title", host.first),
-        Inspected(parent, (parent,), ("src/a.txt",), "Ada", "Add a", host.first),
-        Inspected(empty, (empty,), (), "Ada", "", host.first),
+        Inspected(child, (child, parent), ("README", "docs/é b.txt", "src/a.txt"), "Bo", "Title", *fork),
+        Inspected(parent, (parent,), ("src/a.txt",), "Ada", "Add a", *fork),
+        Inspected(empty, (empty,), (), "Ada", "", *fork),
     ]
 
 

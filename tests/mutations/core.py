@@ -178,8 +178,8 @@ LISTED = {
         ("a change that may be stacked has no known base", "shared is None or len(own)", "len(own)"),
         (
             "a base is in that main",
-            "self._landed.get(parent, serial + 1) <= serial",
-            "parent in self._landed",
+            "self._landed.get(commit, serial + 1) <= serial",
+            "commit in self._landed",
         ),
         ("a rewind forgets what had landed", "if rewound or not", "if not"),
         ("two unrelated forks give no base", "len(bases) == 1", "bases"),

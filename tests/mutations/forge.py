@@ -133,8 +133,8 @@ LISTED = (
     (
         "coordinator/approvals/retry.py",
         "a retry keeps its pull request",
-        "self._chosen[commit].pull",
-        "None",
+        "change.pull, needs",
+        "None, needs",
         f"{CLEARANCE}an_admins_retry_stays_tied_to_the_pull_request[gitea]",
     ),
     (

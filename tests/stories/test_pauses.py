@@ -328,13 +328,13 @@ def test_a_queued_commit_that_is_pushed_from_outside_ends_as_merged_and_says_how
     gate.expect(merged="AB")
 
 
-def test_a_rewind_widens_what_a_stacked_change_covers(gate):
+def test_a_rewind_does_not_widen_what_a_stacked_change_covers(gate):
     gate.approve("A")
     gate.passes("A")
     gate.approve("B", on="A")
     gate.origin.line.pop()
     gate.poll()
-    assert gate.change("B").covers == ("B", "A")
+    assert gate.change("B").covers == ("B",)
     gate.play()
     assert len(gate.records(r.MainMoved)) == 2
 

@@ -8,6 +8,7 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import History, Merge
 from tollgate.audit.origin import Commit, Origin
+from tollgate.audit.record_checks import TRIMMED
 
 REWOUND = "someone rewound main"
 RESTORED = "the records were lost in a restore"
@@ -110,7 +111,8 @@ class GitChecks:
             elif ending and ending["type"] == "rejected":
                 build = self._history.builds.get(ending["build"])
                 if build and build.candidate and build.candidate.broken == "conflict":
-                    self._conflict(change.id, commit, ending["main"])
+                    check = self._beyond_approval if ending.get("note") else self._conflict
+                    check(change.id, commit, ending["main"])
 
     def _endings_on_origin(self) -> None:
         """The origin's copy is newer than the record, so it may also tell of later changes and endings."""
@@ -145,6 +147,22 @@ class GitChecks:
             self._require("conflict", real, f"change {id} was failed for a conflict, but merges cleanly")
         else:
             self._skip(GONE)
+
+    def _beyond_approval(self, id: int, commit: str | None, main: str) -> None:
+        """Compared with main, it must hold a commit that its approval lacked, or that main has had before."""
+        history = self._history
+        if not (commit and commit in self._approved and self._origin.present([main])):
+            self._skip(GONE)
+            return
+        merged = (each.approval for each in history.changes.values() if each.merged_as and each.approval)
+        had = history.reached.union(*(approval.get("covers", ()) for approval in merged))
+        own = set((history.changes[id].approval or {}).get("covers", ())) - had
+        more = set(self._origin.beyond(main, commit)) - own
+        if not more and (history.trimmed or history.restores):
+            self._skip(TRIMMED)
+        else:
+            what = f"change {id} was failed for bringing other commits than were approved, but brings none"
+            self._require("conflict", more, what)
 
     def _main_line(self) -> None:
         history = self._history

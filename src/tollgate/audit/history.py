@@ -112,6 +112,8 @@ class History:
         self.passed_on: dict[str, int] = {}
         # Each time that main was found moved: the record's index, and the commits before and after.
         self.outside_moves: list[tuple[int, str | None, str]] = []
+        # The commits of queued changes that were found in main then.
+        self.reached: set[str] = set()
         self.restores: list[Event] = []
         # Until the gate has caught up after a restore, it answers nobody.
         self.catching_up = False
@@ -148,6 +150,9 @@ class History:
         self._see_main(event["commit"])
         self.paused_over = self.paused_over or None
         self._begin_era(event["root"], event["tree"])
+
+    def _on_reached(self, event: Event) -> None:
+        self.reached.update(event["commits"])
 
     def _on_restored(self, event: Event) -> None:
         self.restores.append(event)

@@ -62,6 +62,10 @@ class Origin:
         except msgspec.DecodeError as error:
             raise TollgateError(f"the origin's fence for {branch} can't be read: {error}") from None
 
+    def beyond(self, tip: str, commit: str) -> list[str]:
+        """The commits of `commit` that `tip` lacks. Where dates are out of order, there may be more."""
+        return self._git.lines("rev-list", f"{tip}..{commit}")
+
     def holds(self, tip: str, commit: str) -> bool:
         return self._git.attempt("merge-base", "--is-ancestor", commit, tip).returncode == 0
 

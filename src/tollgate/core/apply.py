@@ -48,7 +48,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Conflicted():
             candidate = state.candidates[record.candidate]
             candidate.broken, candidate.conflicts = "conflict", record.paths
-            candidate.rivals = record.rivals
+            candidate.rivals, candidate.note = record.rivals, record.note
             _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
         case r.Voided():
             _void(state, [record.candidate], record.why)
@@ -82,7 +82,12 @@ def apply(state: State, record: r.Record) -> None:
             # The move of main that would void them may be lost in a crash, and then be undone.
             tops = state.changes[record.change].candidates
             _void(state, tops, f"main was moved to {record.merged_as[:12]} from outside")
-            change = _end_change(state, record.change, "merged", record.at)
+            change = state.changes[record.change]
+            # A revert undoes these alone.
+            change.covers = tuple(
+                c for c in change.covers if c == change.commit or state.may_bring(change, c)
+            )
+            _end_change(state, record.change, "merged", record.at)
             state.unsaved.add(change.id)
             change.merged_as, change.note, change.build = record.merged_as, record.note, record.build
             _meet_needs(state, {change.id})
@@ -103,6 +108,8 @@ def apply(state: State, record: r.Record) -> None:
                 _uncover(state, change := state.changes[id])
                 change.covers = covers
                 _cover(state, change)
+        case r.Reached():
+            _reach(state, set(record.commits))
         case r.Configured():
             if record.job != state.job:
                 state.passes.clear()
@@ -171,10 +178,20 @@ def _cover(state: State, change: Change) -> None:
 
 
 def _uncover(state: State, change: Change) -> None:
+    """Once a commit has merged, no approval from before brings it back."""
     for commit in change.covers:
-        state.holders[commit].remove(change.id)
-        if not state.holders[commit]:
-            del state.holders[commit]
+        if change.id in (holders := state.holders.get(commit, [])):
+            holders.remove(change.id)
+        if not holders or change.state == "merged":
+            state.holders.pop(commit, None)
+
+
+def _reach(state: State, commits: set[str]) -> None:
+    for commit in commits:
+        state.holders.pop(commit, None)
+    for change in map(state.changes.__getitem__, state.queue):
+        if not commits.isdisjoint(change.covers):
+            change.covers = tuple(commit for commit in change.covers if commit not in commits)
 
 
 def _promote(state: State, record: r.Promoted) -> None:

@@ -20,6 +20,11 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
         if change.reason == "parent":
             because_of, said = _failed_parents(state, change), ()
             facts = [_fate(state, id) for id in because_of]
+        elif change.reason == "conflict" and change.note:
+            because_of, said = (), ()
+            facts = [
+                f"Build {build.id} did not merge it, since that would not land exactly what was approved."
+            ]
         elif change.reason == "conflict":
             because_of, said = candidate.rivals or because_of, ()
             facts = [

@@ -6,7 +6,7 @@ acting on its effects or answering anyone. If they can't be stored, throw the ga
 
 import contextlib
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ from tollgate.core.slow_bases import leave_slow_bases
 from tollgate.core.state import State
 
 RECORDS_BETWEEN_MEMORIES = 500
+REACHED_AT_ONCE = 5000
 # The last builds of main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
 # After these the policy is made anew.
@@ -129,12 +130,12 @@ class Gate:
         commit: str,
         tree: str,
         arrived: Sequence[int] = (),
-        covers: Mapping[int, tuple[str, ...]] | None = None,
+        reached: Sequence[str] = (),
     ) -> None:
         """The origin's main, read just now with no landing in flight. Call `step` at once.
 
-        If it has moved: `arrived` are the queued changes that it holds, and `covers` what the others
-        cover now.
+        If it has moved: `arrived` are the queued changes that it holds, and `reached` the commits
+        that it holds and that the others cover.
         """
         state, ledger = self.state, self._at(now)
         if state.landing is not None:
@@ -142,12 +143,12 @@ class Gate:
             return
         if commit != state.main:
             queued = set(state.queue)
-            covers = {id: commits for id, commits in (covers or {}).items() if id in queued}
             # Arrivals go first: if only some of these records are stored, the move is found again.
             for id in filter(queued.__contains__, arrived):
-                covers.pop(id, None)
                 ledger.write(r.Arrived(now, id, commit, "it reached main by a push from outside the gate"))
-            ledger.write(r.MainMoved(now, commit, tree, state.next_candidate, covers))
+            for first in range(0, len(reached), REACHED_AT_ONCE):
+                ledger.write(r.Reached(now, tuple(reached[first : first + REACHED_AT_ONCE])))
+            ledger.write(r.MainMoved(now, commit, tree, state.next_candidate))
             ledger.cancel_void(scouts_too=True)
         if not self._is_configured():
             job, method = self._config.job_digest, self._config.repo.merge_method
@@ -201,7 +202,7 @@ class Gate:
                 ledger.dispatch(build)
 
     def conflicted(
-        self, now: float, candidate_id: int, paths: Sequence[str], rivals: Sequence[int] = ()
+        self, now: float, candidate_id: int, paths: Sequence[str], rivals: Sequence[int] = (), note: str = ""
     ) -> None:
         candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
         if candidate is None or candidate.broken:
@@ -209,7 +210,7 @@ class Gate:
         if candidate.tree is not None:
             self._disown(candidate_id)
             return
-        ledger.write(r.Conflicted(now, candidate_id, tuple(paths), tuple(rivals)))
+        ledger.write(r.Conflicted(now, candidate_id, tuple(paths), tuple(rivals), note))
         for build in self.state.builds_of(candidate):
             if build.live:
                 ledger.fail(build, "conflict")

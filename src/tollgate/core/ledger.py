@@ -116,6 +116,7 @@ class Ledger:
         self.end(r.BuildEnded(self.now, build.id, "cancelled", note=why))
 
     def fail(self, build: Build, reason: Reason, note: str = "") -> None:
+        note = note or self.state.candidates[build.candidate].note
         self.end(r.BuildEnded(self.now, build.id, "failed", reason, note))
 
     def end(self, record: r.BuildEnded) -> None:

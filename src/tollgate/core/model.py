@@ -70,7 +70,7 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     title: str = ""
     ref: str | None = None
     after: int | None = None
-    # The commits between main and `commit`, newest first.
+    # The commits between main and `commit`, newest first. It never grows.
     covers: tuple[str, ...] = ()
     # The changed paths, or a sample of them across directories if there are many.
     paths: tuple[str, ...] = ()
@@ -190,6 +190,8 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     broken: Literal["conflict", "parent"] | None = None
     conflicts: tuple[str, ...] = ()
     rivals: tuple[int, ...] = ()
+    # As in the record `Conflicted`.
+    note: str = ""
     # Why it can no longer become main, or decide anything. Empty while it can.
     void: str = ""
     # It was main, or was carried into it.

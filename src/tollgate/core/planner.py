@@ -253,4 +253,5 @@ class Planner:
 def _rejection(now: float, change: Change, verdict: rules.Verdict, main: str) -> r.Rejected:
     build, control = verdict
     note = FAILS_WITHOUT_IT if control and control.state == "failed" else ""
+    note = build.note if build.reason == "conflict" else note
     return r.Rejected(now, change.id, build.id, main, control.id if control else None, note)

@@ -56,8 +56,14 @@ class MainMoved(Fact, frozen=True):
     commit: str
     tree: str
     root: int
-    # What queued changes cover now, where that differs.
+    # Only before format 4: what queued changes cover now, where that differs.
     covers: dict[int, tuple[str, ...]] = {}
+
+
+class Reached(Fact, frozen=True):
+    """These commits were found in main, so no queued change covers them any more."""
+
+    commits: tuple[str, ...]
 
 
 class Restored(Fact, frozen=True):
@@ -180,6 +186,8 @@ class Conflicted(Fact, frozen=True):
     paths: tuple[str, ...]
     # The changes, landed or ahead of it, that made the other side of the conflict.
     rivals: tuple[int, ...] = ()
+    # If git found no conflict: why the merge would not bring exactly what was approved.
+    note: str = ""
 
 
 class Voided(Fact, frozen=True):
@@ -321,6 +329,7 @@ Record = (
     Elected
     | Configured
     | MainMoved
+    | Reached
     | Restored
     | Recovered
     | CaughtUp

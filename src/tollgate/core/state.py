@@ -73,7 +73,7 @@ class State(Struct, kw_only=True):
     builds: dict[int, Build] = field(default_factory=dict)
     live_builds: set[int] = field(default_factory=set)
     keys: dict[str, int] = field(default_factory=dict)
-    # For a commit, the queued changes that cover it.
+    # For a commit, the queued changes that may bring it: they cover it, and it has not been in main since.
     holders: dict[str, list[int]] = field(default_factory=dict)
     # For a tree, how many builds have tried it.
     attempts: dict[str, int] = field(default_factory=dict)
@@ -163,6 +163,9 @@ class State(Struct, kw_only=True):
     def position(self, change: Change) -> int:
         """Of a queued change, from 0."""
         return bisect_left(self.queue, change.place, key=lambda other: self.changes[other].place)
+
+    def may_bring(self, change: Change, commit: str) -> bool:
+        return change.id in self.holders.get(commit, ())
 
     def child(self, parent: Candidate, change: int) -> Candidate | None:
         """The candidate that adds `change` to `parent`, if there is one that is not void."""

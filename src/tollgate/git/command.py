@@ -66,6 +66,8 @@ def environment(settings: Mapping[str, str] | None = None, *, remote: bool = Fal
         "core.attributesFile": os.devnull,
         "core.excludesFile": os.devnull,
         "maintenance.auto": "false",
+        # The other kind of generation is made from dates, and overflows.
+        "commitGraph.generationVersion": "1",
     }
     # Unlike arguments, these are hidden from other accounts, and a URL may hold a password.
     return variables | as_variables({**fixed, **(settings or {})})

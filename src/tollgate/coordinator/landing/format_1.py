@@ -89,7 +89,7 @@ class Format1Upgrade:
         landed = old.fence.commits[-1:]
         if not all(map(self._mirror.has, landed)):
             return False
-        return not landed or not await self._mirror.git("rev-list", "-1", *landed, f"^{tip}")
+        return not landed or await self._mirror.ancestry.holds(tip, landed[0])
 
     async def _move(self, old: FenceCommit) -> None:
         """In one push, on the condition that `old` is still the fence, and that the branch has none."""

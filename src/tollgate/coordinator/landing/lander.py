@@ -9,7 +9,7 @@ from itertools import pairwise
 import structlog
 
 from tollgate.base.config import Repo
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.outbox import PACED_TURNS
@@ -19,7 +19,6 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.model import Change, Landing, Pause
-from tollgate.git.mirror.inspection import Span
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.packs.publish.added_content import AddedContent
@@ -179,23 +178,21 @@ class Lander:
         self._reads += 1
         main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
         if main.commit == self._state.main:
-            self._report(main, [], {})
+            self._report(main, [], [])
             return
         async with self.main_lock:
             queued = [self._state.changes[id] for id in self._state.queue]
-            found = await self._mirror.spans([change.commit for change in queued], main)
-            arrived = [change.id for change in queued if isinstance(found[change.commit], Conflict)]
-            covers = {
-                change.id: span.covers
-                for change in queued
-                if isinstance(span := found[change.commit], Span) and span.covers != change.covers
-            }
+            gone = await self._mirror.fetch(change.commit for change in queued)
+            known = [change for change in queued if change.commit not in gone]
+            outside = await self._mirror.ancestry.between([each.commit for each in known], [main.history])
+            arrived = [change.id for change in known if change.commit not in outside]
+            covered = set[str]().union(*(change.covers for change in known if change.commit in outside))
             if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
-            self._report(main, arrived, covers)
+            self._report(main, arrived, sorted(covered.difference(outside)))
 
-    def _report(self, main: Main, arrived: list[int], covers: dict[int, tuple[str, ...]]) -> None:
-        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, covers)
+    def _report(self, main: Main, arrived: list[int], reached: list[str]) -> None:
+        self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, reached)
         self._heed(main)
         self._engine.step()
 

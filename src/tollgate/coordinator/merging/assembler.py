@@ -9,6 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.merging.coverage import Coverage
 from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.merging.lanes import Lanes, Turns
 from tollgate.coordinator.merging.probes import Probes
@@ -62,6 +63,7 @@ class Assembler:
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self._rivals, self.probes = ConflictFinder(mirror, merger), Probes(engine, mirror, merger)
         self._bases = JobBases(self._state, mirror, merger)
+        self.coverage = Coverage(self._state, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
@@ -174,6 +176,9 @@ class Assembler:
             return None
         # A void candidate may lack what has landed since, so main is no ancestor of it.
         history, shared = (None, None) if candidate.void else (main.history, self._shared(candidate, change))
+        if shared is not None and (why := await self.coverage.objection(change, onto, main, shared)):
+            self._engine.submit(Gate.conflicted, candidate.id, (), (), why)
+            return None
         result = await self._merger.merge(onto, change.commit, history, shared=shared)
         self.merges += 1
         if isinstance(result, Conflicted):

@@ -43,8 +43,9 @@ function reasons(change, causes) {
   );
 }
 
-function nextStep({ id, state, reason, because_of: others, passes_alone: passesAlone }) {
-  if (state !== "failed") return null;
+function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }) {
+  // Such a note says what to do.
+  if (state !== "failed" || (reason === "conflict" && note)) return null;
   const retry = h("code", {}, `tollgate retry ${id}`);
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
   if (reason === "conflict" || others.length) return "Merge main into it or rebase it, mend what clashes, and approve the new commit.";

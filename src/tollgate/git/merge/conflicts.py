@@ -26,20 +26,21 @@ REMEMBERED = 100_000
 
 async def first_parent_steps(mirror: Mirror, main: str, since: str) -> list[tuple[str, str]]:
     """The commits of `main`'s line that `since` lacks, each with the one before it. Newest first."""
-    options = ("--first-parent", "--parents", f"--max-count={MOST_LANDINGS}")
-    rows = map(str.split, (await mirror.git("rev-list", *options, main, f"^{since}")).decode().splitlines())
-    return [(row[0], row[1]) for row in rows if len(row) > 1]
+    found = await mirror.ancestry.between([main], [since], "--first-parent", limit=MOST_LANDINGS)
+    return [(commit, parents[0]) for commit, parents in found.items() if parents]
+
+
+async def touching(mirror: Mirror, steps: Sequence[tuple[str, str]], paths: Collection[str]) -> list[str]:
+    """The commits of those `steps` that changed any of `paths`."""
+    pairs = "".join(f"{after} {before}\n" for after, before in steps).encode()
+    names = (f":(literal){path}" for path in paths)
+    return (await mirror.git("diff-tree", "--stdin", "-r", "-s", "--", *names, stdin=pairs)).decode().split()
 
 
 async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]) -> list[Landed]:
     """The gate's commits on `main` that touched any of `paths`, and that `since` lacks. Newest first."""
     # Not `git log` with paths: it leaves out a merge whose first parent `since` holds.
-    steps = await first_parent_steps(mirror, main, since)
-    pairs = "".join(f"{after} {before}\n" for after, before in steps).encode()
-    names = (f":(literal){path}" for path in paths)
-    touched = (
-        (await mirror.git("diff-tree", "--stdin", "-r", "-s", "--", *names, stdin=pairs)).decode().split()
-    )
+    touched = await touching(mirror, await first_parent_steps(mirror, main, since), paths)
     objects = mirror.objects
     return [each for id in touched if (each := parse_landed(id, objects.tree_of(id), objects.message_of(id)))]
 

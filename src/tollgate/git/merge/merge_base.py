@@ -37,20 +37,26 @@ class MergeBases:
         async with self._turn:
             if main == self._tip:
                 return
-            moved = await self._list("--left-right", f"{self._tip}...{main}") if self._tip else []
-            rewound = any(line.startswith("<") for line in moved)
-            if rewound or not 0 < len(moved) < RECENT_COMMITS or len(self._landed) > REMEMBERED:
-                moved = await self._list("--topo-order", main)
+            between, tip = self._mirror.ancestry.between, self._tip
+            moved = await between([main], [tip], limit=RECENT_COMMITS) if tip else {}
+            rewound = not any(tip in parents for parents in moved.values())
+            if rewound or not len(moved) < RECENT_COMMITS or len(self._landed) > REMEMBERED:
+                moved = await between([main], [], limit=RECENT_COMMITS)
                 self._mains, self._landed = {}, {}
             serial = self._mains[main] = next(self._serials)
-            self._landed |= dict.fromkeys((line[-40:] for line in moved), serial)
+            self._landed |= dict.fromkeys(moved, serial)
+
+    def is_recent(self, commit: str, main: str) -> bool:
+        """Whether `main` is known to hold it."""
+        serial = self._mains.get(main, -1)
+        return self._landed.get(commit, serial + 1) <= serial
 
     async def base(self, commit: str, main: str, shared: Set[str] | None) -> str | None:
         """Of `commit` and a future of `main` that lacks it. None: git has to search.
 
         `shared`: the commits of `commit` that this future holds besides `main`'s. None if that is unknown.
         """
-        serial, held = self._mains.get(main, -1), shared or ()
+        held = shared or ()
         if commit in self._landed or commit in held:
             return None
         own, pending, forks = {commit}, [commit], set()
@@ -58,7 +64,7 @@ class MergeBases:
             if not (parents := self._parents_of(pending.pop())):
                 return None
             for parent in parents:
-                if parent in held or self._landed.get(parent, serial + 1) <= serial:
+                if parent in held or self.is_recent(parent, main):
                     forks.add(parent)
                 elif shared is None or len(own) >= MOST_OWN_COMMITS:
                     return None
@@ -71,17 +77,12 @@ class MergeBases:
     async def _latest_of(self, forks: frozenset[str]) -> list[str]:
         """Those that no other contains. A change that merged main into itself has several forks."""
         if forks not in self._latest:
-            listing = await self._mirror.git("merge-base", "--independent", *forks)
-            self._latest[forks] = listing.decode().split()
+            self._latest[forks] = await self._mirror.ancestry.independent(forks)
         return self._latest[forks]
 
     @property
     def _tip(self) -> str | None:
         return next(reversed(self._mains), None)
-
-    async def _list(self, *arguments: str) -> list[str]:
-        listing = await self._mirror.git("rev-list", f"--max-count={RECENT_COMMITS}", *arguments)
-        return listing.decode().split()
 
     def _parents_of(self, commit: str) -> list[str]:
         if commit not in self._parents:

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -34,6 +35,13 @@ class Conflicted(Struct, frozen=True):
     paths: tuple[str, ...]
 
 
+class Attempt(NamedTuple):
+    is_clean: bool
+    # With markers in the `conflicts`. Empty if git gave up.
+    tree: str
+    conflicts: tuple[str, ...]
+
+
 class MergeProcesses:
     """Up to `LANES` merges run at once, each in a process of its own."""
 
@@ -42,8 +50,8 @@ class MergeProcesses:
         self._lanes = asyncio.Semaphore(LANES)
         self._idle: list[_MergeTree] = []
 
-    async def merge(self, ours: str, theirs: str, work_tree: WorkTree) -> str | Conflicted:
-        """Returns the tree. One failure may be a killed process. Two are the repository."""
+    async def merge(self, ours: str, theirs: str, work_tree: WorkTree) -> Attempt:
+        """One failure may be a killed process. Two are the repository."""
         async with self._lanes:
             with contextlib.suppress(GitFailed):
                 return await self._merge_trees(ours, theirs, work_tree)
@@ -59,7 +67,7 @@ class MergeProcesses:
         while self._idle:
             await self._idle.pop().stop()
 
-    async def _merge_trees(self, onto: str, commit: str, work_tree: WorkTree) -> str | Conflicted:
+    async def _merge_trees(self, onto: str, commit: str, work_tree: WorkTree) -> Attempt:
         while len(self._idle) > MOST_IDLE or (self._idle and not self._idle[0].work_tree.path.exists()):
             await self._idle.pop(0).stop()
         process = next((each for each in reversed(self._idle) if each.work_tree is work_tree), None)
@@ -75,7 +83,7 @@ class MergeProcesses:
                 await process.stop()
             said = str(error) if isinstance(error, GitFailed) else ""
             if _NEVER_MERGES.search(said) and _UNREADABLE not in said:
-                return Conflicted(())
+                return Attempt(False, "", ())
             if isinstance(error, OSError):
                 raise GitFailed(f"can't merge {commit}: {str(error) or 'it took too long'}") from None
             raise
@@ -83,7 +91,7 @@ class MergeProcesses:
             self._idle.append(process)
         else:
             await process.stop()
-        return tree if clean == "1" else Conflicted(tuple(paths[:MOST_CONFLICTS]))
+        return Attempt(clean == "1", tree, tuple(paths))
 
 
 class _MergeTree:

@@ -1,6 +1,6 @@
 """Speculative merges. Most are trivial and made in memory, and only those that get built reach the disk."""
 
-from collections.abc import Set
+from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass, field
 from weakref import WeakSet
 
@@ -8,7 +8,7 @@ from tollgate.git.command import GitFailed
 from tollgate.git.merge.attributes import AttributeFiles, Attributes
 from tollgate.git.merge.in_memory import Drafts, FileMerge, NeedsGit, TrivialMerges
 from tollgate.git.merge.merge_base import MergeBases
-from tollgate.git.merge.merge_tree import Conflicted, MergeProcesses
+from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Attempt, Conflicted, MergeProcesses
 from tollgate.git.mirror.mirror import Mirror
 
 MOST_HEADS = 32
@@ -68,29 +68,52 @@ class Merger:
         await self._require(commit)
         if main:
             await self._forks.follow(main)
-        base = await self._forks.base(commit, main or onto.main, shared if main else None)
+        history, squashes = main or onto.main, self._mirror.squashes
+        base = await self._forks.base(commit, history, shared if main else None)
         self._check(onto)
-        heads = (*onto.heads, main) if main and main != onto.main else onto.heads
-        result = await self._merge_trees(onto, commit, base, heads)
+        heads, bases = (*onto.heads, history) if history != onto.main else onto.heads, [base] if base else []
+        if not base and squashes.is_history(history):
+            bases = await squashes.stand_ins(await squashes.merge_bases(commit, heads, history), history)
+            self._check(onto)
+        result = await self._merge_trees(onto, commit, bases, heads)
         if isinstance(result, Conflicted):
             return result
         tree, drafts, attributes = result
-        return Merged(tree, (*heads, commit), main or onto.main, onto.generation, drafts, attributes)
+        return Merged(tree, (*heads, commit), history, onto.generation, drafts, attributes)
+
+    async def lacks(self, onto: Merged, commits: Collection[str], main: str) -> str | None:
+        """One of `commits` that is neither in `onto` nor in `main`, the present `Main.history`."""
+        self._check(onto)
+        await self._forks.follow(main)
+        if doubtful := [commit for commit in commits if not self._forks.is_recent(commit, main)]:
+            return next(
+                iter(await self._mirror.ancestry.between(doubtful, [*onto.heads, main], limit=1)), None
+            )
+        return None
 
     async def fork_of(self, commit: str, main: str) -> str:
         """The merge base of an approved commit and a `Main.history`, which may be an earlier one."""
         await self._require(commit)
-        try:
-            known = await self._forks.base(commit, main, shared=set())
-            return known or (await self._mirror.git("merge-base", main, commit)).decode().strip()
-        except GitFailed as error:
-            if error.exit_status != 1:
-                raise
+        if known := await self._forks.base(commit, main, shared=set()):
+            return known
+        squashes = self._mirror.squashes
+        if not (bases := await squashes.merge_bases(commit, [main], main)):
             # Main was rewritten. The change can't be merged any more, so it counts as changing nothing.
             return commit
+        # Several bases are merged into one, as git does.
+        fork, *others = await squashes.stand_ins(bases, main)
+        for other in others:
+            if tree := (await self.attempt(self.start_from(main), fork, other)).tree:
+                fork = self._objects.write_speculative(tree, [fork, other])
+        return fork
 
     async def by_attributes_of(self, future: Merged, ours: str, theirs: str) -> str | Conflicted:
         """Git's merge of any two commits, with `future`'s attribute files. Returns the tree."""
+        made = await self.attempt(future, ours, theirs)
+        return made.tree if made.is_clean else Conflicted(made.conflicts[:MOST_CONFLICTS])
+
+    async def attempt(self, future: Merged, ours: str, theirs: str) -> Attempt:
+        """The same, with all that git says of it."""
         self.save(future)
         work_tree = await self._attributes.work_tree(future.attributes, future.tree)
         return await self._git.merge(ours, theirs, work_tree)
@@ -134,8 +157,10 @@ class Merger:
         await self._mirror.require_tree(side)
 
     async def _merge_trees(
-        self, onto: Merged, commit: str, base: str | None, heads: tuple[str, ...]
+        self, onto: Merged, commit: str, bases: Sequence[str], heads: tuple[str, ...]
     ) -> tuple[str, Drafts, Attributes] | Conflicted:
+        """With no `bases`, git looks for them. Several are stand-ins, from which neither side descends."""
+        base = bases[0] if len(bases) == 1 else None
         ours, theirs, files = bytes.fromhex(onto.tree), self._tree_of(commit), list[FileMerge]()
         if base:
             try:
@@ -150,9 +175,10 @@ class Merger:
         self.save(onto)
         self.by_git += 1
         # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
-        stand_in = self._objects.write_speculative(onto.tree, [base] if base else heads)
+        stand_in = self._objects.write_speculative(onto.tree, bases or heads)
+        other = self._objects.write_speculative(theirs.hex(), bases) if len(bases) > 1 else commit
         await self._require_tree(onto.tree)
-        result = await self.by_attributes_of(onto, stand_in, commit)
+        result = await self.by_attributes_of(onto, stand_in, other)
         await self._require_tree(onto.tree)
         # The check is slow, and a clean merge of a file that both sides edited shows that git read theirs.
         if isinstance(result, Conflicted) or not files:

@@ -23,7 +23,7 @@ async def write_revert(
 ) -> str:
     """A child of `main` that may be approved. `parents`: the commits of the changes below it."""
     objects, landing = mirror.objects, change.merged_as or ""
-    if not mirror.has(landing) or await mirror.git("rev-list", "--max-count=1", landing, f"^{main.commit}"):
+    if not mirror.has(landing) or not await mirror.ancestry.holds(main.commit, landing):
         raise Conflict(f"change {change.id} is no longer on {mirror.repo.branch}, which has been rewound")
     before, after = await _around(mirror, merger, change, landing, parents)
     # With the change as their base, git merges its undoing into main.

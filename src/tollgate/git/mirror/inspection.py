@@ -8,7 +8,9 @@ from msgspec import Struct
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.git.command import GitFailed, Run
 from tollgate.git.commits import without_fixup
+from tollgate.git.mirror.ancestry import Ancestry
 from tollgate.git.mirror.path_check import survey
+from tollgate.git.mirror.squash_history import Squashes
 from tollgate.git.objects import MOST_TEXT, Objects
 
 MOST_COVERED = 1000
@@ -39,25 +41,19 @@ class Inspected(Struct, frozen=True):
     title: str
     # What `paths` are compared with.
     base: str
+    forks: frozenset[str]
 
 
-async def covered(git: Run, commits: Sequence[str], main: str, limit: int = -1) -> dict[str, list[str]]:
-    """The parents of each commit that `commits` have and `main` has not, children first."""
-    asked = "\n".join([*commits, f"^{main}", ""]).encode()
-    output = await git(
-        "rev-list", "--stdin", "--parents", "--topo-order", f"--max-count={limit}", stdin=asked
-    )
-    return {commit: parents for commit, *parents in map(str.split, output.decode().splitlines())}
-
-
-async def spans(git: Run, commits: Sequence[str], main: str, branch: str) -> dict[str, Span | TollgateError]:
+async def spans(
+    git: Run, ancestry: Ancestry, commits: Sequence[str], main: str, branch: str
+) -> dict[str, Span | TollgateError]:
     """A `Conflict` for a commit that main contains."""
     results: dict[str, Span | TollgateError] = {}
     parts = [commits[first : first + MOST_AT_ONCE] for first in range(0, len(commits), MOST_AT_ONCE)]
     while parts:
         part = parts.pop()
         limit = MOST_COVERED + USUALLY_COVERED * len(part)
-        graph = await covered(git, part, main, limit)
+        graph = await ancestry.between(part, [main], limit=limit)
         if len(graph) == limit and len(part) > 1:
             # One long history may have crowded the others out.
             parts += part[: len(part) // 2], part[len(part) // 2 :]
@@ -86,7 +82,7 @@ def _span(
 
 
 async def describe(
-    git: Run, objects: Objects, found: Mapping[str, Span], main: str
+    git: Run, squashes: Squashes, objects: Objects, found: Mapping[str, Span], main: str
 ) -> dict[str, Inspected | TollgateError]:
     results: dict[str, Inspected | TollgateError] = {}
     sizes = await _sizes(git, {commit for span in found.values() for commit in span.covers})
@@ -97,7 +93,7 @@ async def describe(
                 f"commit {commit} brings in over {most} of messages: shorten them"
             )
             continue
-        base = min(span.forks) if len(span.forks) == 1 else await _merge_base(git, commit, main)
+        base = (await squashes.latest(span.forks, main))[0]
         try:
             paths = await survey(objects, base, commit, QUICKLY_SURVEYED)
         except Unavailable:
@@ -107,7 +103,7 @@ async def describe(
         else:
             author = objects.author_of(commit)[:MOST_TEXT]
             title = without_fixup(objects.title_of(commit))
-            results[commit] = Inspected(commit, span.covers, paths, author, title, base)
+            results[commit] = Inspected(commit, span.covers, paths, author, title, base, span.forks)
         if count % DESCRIBED_AT_ONCE == 0:
             await asyncio.sleep(0)
     return results
@@ -134,7 +130,3 @@ def _reach(graph: dict[str, list[str]], start: str) -> tuple[set[str], set[str]]
             inside.add(commit)
             pending += graph[commit]
     return inside, forks
-
-
-async def _merge_base(git: Run, commit: str, main: str) -> str:
-    return (await git("merge-base", commit, main)).decode().strip()

@@ -46,6 +46,8 @@ class Maintenance:
         self._kept_bytes = 0
         self._branch = f"refs/heads/{repo.branch}"
         self._tidy_lock = asyncio.Lock()
+        self._graph_lock = asyncio.Lock()
+        self._graph_chain = self.fetched / "objects/info/commit-graphs/commit-graph-chain"
         self._background = Background()
         self._sound_at = 0.0
 
@@ -55,6 +57,9 @@ class Maintenance:
         # Git trusts a pack's index. The packs themselves would take too long to read at every start.
         if damaged := await asyncio.to_thread(self._damaged_file, "*.idx"):
             await self._discard(damaged)
+        # Git would do without a damaged commit graph, and go by dates.
+        if not await asyncio.to_thread(self._is_graph_whole):
+            await asyncio.to_thread(self._graph_chain.unlink, missing_ok=True)
         self.remove_partial_packs()
         for lock in lock_files(self.fetched):
             lock.unlink(missing_ok=True)
@@ -72,6 +77,28 @@ class Maintenance:
         """Git leaves one at each failed fetch, which would keep a full disk full."""
         for partial in self.fetched.glob("objects/pack/tmp_*"):
             partial.unlink(missing_ok=True)
+
+    async def require_graph(self) -> None:
+        """For `Ancestry`. A graph that lacks the newest commits will do."""
+        if not self._graph_chain.exists():
+            await self._write_graph()
+        if not self._graph_chain.exists():
+            raise GitFailed("the mirror is being rebuilt")
+
+    async def _write_graph(self) -> None:
+        async with self._graph_lock:
+            for lock in self._graph_chain.parent.glob("*.lock"):
+                lock.unlink(missing_ok=True)
+            source = ["--reachable"] if self.from_origin.ref(self._branch) else []
+            await git(self.fetched, "commit-graph", "write", "--split", *source)
+
+    def _is_graph_whole(self) -> bool:
+        try:
+            names = self._graph_chain.read_text().split()
+            files = [self._graph_chain.with_name(f"graph-{name}.graph") for name in names]
+            return bool(files) and all(map(matches_its_checksum, files))
+        except (OSError, ValueError):
+            return False
 
     def _lay_out(self) -> None:
         self._let_go()
@@ -169,7 +196,7 @@ class Maintenance:
                 mark.unlink(missing_ok=True)
             await git(self.fetched, "repack", "-d", "-n", "--quiet", "--geometric=2", "--threads=1")
             self._let_go()
-            await git(self.fetched, "commit-graph", "write", "--reachable", "--split")
+            await self._write_graph()
 
     def _work_bytes(self) -> int:
         """Estimated from one of the 256 directories. Most merges die young, so they are never packed."""

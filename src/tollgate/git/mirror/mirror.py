@@ -17,8 +17,9 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, environment, git, is_local_fault, lock_files
 from tollgate.git.mirror import squash_history as history
+from tollgate.git.mirror.ancestry import Ancestry
 from tollgate.git.mirror.fetcher import Fetcher, Problems
-from tollgate.git.mirror.inspection import Inspected, Span, covered, describe, spans
+from tollgate.git.mirror.inspection import Inspected, Span, describe, spans
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
 
@@ -35,7 +36,7 @@ _NO_SUCH_REF = "couldn't find remote ref"
 class Main(Struct, frozen=True):
     commit: str
     tree: str
-    # What to merge against: `commit`, or under `squash` a commit that also descends from what landed.
+    # What to merge against: `commit`, or after any squash a commit that also descends from the originals.
     history: str
 
 
@@ -50,6 +51,8 @@ class Mirror:
         self.git_dir = maintenance.git_dir
         self.scratch = maintenance.scratch
         self.objects = maintenance.objects
+        self.ancestry = Ancestry(self.git, self._require_graph)
+        self.squashes = history.Squashes(self.ancestry, self.objects)
         self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
         self._remote = Remote(repo, maintenance, credentials)
         self.pace = self._remote.pace
@@ -183,13 +186,13 @@ class Mirror:
         """What lies between main and each, or why it can't be approved."""
         problems = await self.fetch(commits)
         sound = [commit for commit in dict.fromkeys(commits) if commit not in problems]
-        return {**problems, **await spans(self.git, sound, main.history, self.repo.branch)}
+        return {**problems, **await spans(self.git, self.ancestry, sound, main.history, self.repo.branch)}
 
     async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
         """What approving each would bring in, or why it can't be approved."""
         found = await self.spans(commits, main)
         sound = {commit: span for commit, span in found.items() if isinstance(span, Span)}
-        described = await describe(self.git, self.objects, sound, main.history)
+        described = await describe(self.git, self.squashes, self.objects, sound, main.history)
         return [
             each if isinstance(each := found[commit], TollgateError) else described[commit]
             for commit in commits
@@ -198,7 +201,7 @@ class Mirror:
     async def covers(self, main: Main, commit: str) -> tuple[str, ...]:
         """The commits between main and `commit`, newest first. Empty if main contains it."""
         await self.require([commit])
-        return tuple(await covered(self.git, [commit], main.history))
+        return tuple(await self.ancestry.between([commit], [main.history]))
 
     async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
         return await self._run(self.git_dir, *arguments, stdin=stdin)
@@ -209,6 +212,13 @@ class Mirror:
     async def _run(self, git_dir: Path, *arguments: str, stdin: bytes = b"") -> bytes:
         try:
             return await git(git_dir, *arguments, stdin=stdin, env=environment({"core.fsync": "none"}))
+        except GitFailed:
+            await self.maintenance.repair()
+            raise
+
+    async def _require_graph(self) -> None:
+        try:
+            await self.maintenance.require_graph()
         except GitFailed:
             await self.maintenance.repair()
             raise
@@ -275,8 +285,7 @@ class Mirror:
             raise GitFailed("the mirror is being rebuilt")
         key = (commit, fence, self.generation)
         if not self._main or self._main[0] != key:
-            against = commit
-            if self.repo.merge_method == "squash" and fence:
-                against = await history.for_main(self.git, self.objects, commit, fence)
+            recorded = fence and history.recorded(self.objects, fence)
+            against = await self.squashes.history_of(commit, recorded or commit)
             self._main = key, Main(commit, self.objects.tree_of(commit), against)
         return self._main[1]

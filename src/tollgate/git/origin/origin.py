@@ -228,9 +228,12 @@ class Origin:
 
     async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
         """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
-        span = f"{base}..{main.commit}" if base and self._mirror.has(base) else main.commit
-        options = ("--first-parent", "--reverse", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
-        entries = (await self._mirror.git("log", *options, span)).decode(errors="replace").split("\0")[:-1]
+        mirror, without = self._mirror, [base] if base and self._mirror.has(base) else []
+        if not (line := await mirror.ancestry.line(main.commit, *without)):
+            return []
+        options = ("--stdin", "--no-walk=unsorted", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
+        log = await mirror.git("log", *options, stdin="\n".join([*line, ""]).encode())
+        entries = log.decode(errors="replace").split("\0")[:-1]
         return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
 
     async def check(self) -> None:
@@ -359,6 +362,8 @@ class Origin:
         for step in steps:
             if self._mirror.repo.merge_method == "merge":
                 commit = against = write_merge(self._objects, main.commit, step)
+                if main.history != main.commit:
+                    against = history.extend(self._objects, main.history, commit)
             elif len(step.changes) == 1:
                 approved = step.changes[0].commit
                 commit = await write_squash(

@@ -249,9 +249,11 @@ class Referee:
         promise(1, not self._intent, "main is said to have moved while a push was in doubt")
         self._main = record["commit"]
         self._pauses.discard(0)
-        for id, covers in record["covers"].items():
-            self._cover(int(id), covers)
         self._on_configured(record)
+
+    def _on_reached(self, record: Json) -> None:
+        for id in {id for commit in record["commits"] for id in self._queued(self._covered_by[commit])}:
+            self._cover(id, [commit for commit in self._covers(id) if commit not in record["commits"]])
 
     def _on_configured(self, record: Json) -> None:
         self._landed = self._paths[record["root"]] = Path()

@@ -272,9 +272,10 @@ class World:
             origin.fence = Fence(self.leader.epoch)
             self.leader.wants_main = False
         commits = {id: state.changes[id].commit for id in state.queue} if origin.main != state.main else {}
-        covers = {id: origin.covers(commit) for id, commit in commits.items()}
         arrived = [id for id, commit in commits.items() if commit in origin.content()]
-        self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, covers)
+        covered = {each for id in commits.keys() - arrived for each in state.changes[id].covers}
+        reached = sorted(each for each in covered if each in origin.content())
+        self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, reached)
 
     def _landed_since_fork(self, change: Change) -> list[Landed]:
         origin, found = self.origin, list[Landed]()

@@ -1,0 +1,171 @@
+"""`merged` means that the approved work is on main, whatever squashes its branch has been through."""
+
+import pytest
+
+from tests.coordinator.rig import until
+from tests.coordinator.test_revert import landed, names, revert, with_main
+from tests.git.rig import LINES
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.service.commands import THE_GATE
+
+FILE = "src/lines.txt"
+
+
+@pytest.fixture
+async def host(site):
+    site.configure("repo", merge_method="squash")
+    await site.elect()
+    return site.host
+
+
+def lines(**edits: str) -> dict[str, str]:
+    """Such as `lines(_3="new")`."""
+    return {FILE: "".join(f"{edits.get(f'_{n}', line)}\n" for n, line in enumerate(LINES.splitlines()))}
+
+
+def resolved(host, commit: str, files: dict[str, str]) -> str:
+    """A merge of main that its author has resolved by hand."""
+    tree = host.tree(host.commit(host.main, files))
+    merge = host.git("commit-tree", "-mMerge main", "-p", commit, "-p", "main", tree)
+    host.git("update-ref", f"refs/heads/resolved-{merge}", merge)
+    return merge
+
+
+async def switch(site, method: str) -> None:
+    await site.current.kill()
+    site.configure("repo", merge_method=method)
+    await site.elect()
+
+
+@pytest.mark.parametrize("method", ["squash", "merge"])
+async def test_a_reverted_branch_that_has_merged_main_lands_whole(site, host, method):
+    await revert(site, await landed(site, feature := host.change("A")))
+    await switch(site, method)
+    again = with_main(host, host.change("B", feature))
+    await landed(site, host.change("C"))
+    await landed(site, again)
+    assert names(site) == "ABC"
+
+
+@pytest.mark.parametrize("parent", ["queued", "squashed"])
+async def test_a_child_of_such_a_branch_may_delete_what_it_brought_back(site, host, parent):
+    await revert(site, await landed(site, feature := host.change("A")))
+    site.farm.held = parent == "queued"
+    again = await site.approve(with_main(host, host.change("B", feature)))
+    if parent == "squashed":
+        await site.verdict(again.id)
+    child = await site.approve(host.commit(again.commit, {"src/A.txt": None}))
+    site.farm.held = False
+    assert ((await site.verdict(child.id)).state, names(site)) == ("merged", "B")
+
+
+async def test_a_branch_that_contains_main_lands_as_it_is(site, host):
+    await landed(site, mine := host.commit(host.first, lines(_3="mine")))
+    await landed(site, host.commit(host.main, lines(_3="theirs")))
+    await landed(site, commit := host.commit(resolved(host, mine, lines(_3="both")), lines(_3="again")))
+    assert host.tree("main") == host.tree(commit)
+
+
+async def test_a_stack_may_merge_main_between_the_squashes_of_its_parents(site, host):
+    a = host.commit(host.first, lines(_3="a"))
+    b = host.commit(a, lines(_3="a", _10="b"))
+    await landed(site, a)
+    await landed(site, host.commit(host.main, lines(_3="other")))
+    c = host.commit(resolved(host, b, lines(_3="other", _10="b")), lines(_3="c"))
+    await landed(site, b)
+    await landed(site, c)
+    assert host.tree("main") == host.tree(c)
+
+
+@pytest.mark.parametrize("since", [{}, lines(_3="later")], ids=["as it is", "edited since"])
+@pytest.mark.parametrize("more", [{}, {"src/A.txt": "A"}], ids=["one line", "and a file"])
+async def test_a_reverted_branch_that_has_not_merged_main_is_refused(site, host, since, more):
+    await revert(site, await landed(site, feature := host.commit(host.first, lines(_3="mine") | more)))
+    host.set_main(host.commit(host.main, since))
+    for commit in (feature, host.change("B", feature)):
+        with pytest.raises(Conflict, match=r"have been undone since.*merge main into the branch"):
+            await site.approve(commit, "again")
+
+
+async def test_a_child_that_undoes_its_reverted_parent_too_lands(site, host):
+    await revert(site, await landed(site, feature := host.change("A")))
+    await landed(site, host.commit(feature, {"src/A.txt": None, "src/B.txt": "B"}))
+    assert names(site) == "B"
+
+
+async def test_a_branch_that_is_queued_behind_its_own_revert_fails_and_says_why(site, host):
+    id = await landed(site, feature := host.change("A"))
+    site.farm.held = True
+    await site.ask(lambda service: service.revert(id, THE_GATE))
+    again = await site.approve(host.change("B", feature))
+    site.farm.held = False
+    assert "src/A.txt have been undone since" in (await site.verdict(again.id)).verdict
+    await site.check()
+
+
+async def test_later_work_on_a_squashed_parent_does_not_stop_its_children(site, host):
+    await landed(site, parent := host.commit(host.first, lines(_3="parent") | {"src/A.txt": "A"}))
+    await landed(site, host.commit(host.main, lines(_3="later")))
+    site.farm.held = True
+    await site.approve(host.commit(parent, {"src/A.txt": None}))
+    sibling = await site.approve(host.change("B", parent))
+    site.farm.held = False
+    assert ((await site.verdict(sibling.id)).state, names(site)) == ("merged", "B")
+
+
+async def test_a_child_keeps_its_edits_after_a_switch_to_merge(site, host):
+    await landed(site, parent := host.commit(host.first, lines(_3="parent") | {"src/A.txt": "A"}))
+    await switch(site, "merge")
+    await landed(site, host.change("B"))
+    await switch(site, "merge")
+    await landed(site, host.commit(parent, lines(_3="child") | {"src/A.txt": None}))
+    assert (names(site), host.git("show", f"main:{FILE}")) == ("B", lines(_3="child")[FILE].strip())
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+@pytest.mark.parametrize("how", ["landed before", "landed since", "pushed since"])
+async def test_a_commit_that_was_forced_off_main_does_not_come_back(site, method, how):
+    site.configure("repo", merge_method=method)
+    state, host = (await site.elect()).leader.engine.state, site.host
+    secret = host.change("Secret")
+    site.farm.held = how != "landed before"
+    if how != "pushed since":
+        parent = await site.approve(secret)
+    if how == "landed before":
+        await site.verdict(parent.id)
+        site.farm.held = True
+    child = await site.approve(host.change("B", secret))
+    if how == "landed since":
+        await until(lambda: len(site.farm.running) == 2)
+        site.farm.running = {id: run for id, run in site.farm.running.items() if state.builds[id].change == 1}
+        site.farm.held = False
+        await site.verdict(parent.id)
+        site.farm.held = True
+    elif how == "pushed since":
+        host.set_main(secret)
+        await until(lambda: state.main == secret)
+    await site.current.kill()
+    host.set_main(host.first)
+    site.farm.held = False
+    await site.elect()
+    failed = await site.verdict(child.id)
+    assert f"would bring back commit {secret[:12]}" in failed.verdict
+    assert set(failed.covers) <= set(child.covers)
+    await landed(site, host.change("C"))
+    assert names(site) == "C"
+    await site.check()
+
+
+async def test_a_move_of_main_under_a_deep_stack_records_only_what_arrived(site):
+    state, host = (await site.elect()).leader.engine.state, site.host
+    site.farm.held, commits = True, [host.first]
+    for name in "ABCDEF":
+        commits.append(host.change(name, commits[-1]))
+    changes = [await site.approve(commit) for commit in commits[2:]]
+    host.set_main(commits[1])
+    await until(lambda: state.main == commits[1])
+    assert (await site.change(changes[-1].id)).covers == tuple(commits[:1:-1])
+    assert [event["commits"] for event in await site.events("reached")] == [[commits[1]]]
+    assert not any(event["covers"] for event in await site.events("main_moved"))
+    site.farm.held = False
+    assert (await site.verdict(changes[-1].id)).state == "merged"
