@@ -53,6 +53,19 @@ async def test_two_changes_in_a_folder_deeper_than_pythons_stack_merge(site):
     assert await states(site, *commits) == ["merged", "merged"]
 
 
+async def test_a_very_wide_folder_is_approved_merged_and_packed_in_short_turns(site):
+    host, blob = site.host, site.host.git("rev-parse", "main:README")
+    host.set_main(host.commit(host.first, {"data/README": "hello\n"}))
+    names = ["README", *(f"case{number:07}" for number in range(500_000))]
+    data = host.git("mktree", stdin="".join(f"100644 blob {blob}\t{name}\n" for name in names))
+    wide = host.commit(host.main, {}, extra=f"M 040000 {data} data\n")
+    small = host.commit(host.main, {"data/one": "x"})
+    await site.elect()
+    async with short_turns():
+        assert await states(site, small, wide) == ["merged", "merged"]
+    assert len(host.git("ls-tree", "main:data").splitlines()) == len(names) + 1
+
+
 async def test_a_subject_that_decodes_to_half_a_character_is_approved(site):
     await site.elect()
     host, who = site.host, "Ada +2D0- <ada@example.com> 1000000000 +0000"

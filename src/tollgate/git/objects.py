@@ -72,7 +72,6 @@ class Objects:
         self.suspect = ""
         self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
         self._trees, self._tree_bytes = OrderedDict[bytes, bytes](), 0
-        self.entries_of = functools.lru_cache(CACHED_OBJECTS)(lambda oid: split_tree(self.read_tree(oid)))
 
     def close(self) -> None:
         """Lets go of the repository's files, until the next read."""
@@ -138,6 +137,9 @@ class Objects:
         while self._tree_bytes > CACHED_TREE_BYTES:
             self._tree_bytes -= len(self._trees.popitem(last=False)[1])
         return content
+
+    def entries_of(self, oid: bytes) -> frozenset[bytes]:
+        return split_tree(self.read_tree(oid))
 
     def write_tree(self, content: bytes) -> str:
         return write_loose(self._git_dir, "tree", content)

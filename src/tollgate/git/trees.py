@@ -3,12 +3,14 @@
 import functools
 import re
 import stat
+from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
 _ENTRY = re.compile(rb"[0-7]+ [^\0]+\0.{20}", re.S)
+_SLICE = re.compile(rb"(?:%s){1,5000}+" % _ENTRY.pattern, re.S)
 
 
 class Entry(NamedTuple):
@@ -50,23 +52,49 @@ def join_tree(entries: Mapping[bytes, Entry]) -> bytes:
     return b"".join(b"%o %s\0%s" % (entries[name].mode, name, entries[name].id) for name in names)
 
 
-def differences(
-    entries_of: Callable[[bytes], frozenset[bytes]], old: bytes, new: bytes
-) -> Iterator[Difference]:
+def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterator[Difference]:
     """Every file and directory that differs, a directory before what it holds."""
     pending = [(b"", old, new)]
     while pending:
         prefix, *ids = pending.pop()
-        before, after = (entries_of(id) if id else frozenset() for id in ids)
-        removed, added = by_name(before - after), by_name(after - before)
         below = []
-        for name in sorted(removed.keys() | added.keys()):
-            sides = removed.get(name, ABSENT), added.get(name, ABSENT)
-            yield Difference(prefix + name, name, *sides)
-            old, new = (side.id if stat.S_ISDIR(side.mode) else b"" for side in sides)
-            if old != new:
-                below.append((prefix + name + b"/", old, new))
+        for before, after in _unlike_slices(*(read_tree(id) if id else b"" for id in ids)):
+            removed, added = by_name(before - after), by_name(after - before)
+            for name in sorted(removed.keys() | added.keys()):
+                sides = removed.get(name, ABSENT), added.get(name, ABSENT)
+                yield Difference(prefix + name, name, *sides)
+                old, new = (side.id if stat.S_ISDIR(side.mode) else b"" for side in sides)
+                if old != new:
+                    below.append((prefix + name + b"/", old, new))
         pending += reversed(below)
+
+
+def _unlike_slices(before: bytes, after: bytes) -> Iterator[tuple[set[bytes], set[bytes]]]:
+    """The entries of two trees, a range of names at a time, so that no step is long in a wide directory."""
+    contents, starts = (before, after), [0, 0]
+    while any(ends := [_slice_end(*each) for each in zip(contents, starts, strict=True)]):
+        pieces = [content[start:end] for content, start, end in zip(contents, starts, ends, strict=True)]
+        if pieces[0] and after.startswith(pieces[0], starts[1]):
+            starts = [start + len(pieces[0]) for start in starts]
+            continue
+        slices = [_ENTRY.findall(piece) for piece in pieces]
+        if unfinished := [side for side in (0, 1) if 0 < ends[side] < len(contents[side])]:
+            shorter = min(unfinished, key=lambda side: _place(slices[side][-1]))
+            longer = slices[1 - shorter]
+            del longer[bisect_right(longer, _place(slices[shorter][-1]), key=_place) :]
+        starts = [start + sum(map(len, entries)) for start, entries in zip(starts, slices, strict=True)]
+        yield set(slices[0]), set(slices[1])
+
+
+def _slice_end(content: bytes, start: int) -> int:
+    """0 if no entry begins there."""
+    found = _SLICE.match(content, start)
+    return found.end() if found else 0
+
+
+def _place(entry: bytes) -> bytes:
+    mode, _, rest = entry.partition(b" ")
+    return rest[:-21] + b"/" * stat.S_ISDIR(_mode(mode))
 
 
 def by_name(entries: Iterable[bytes]) -> dict[bytes, Entry]:

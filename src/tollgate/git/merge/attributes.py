@@ -54,7 +54,7 @@ class AttributeFiles:
         if (old, new) not in self._touched:
             if len(self._touched) > REMEMBERED:
                 self._touched.clear()
-            changed = differences(self._mirror.objects.entries_of, old, new)
+            changed = differences(self._mirror.objects.read_tree, old, new)
             names = [each.name for each in islice(changed, MOST_COMPARED)]
             self._touched[old, new] = NAME in names or len(names) == MOST_COMPARED
         return Attributes() if self._touched[old, new] else attributes

@@ -128,7 +128,7 @@ def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]
 
 
 async def _differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Difference]:
-    for count, changed in enumerate(differences(objects.entries_of, *trees), start=1):
+    for count, changed in enumerate(differences(objects.read_tree, *trees), start=1):
         if not changed.is_directory:
             yield changed
         if count % PATHS_PER_TURN == 0:
