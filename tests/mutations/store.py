@@ -71,11 +71,13 @@ LISTED = {
         ("a restore leaves its mark", "(layout.archive_key(RESTORED_KEY), mark), ", ""),
     ],
     "store/etcd.py": [
+        ("a read needs two members", "len(self._names) == 1 or found in answers.values()", "True"),
+        ("an outvoted member is told", "await self._outvote(odd)", "pass"),
         ("a write is compared", '{"compare": compare, ', "{"),
         ("an absent row is compared", "in write.expect\n", "in write.expect if value\n"),
         ("a refused write is reported", "return reply.succeeded", "return True"),
         ("an error is no answer", "status != 200", "False"),
-        ("a dump reads one revision", ', "revision": revision}', "}"),
+        ("a dump reads one revision", 'limit, "revision": revision}', "limit}"),
         ("a check of the fence is a write", "write.put or write.delete", "True"),
         ("a stale answer is refused", "revision < known.get(cluster, 0)", "False"),
     ],
@@ -130,7 +132,7 @@ LISTED = {
             'log_end), state="running")\n        invitation = Invitation()',
         ),
         ("each start has a new nonce", "me.name, nonce=layout.nonce()", "me.name, nonce=me.nonce"),
-        ("a damaged disk is reported", "self._publish(damaged=True)", "pass"),
+        ("a damaged disk is reported", "self._publish(damaged=True)\n        try:", "try:"),
     ],
     "store/guard/tunnel.py": [
         ("a tunnel is for this start", "self._open_as == ours", "True"),

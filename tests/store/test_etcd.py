@@ -3,15 +3,25 @@
 import asyncio
 import contextlib
 import os
+import re
 import shlex
 
 import pytest
 
-from tests.store.rig import NAMES, Writer, lead
+from tests.store.rig import NAMES, Writer, eventually, lead, read_all
 from tollgate.store.backend import BATCH_BYTES, Write
 from tollgate.store.backup import back_up
 from tollgate.store.connect import open_backend
-from tollgate.store.etcd import HEDGE_SECONDS, EtcdBackend, Header, Pair, RangeReply, Step, TxnReply
+from tollgate.store.etcd import (
+    HEDGE_SECONDS,
+    OUTVOTED_PATH,
+    EtcdBackend,
+    Header,
+    Pair,
+    RangeReply,
+    Step,
+    TxnReply,
+)
 from tollgate.store.fenced import FencedStore
 from tollgate.store.guard.gateway import OWN, Gateway
 from tollgate.store.guard.peers import Status
@@ -37,16 +47,41 @@ async def tell_etcd(trio, name, path, body, reply=object):
 
 
 async def test_an_answer_from_before_an_earlier_one_is_not_believed():
-    answers = [(1, 9, b"new"), (1, 8, b"stale"), (1, 9, b"new"), (2, 1, b"of a new cluster")]
+    answers = (
+        [(1, 9, b"new")] * 2 + [(1, 8, b"stale")] + [(1, 9, b"new")] * 2 + [(2, 1, b"of a new cluster")] * 2
+    )
 
     class Scripted:
-        async def ask(self, *_):
+        async def ask(self, name, path, *_):
+            assert path != OUTVOTED_PATH
             cluster, revision, value = answers.pop(0)
             return RangeReply(Header(revision, cluster_id=cluster), [Pair(b"key", value)])
 
     backend = EtcdBackend(Scripted(), NAMES)
     for expected in (b"new", b"new", b"of a new cluster"):
         assert await backend.scan(b"a", b"z", 1) == [(b"key", expected)]
+
+
+@pytest.mark.parametrize("bad", ["a", "b"])
+async def test_a_row_that_one_disk_has_damaged_is_outvoted_and_copied_again(trio, connect, bad):
+    store = await connect(trio.config)
+    term = await lead(store)
+    await store.append(term, 1, [b"change 2 was withdrawn"])
+    await store.put(term, {"row": b"change 2 was withdrawn"})
+    db = trio.folder / bad / "etcd/member/snap/db"
+    await eventually(lambda: asyncio.to_thread(lambda: db.read_bytes().count(b"a/row")))
+    # In place, under the running etcd.
+    with db.open("r+b") as file:
+        for found in re.finditer(b"change 2 was", file.read()):
+            os.pwrite(file.fileno(), b"change 3", found.start())
+
+    for _ in range(3):
+        reader = await connect(trio.config)
+        assert await read_all(reader) == await reader.get(["row"]) == [b"change 2 was withdrawn"]
+    await eventually(lambda: asyncio.to_thread((trio.folder / bad / "etcd.set-aside").exists))
+    await trio.ready()
+    row = await tell_etcd(trio, bad, "/v3/kv/range", {"key": b"a/row"}, RangeReply)
+    assert row.kvs[0].value == b"change 2 was withdrawn"
 
 
 async def test_a_check_of_the_fence_goes_through_the_log(trio, connect):

@@ -1,8 +1,9 @@
 """The replicated backend: etcd's JSON gateway, reached through the guards of its three members."""
 
 import asyncio
+import contextlib
 import itertools
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
 from typing import Protocol, TypeVar
 
 import aiohttp
@@ -25,6 +26,8 @@ CALL_SECONDS = 4.0
 BULK_WRITE_SECONDS = 20.0
 DUMP_PAGE_SECONDS = 60.0
 COMPACTED = "required revision has been compacted"
+# Tells a guard that the other two members agree on a row that its own has differently.
+OUTVOTED_PATH = "/guard/outvoted"
 
 
 # The gateway omits false, zero and empty fields, and writes 64-bit integers as strings.
@@ -132,19 +135,21 @@ class EtcdBackend:
     def __init__(self, members: Route, names: Sequence[str]) -> None:
         self._members = members
         self._names = names
-        self._preferred = names[0]
+        # Whoever fails, is slow or is outvoted goes to the back.
+        self._in_turn = list(names)
         # By cluster: the latest revision of any answer.
         self._revisions: dict[int, int] = {}
 
     async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
         # A transaction that only reads does not go through the log.
-        body = {"success": [{"request_range": {"key": key}} for key in keys]}
-        reply = await self.call("/v3/kv/txn", body, TxnReply)
-        return [kvs[0].value if (kvs := step.response_range.kvs) else None for step in reply.responses]
+        def body(revision: int) -> object:
+            return {"success": [{"request_range": {"key": key, "revision": revision}} for key in keys]}
+
+        return await self._read("/v3/kv/txn", body, TxnReply, _values)
 
     async def scan(self, start: bytes, end: bytes, limit: int, values: bool = True) -> list[Row]:
         body = {"key": start, "range_end": end, "limit": limit, "keys_only": not values}
-        return _rows(await self.call("/v3/kv/range", body, RangeReply))
+        return await self._read("/v3/kv/range", lambda at: body | {"revision": at}, RangeReply, _rows)
 
     async def commit(self, write: Write) -> bool:
         compare = [
@@ -167,7 +172,7 @@ class EtcdBackend:
 
         async def scan(start: bytes, end: bytes, limit: int) -> list[Row]:
             body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
-            return _rows(await self.call("/v3/kv/range", body, RangeReply, DUMP_PAGE_SECONDS))
+            return await self._read("/v3/kv/range", lambda _: body, RangeReply, _rows, DUMP_PAGE_SECONDS)
 
         async for page in every_page(scan):
             yield page
@@ -178,9 +183,43 @@ class EtcdBackend:
     async def call(
         self, path: str, body: object, reply: type[Answer], seconds: float = CALL_SECONDS
     ) -> Answer:
+        return (await self._first_answer((), path, body, reply, seconds))[1]
+
+    async def _read(
+        self,
+        path: str,
+        body: Callable[[int], object],
+        reply: type[Answer],
+        content: Callable[[Answer], T],
+        seconds: float = CALL_SECONDS,
+    ) -> T:
+        """What two members have at one revision. etcd keeps no checksums, so one may serve a damaged row."""
+        answers: dict[str, T] = {}
+        revision = 0
+        while len(answers) < len(self._names):
+            name, answer = await self._first_answer(answers, path, body(revision), reply, seconds)
+            revision, found = revision or answer.header.revision, content(answer)
+            if len(self._names) == 1 or found in answers.values():
+                for odd in (other for other in answers if answers[other] != found):
+                    await self._outvote(odd)
+                return found
+            answers[name] = found
+        raise StoreUnavailable("no two members of the store have the same data: restore a backup")
+
+    async def _outvote(self, name: str) -> None:
+        self._send_back([name])
+        with contextlib.suppress(MemberError):
+            await self._members.ask(name, OUTVOTED_PATH, {}, object, HEDGE_SECONDS)
+
+    def _send_back(self, names: Collection[str]) -> None:
+        self._in_turn.sort(key=names.__contains__)
+
+    async def _first_answer(
+        self, besides: Collection[str], path: str, body: object, reply: type[Answer], seconds: float
+    ) -> tuple[str, Answer]:
         """Asks members in turn until one answers. A slow one is not given up, as all may be that slow."""
-        names = sorted(self._names, key=lambda name: name != self._preferred)
-        reasons = dict.fromkeys(self._names, "no answer")
+        names = [name for name in self._in_turn if name not in besides]
+        reasons = {name: "no answer" for name in self._names if name not in besides}
         hedge_seconds = HEDGE_SECONDS * seconds / CALL_SECONDS
         asked: dict[asyncio.Task[Answer], str] = {}
         try:
@@ -193,8 +232,8 @@ class EtcdBackend:
                     for task in done:
                         name = asked.pop(task)
                         if not isinstance(error := task.exception(), MemberError):
-                            self._preferred = name
-                            return task.result()
+                            self._send_back(names[: names.index(name)])
+                            return name, task.result()
                         reasons[name] = str(error)
                     await asyncio.sleep(RETRY_SECONDS if done else 0)
         except TimeoutError:
@@ -212,9 +251,7 @@ class EtcdBackend:
             answer = await self._members.ask(name, path, body, reply, seconds)
         except MemberError as error:
             if COMPACTED in str(error):
-                raise StoreUnavailable(
-                    "etcd dropped the history that the backup was reading: run it again"
-                ) from None
+                raise StoreUnavailable("etcd dropped the history that was being read: run it again") from None
             raise
         cluster, revision = answer.header.cluster_id, answer.header.revision
         if revision < known.get(cluster, 0):
@@ -225,3 +262,7 @@ class EtcdBackend:
 
 def _rows(reply: RangeReply) -> list[Row]:
     return [(pair.key, pair.value) for pair in reply.kvs]
+
+
+def _values(reply: TxnReply) -> list[bytes | None]:
+    return [kvs[0].value if (kvs := step.response_range.kvs) else None for step in reply.responses]

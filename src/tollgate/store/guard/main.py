@@ -12,7 +12,7 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.runtime import net
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.backend import MAX_VALUE_BYTES
-from tollgate.store.etcd import MemberError, Members
+from tollgate.store.etcd import OUTVOTED_PATH, MemberError, Members
 from tollgate.store.guard import peers, tunnel
 from tollgate.store.guard.member import Member
 from tollgate.store.guard.process import check_members, find_etcd, lock_folder
@@ -65,6 +65,10 @@ def _app(member: Member, tokens: Tokens) -> web.Application:
     async def report(request: web.Request) -> web.Response:
         return net.json_response(member.report)
 
+    async def outvoted(request: web.Request) -> web.Response:
+        member.note_outvoted()
+        return net.json_response({})
+
     async def forward(request: web.Request) -> web.Response:
         if member.report.state != "running" or not member.report.cluster:
             raise Unavailable(member.report.summary)
@@ -76,6 +80,7 @@ def _app(member: Member, tokens: Tokens) -> web.Application:
     app = web.Application(middlewares=[net.json_errors, authenticate], client_max_size=3 * MAX_VALUE_BYTES)
     app.router.add_get("/healthz", health)
     app.router.add_post(peers.REPORT_PATH, report)
+    app.router.add_post(OUTVOTED_PATH, outvoted)
     app.router.add_get(tunnel.PATH, member.tunnels.accept)
     for path in FORWARDED:
         app.router.add_post(f"/v3/{path}", forward)

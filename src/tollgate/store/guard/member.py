@@ -46,10 +46,15 @@ class Member:
         self._crashes = 0
         self._crash_pause_seconds = CRASH_PAUSE_SECONDS
         self._last_words = ""
+        self._is_outvoted = False
         self._patience_seconds = PATIENCE_SECONDS
         self.gateway = Gateway()
         self.tunnels = Tunnels(name, members)
         self.report = Report(name=name, nonce=layout.nonce(), state="loading", init=init)
+
+    def note_outvoted(self) -> None:
+        """Its disk is damaged, so it takes the other two's data as soon as they can do without it."""
+        self._is_outvoted = True
 
     async def run(self) -> None:
         while True:
@@ -58,6 +63,10 @@ class Member:
             self._publish(reason="reading its disk")
             invitation: Invitation | None
             if not process.has_log():
+                invitation = await self._admission()
+            elif self._is_outvoted:
+                self._publish(damaged=True)
+                self._last_words = "a row differs from the other two members'"
                 invitation = await self._admission()
             elif self._crashes >= CRASHES_WHEN_DAMAGED:
                 invitation = await self._admission_with_damaged_disk()
@@ -80,7 +89,7 @@ class Member:
 
     async def _run_afresh(self, invitation: Invitation) -> None:
         await asyncio.to_thread(process.clear_disk)
-        self._crashes = 0
+        self._crashes, self._is_outvoted = 0, False
         self._publish(damaged=False)
         # A new etcd asks its peers for the list of members as it starts, so the tunnels come first.
         async with self.tunnels.opened(self.report.nonce), self._etcd(invitation.founding) as etcd:
@@ -130,6 +139,9 @@ class Member:
                     quorum_at, self._patience_seconds = time.monotonic(), PATIENCE_SECONDS
                 out_of_patience = time.monotonic() - quorum_at > self._patience_seconds
                 if rules.should_step_back(self.report, now, out_of_patience):
+                    break
+                if self._is_outvoted and rules.can_be_spared(now):
+                    await etcd.hand_over()
                     break
                 await asyncio.sleep(RUN_POLL_SECONDS)
         except asyncio.CancelledError:

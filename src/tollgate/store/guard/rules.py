@@ -116,6 +116,10 @@ def should_step_back(me: Report, now: Survey, out_of_patience: bool) -> bool:
     return len(waiting) == len(others) or (out_of_patience and bool(waiting))
 
 
+def can_be_spared(now: Survey) -> bool:
+    return sum(other.quorum for other in _reports(now)) == 2
+
+
 def may_pause(me: Report, now: Survey, full_bytes: float) -> bool:
     """Whether it is this member's turn to stop serving while it rewrites a file that has grown too large."""
     ready = [other for other in _reports(now) if other.quorum]
