@@ -2,7 +2,7 @@
 
     python -m tests.upgrade.make_fixture N PATH/TO/ITS/VENV/bin/tollgate
 
-Install the release in that environment first: commit 693b42d for format 1, and 332c2bb for format 2.
+Install the release in that environment first: commit 693b42d for format 1, 332c2bb for 2, and cfcd056 for 3.
 The gate is killed between a landing's push and its reply.
 """
 
@@ -77,8 +77,8 @@ class OldGate:
             events = self.api.get(f"/v1/events?after={seen}")["events"]
             seen = events[-1]["index"]
 
-    def add_format_2(self) -> None:
-        """What format 3 stores in another way: a second key, and a pause that only a snapshot has."""
+    def add_key_and_snapshot(self) -> None:
+        """What later formats store in another way: a second key, and a pause that only a snapshot has."""
         self.api.approve(self.project.git("rev-parse", "parent"), key="a second key")
         drain = f"/v1/machines/{self.api.get('/v1/machines')['machines'][0]['name']}/drain"
         self.repeat_until_snapshot(("PUT", drain), ("DELETE", drain))
@@ -135,8 +135,8 @@ def make(stored_format: int, program: str, store: str) -> None:
         try:
             gate.end_some()
             first = gate.fill_queue()
-            if stored_format == 2:
-                gate.add_format_2()
+            if stored_format > 1:
+                gate.add_key_and_snapshot()
             gate.keep_answers()
             gate.die_in_a_landing(first)
             gate.keep_data(store)

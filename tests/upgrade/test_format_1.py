@@ -10,6 +10,11 @@ from tests.upgrade.make_fixture import METHODS
 STORED_FORMAT = 1
 
 
+def ended_on_origin(project):
+    bodies = project.origin_git("log", "--format=%b", "--grep=^Tollgate's endings", "--glob=refs/tollgate")
+    return {each["change"]["id"] for line in filter(None, bodies.splitlines()) for each in json.loads(line)}
+
+
 @pytest.mark.parametrize("old", METHODS, indirect=True)
 def test_a_live_queue_opens_whole_and_an_old_leader_can_push_no_more(old):
     project = old.project
@@ -35,8 +40,9 @@ def test_a_backup_of_format_1_catches_up_and_lands_nothing_that_had_ended(old, o
     else:
         old.install()
         gate.cli("up")
-        # Release 0.1.0 wrote no endings. This one is written when the search for its partner ends.
-        until(lambda: not gate.api.change(ids["broken-later"])["searching"])
+        # Release 0.1.0 wrote no endings, so the upgrade writes them, those in the archive too.
+        ended = {change["id"] for change in old.answers["changes"] if change["state"] != "queued"}
+        until(lambda: ended <= ended_on_origin(old.project))
         gate.cli("down")
         old.restore("early.backup")
     gate.cli("up")

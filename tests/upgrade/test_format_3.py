@@ -1,0 +1,61 @@
+"""What release 0.3.0 really wrote, in the store and on the origin, opens whole. See make_fixture.py."""
+
+import asyncio
+import json
+
+import pytest
+
+from tests.cluster.harness import until
+from tests.upgrade.make_fixture import METHODS
+from tests.upgrade.old_data import events
+
+STORED_FORMAT = 3
+FENCE = "refs/tollgate/branches/main/@fence"
+
+
+def fence(old):
+    return json.loads(old.project.origin_git("log", "-1", "--format=%b", FENCE))
+
+
+@pytest.mark.parametrize("old", METHODS, indirect=True)
+def test_a_live_queue_opens_whole(old):
+    old.install()
+    old.gate.cli("up")
+    old.check_answers()
+    # This is the record at which 0.3.0 stops reading, and so refuses to lead.
+    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [3, 4]
+    orders = until(lambda: fence(old).get("orders"))
+    assert orders["freeze"]["reason"] == "for the upgrade"
+    old.check_that_the_queue_lands()
+
+
+@pytest.mark.parametrize("old", METHODS, indirect=True)
+@pytest.mark.parametrize("origin", ["as it was", "upgraded since"])
+def test_a_backup_of_format_3_catches_up(old, origin):
+    gate = old.gate
+    if origin == "as it was":
+        old.install(restored_from="early.backup")
+    else:
+        old.install()
+        gate.cli("up")
+        until(lambda: fence(old).get("orders"))
+        asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
+        old.restore("early.backup")
+    gate.cli("up")
+    api = gate.api
+
+    paused = api.status()["paused"]
+    assert "caught up from the origin" in paused and "no trace" not in paused
+    assert ("for the upgrade" in paused) == (origin == "upgraded since")
+    for change in old.answers["changes"]:
+        found = api.change(change["id"])
+        assert found["state"] == ("merged" if change["key"] == "in-doubt" else change["state"])
+        assert change["build"] in (None, found["build"])
+    parent = api.change(old.ids["parent"])
+    assert api.approve(parent["commit"], key="a second key") == parent["id"]
+    # The first leaves the admin's pause in place.
+    assert "paused" in gate.cli("resume").stdout
+    gate.cli("resume")
+    queued = [change["id"] for change in old.answers["changes"] if change["state"] == "queued"]
+    assert set(api.endings(*queued)) == {"merged"}
+    gate.check_promises()
