@@ -35,6 +35,7 @@ def launch(launches: list[Launch]) -> list[int]:
         if arguments[0] == "worker" and not gc.get_freeze_count():
             importlib.import_module("tollgate.cli.roles")
             importlib.import_module("tollgate.worker.main")
+            importlib.import_module("tollgate.worker.runner").load_runners()
             gc.freeze()
         pids.append(fork(partial(become, launcher, arguments, log)))
     return pids

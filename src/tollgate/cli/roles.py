@@ -97,6 +97,7 @@ def worker(
     """
     from tollgate.runtime.supervisor import supervise
     from tollgate.worker.main import run_workers
+    from tollgate.worker.runner import load_runners
     from tollgate.worker.sandbox.sandbox import Isolation
 
     urls = [url.strip().rstrip("/") for given in cells for url in given.split(",")]
@@ -108,6 +109,7 @@ def worker(
     Tokens(tokens_dir).own("worker")
     folder.mkdir(parents=True, exist_ok=True)
     isolation = Isolation(enabled=not no_isolation, user=job_user, hide=hide, show=show)
+    load_runners()
 
     def host(group: tuple[str, ...]) -> None:
         drain = asyncio.Event()

@@ -70,6 +70,14 @@ class Runner(ABC):
         """Runs the job. However this ends, cancellation included, nothing of the job may be left running."""
 
 
+def load_runners() -> None:
+    """Before the first shard: by then, another release may have been installed over this one."""
+    for entry in entry_points(group="tollgate.runners"):
+        # It fails again, and is reported, if a job names it.
+        with contextlib.suppress(Exception):
+            runner_named(entry.name)
+
+
 @functools.cache
 def runner_named(name: str) -> type[Runner]:
     for entry in entry_points(group="tollgate.runners", name=name):

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import io
 import json
 import os
 import socket
 import subprocess
 import sys
+import zipfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -23,6 +25,21 @@ class _Reaper(NamedTuple):
     line: socket.socket
 
 
+def _zipped_program() -> bytes:
+    """Read once, since another release may be installed over this one while it runs."""
+    script = Path(reaper.__file__)
+    root, archive = script.parents[3], io.BytesIO()
+    with zipfile.ZipFile(archive, "w") as program:
+        program.writestr("__main__.py", script.read_bytes())
+        for module in (
+            *root.glob("tollgate/worker/sandbox/*.py"),
+            *(each / "__init__.py" for each in script.parents[1:3]),
+        ):
+            program.writestr(str(module.relative_to(root)), module.read_bytes())
+    return archive.getvalue()
+
+
+_PROGRAM = _zipped_program()
 _idle: list[_Reaper] = []
 
 
@@ -32,9 +49,14 @@ def _take() -> _Reaper:
             return found
         found.line.close()
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with theirs:
-        command = [sys.executable, "-I", "-S", reaper.__file__]
-        process = subprocess.Popen(command, stdin=theirs.fileno(), cwd="/", start_new_session=True)
+    with theirs, os.fdopen(os.memfd_create("reaper"), "wb") as program:
+        program.write(_PROGRAM)
+        program.flush()
+        # The last word is for whoever lists the processes.
+        command = [sys.executable, "-I", "-S", f"/proc/self/fd/{program.fileno()}", reaper.__file__]
+        process = subprocess.Popen(
+            command, stdin=theirs.fileno(), pass_fds=[program.fileno()], cwd="/", start_new_session=True
+        )
     ours.setblocking(False)
     return _Reaper(process, ours)
 

@@ -20,9 +20,6 @@ import time
 from pathlib import Path
 from typing import Any
 
-if __name__ == "__main__":
-    sys.path.append(str(Path(__file__).parents[3]))
-
 from tollgate.worker.sandbox.claims import Claims
 from tollgate.worker.sandbox.namespaces import furnish, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch, listen_to_calls
@@ -205,4 +202,6 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    # It was started from an archive in memory, and has imported all that it needs.
+    os.close(int(Path(sys.argv[0]).name))
     main()
