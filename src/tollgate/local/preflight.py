@@ -20,6 +20,7 @@ from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin
+from tollgate.local.certificate_names import names_host
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import read_logins
 from tollgate.runtime.net import client_context, client_session, listen_host, server_context
@@ -97,7 +98,21 @@ async def check_certificates(config: Config) -> str:
     if not security.tls_cert:
         return "not in use"
     server_context(security)
-    return f"{security.tls_cert} matches its key"
+    cluster = config.cluster
+    urls = [*cluster.coordinators.values(), *cluster.cells.values(), *cluster.stores.values()]
+    hosts = {urlsplit(url).hostname or "": url for url in urls if url.startswith("https:")}
+    named = {host for host in hosts if names_host(security, host)}
+    here = {host for host, url in hosts.items() if _is_here(url)}
+    # A machine may have a certificate of its own. One from `init` is for them all.
+    is_own = len(named) == 1 or (named and named <= here)
+    if lacking := (here if is_own else hosts.keys()) - named:
+        raise TollgateError(
+            f"{security.tls_cert} does not name {', '.join(sorted(lacking))}, so no node there would be"
+            " trusted: see docs/runbook.md#replace-the-certificates"
+        )
+    return f"{security.tls_cert} matches its key" + (
+        f", and names {', '.join(sorted(named))}" if named else ""
+    )
 
 
 async def check_origin(config: Config) -> str:
