@@ -3,16 +3,16 @@
 import json
 import shutil
 import sqlite3
-import time
 from contextlib import closing
 from functools import partial
+
+import pytest
 
 from tests.cluster.harness import TOLLGATE, run, until
 from tests.git.rig import Host
 from tests.worker.content_server import LFS_ATTRIBUTES, content_server, gitmodules, pointer
 from tests.worker.test_leftovers import UNPRIVILEGED, needs_root, small_disk
 from tests.worker.test_verification import redirect
-from tollgate.coordinator.landing.lander import FRESH_PASS_SECONDS
 from tollgate.store.layout import archive_key
 
 
@@ -83,7 +83,7 @@ def test_what_is_dropped_after_its_pass_does_not_land_even_under_a_new_leader(ga
         api.approve(project.branch("b")),
     ]
     until(lambda: all(api.change(each)["phase"] == "passed" for each in changes))
-    until(lambda: len(notes(gate).get("added_content", ())) == 2)
+    assert len(notes(gate)["added_content"]) == 2
     lib.forget_branches()
     lib.git("gc", "--quiet", "--prune=now")
     gate.kill("coordinator-1")
@@ -94,18 +94,21 @@ def test_what_is_dropped_after_its_pass_does_not_land_even_under_a_new_leader(ga
     gate.check_promises()
 
 
-def test_a_pass_lands_while_the_server_of_its_content_is_down(gate, project, tmp_path):
+@pytest.mark.parametrize("status", [403, 503])
+def test_a_pass_does_not_land_until_the_server_of_its_content_confirms_it(gate, project, tmp_path, status):
     with content_server(tmp_path) as server:
         api = gate.up("--workers", 1)
         gate.cli("pause")
         lfs = {".gitattributes": LFS_ATTRIBUTES, ".lfsconfig": f"[lfs]\nurl = {server.url}/a.git/info/lfs\n"}
         change = api.approve(project.branch("a", lfs | {"a.bin": server.upload("a.git", b"a")}))
-        until(lambda: api.change(change)["phase"] == "passed" and notes(gate))
-        server.failing, server.requests = 503, 0
-        time.sleep(FRESH_PASS_SECONDS)
+        until(lambda: api.change(change)["phase"] == "passed")
+        server.failing = status
         gate.cli("resume")
+        until(lambda: api.change(change)["phase"] not in ("passed", "landing"))
+        assert api.change(change)["state"] == "queued"
+        server.failing = None
         assert api.endings(change) == ["merged"]
-        assert server.requests and len(gate.change_runs()) == 1
+        gate.check_promises()
 
 
 def test_a_new_leader_goes_on_counting_a_hosts_trouble(gate, project, tmp_path):

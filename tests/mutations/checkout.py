@@ -159,7 +159,7 @@ LISTED = (
         "coordinator/landing/lander.py",
         "tests/cluster/test_checkouts.py",
         "a landing confirms its sources",
-        "await self._added.first_dropped(stale)",
+        "await race(self._added.first_unconfirmed(list(pairwise(trees))), called_off())",
         "None",
     ),
     (
@@ -206,6 +206,35 @@ LISTED = (
     ),
     ("worker/checkout/contents.py", DROPPED, "new LFS content is confirmed", "(is_new or not via)", "is_new"),
     ("worker/checkout/contents.py", DROPPED, "and so is a submodule's", "(is_new or not via)", "not via"),
+    (
+        "packs/publish/supplier.py",
+        HOSTS,
+        "a change borrows no login",
+        "addresses if is_for_changes else addresses.anonymous()",
+        "addresses",
+    ),
+    ("packs/publish/addresses.py", HOSTS, "no path leaves a listed folder", " if is_plain else None", ""),
+    (
+        "packs/publish/blame.py",
+        HOSTS,
+        "an expired login blames nobody",
+        "isinstance(error, Denied) and address.trusted",
+        "False",
+    ),
+    (
+        "packs/publish/added_content.py",
+        DROPPED,
+        "a pass is stored after its list",
+        "await self.save()",
+        "pass",
+    ),
+    (
+        "packs/publish/added_content.py",
+        DROPPED,
+        "a lost list holds a landing",
+        "if tree in self.unknown:",
+        "if False:",
+    ),
 )
 
 MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

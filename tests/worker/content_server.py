@@ -36,6 +36,8 @@ class ContentServer(ThreadingHTTPServer):
         # As USER:PASSWORD. With none, anyone may read.
         self.logins: set[str] = set()
         self.shown: set[str] = set()
+        # The paths of the requests that had a login.
+        self.signed_in: list[str] = []
         self.downloads: list[str] = []
         self.requests = 0
         # The status of every answer, while it is set.
@@ -65,6 +67,7 @@ class _Handler(BaseHTTPRequestHandler):
         body = self._body()
         login = base64.b64decode(self.headers.get("Authorization", "").removeprefix("Basic ")).decode()
         server.shown |= {login, self.headers.get("X-Secret", ""), self.headers.get("Cookie", "")} - {""}
+        server.signed_in += [self.path] if login else []
         repository, _, rest = self.path[1:].partition("/")
         challenge = {"WWW-Authenticate": 'Basic realm="git"'}
         if server.failing and server.troubled in self.path:

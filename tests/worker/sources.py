@@ -15,10 +15,11 @@ def no_retries(monkeypatch):
 
 @pytest.fixture
 async def server(machine, tmp_path):
-    """The origin's host, which wants a password."""
+    """The origin's host, which wants a password. The operator has listed all of its repositories."""
     with content_server(tmp_path) as server:
         server.logins = {"gate:push", "reader:read"}
         server.origin = f"{server.url}/origin.git".replace("://", "://gate:push@")
+        (tmp_path / "git-credentials").write_text(f"{server.url}/*\n")
         await machine.network.elect(url=server.origin)
         yield server
 

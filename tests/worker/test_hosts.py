@@ -10,6 +10,7 @@ import pytest
 from yarl import URL
 
 from tests.git.rig import Host
+from tests.pool.rig import until
 from tests.worker.content_server import pointer
 from tests.worker.sources import offline_supply, with_lfs, with_submodule
 from tollgate.packs.faults import ServerFault, Unbuildable
@@ -145,6 +146,102 @@ async def test_a_listed_host_that_refuses_gets_as_long_as_an_outage(machine, str
     assert await blamed_after(machine, supply, clock) == 10
 
 
+@pytest.mark.parametrize("status", [401, 403])
+@pytest.mark.parametrize("kind", KINDS)
+async def test_an_expired_login_for_a_listed_host_is_an_outage(
+    machine, stranger, tmp_path, clock, kind, status
+):
+    (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://reader:expired@"))
+    stranger.logins, stranger.denial = {"reader:new"}, status
+    supply = await machine.supply(naming(kind, machine, stranger))
+    assert await blamed_after(machine, supply, clock) is NEVER
+    assert "refuses access" in machine.network.publisher.supplier.blame.outage
+    (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://reader:new@"))
+    await machine.check_out(supply)
+
+
+@pytest.mark.parametrize("lines", ["", "SITE", "SITE/other.git", "SITE/li", "SITE/lib.git/inner"])
+@pytest.mark.parametrize("kind", KINDS)
+async def test_a_change_can_not_borrow_a_login_until_its_repository_is_listed(
+    machine, server, tmp_path, clock, kind, lines
+):
+    logins = tmp_path / "git-credentials"
+    logins.write_text(lines.replace("SITE", server.url.replace("://", "://reader:read@")))
+    supply = await machine.supply(naming(kind, machine, server))
+    assert await blamed_after(machine, supply, clock) == 1
+    with pytest.raises(Unbuildable, match=f"add the line {server.url}/lib.git to git-credentials"):
+        await machine.check_out(supply)
+    assert not [path for path in server.signed_in if "lib.git" in path]
+    logins.write_text(f"{logins.read_text()}\n{server.url}/lib.git\n")
+    await machine.check_out(supply)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+async def test_a_login_serves_what_main_names_on_its_host_and_no_more(
+    machine, stranger, tmp_path, clock, kind
+):
+    (tmp_path / "git-credentials").write_text(stranger.url.replace("://", "://reader:read@"))
+    stranger.logins = {"reader:read"}
+    machine.host.set_main(main := naming(kind, machine, stranger, "old"))
+    await machine.build()
+    supply = await machine.supply(naming(kind, machine, stranger, parent=main))
+    assert await blamed_after(machine, supply, clock) == 1
+    assert not [path for path in stranger.signed_in if "lib.git" in path]
+
+
+@pytest.mark.parametrize(
+    "path", ["listed/../lib.git", "listed/%2e%2e/lib.git", "listed/..%2flib.git", "listed/%252e%252e/lib.git"]
+)
+async def test_no_path_leads_out_of_a_listed_folder(machine, server, tmp_path, path):
+    (tmp_path / "git-credentials").write_text(f"{server.url}/listed\n")
+    with pytest.raises(ServerFault):
+        await machine.build(with_submodule(machine.host, f"{server.url}/{path}", "1" * 40))
+    assert not [each for each in server.signed_in if "lib.git" in each]
+
+
+async def test_nor_does_a_strangers_redirect_borrow_a_login(machine, server, stranger, tmp_path):
+    (tmp_path / "git-credentials").unlink()
+    server.upload("lib.git", b"lib")
+    stranger.redirect = 307, f"{server.url}/lib.git"
+    with pytest.raises(ServerFault):
+        await machine.build(naming("lfs", machine, stranger))
+    assert not [path for path in server.signed_in if "lib.git" in path]
+
+
+@pytest.mark.parametrize(("main_has", "minutes"), [("nothing", 10), ("a file", NEVER)])
+async def test_a_first_lfs_file_does_not_wait_for_ever_for_a_server(
+    machine, server, clock, main_has, minutes
+):
+    host = machine.host
+    if main_has == "a file":
+        host.set_main(with_lfs(host, {"old.bin": server.upload("origin.git", b"old")}))
+    supply = await machine.supply(with_lfs(host, {"a.bin": pointer(b"a")}, host.main))
+    server.failing, server.troubled = 503, "/info/lfs/"
+    assert await blamed_after(machine, supply, clock) == minutes
+
+
+@pytest.mark.parametrize("main_needs_it", [False, True])
+async def test_an_answer_that_never_ends_is_cut_short_unless_main_needs_it(
+    tmp_path, monkeypatch, main_needs_it
+):
+    monkeypatch.setattr(blame, "STRANGERS_ANSWER_SECONDS", 0.01)
+    address = Address("http://127.0.0.1:1/lib.git", URL("http://127.0.0.1:1/lib.git"), trusted=False)
+    need = blame.Need(address, "lfs", AsyncMock())
+    judge = blame.Blame(Tokens(tmp_path), main_needs := AsyncMock(return_value=[need] * main_needs_it))
+
+    async def fetch():
+        async with judge.asking(need):
+            await until(lambda: main_needs.await_count > 3)
+
+    if main_needs_it:
+        await fetch()
+        return
+    for _ in range(2):
+        with pytest.raises(Unbuildable, match="still answering"):
+            await fetch()
+    assert main_needs.await_count == 1
+
+
 async def test_a_missing_lfs_object_is_the_changes_fault_after_a_minute(machine, server, clock):
     supply = await machine.supply(with_lfs(machine.host, {"a.bin": pointer(b"never pushed")}))
     assert await blamed_after(machine, supply, clock) == 1
@@ -202,7 +299,7 @@ async def test_the_origins_password_may_hold_what_a_url_may_not(machine, server,
 
 
 async def test_a_host_that_repeats_the_password_is_not_quoted(machine, server, tmp_path):
-    (tmp_path / "git-credentials").write_text(server.url.replace("://", "://reader:made-up@"))
+    (tmp_path / "git-credentials").write_text(server.url.replace("://", "://reader:made-up@") + "/*")
     server.denial = 400
     with pytest.raises(ServerFault, match=r"reader:\*\*\* may not read"):
         await machine.build(naming("submodule", machine, server))

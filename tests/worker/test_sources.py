@@ -294,6 +294,7 @@ async def test_an_origin_over_ssh(machine, stranger, tmp_path, monkeypatch):
     for script in (ssh, authenticate):
         script.chmod(0o755)
     monkeypatch.setenv("GIT_SSH_COMMAND", str(ssh))
+    (tmp_path / "git-credentials").write_text("git@localhost:lib.git")
     await machine.network.elect(url="git@localhost:origin.git")
     lfs = with_lfs(machine.host, {"a.bin": stranger.upload("origin.git", b"a")})
     await machine.build(with_submodule(machine.host, "../lib.git", Host(tmp_path / "lib.git").first, lfs))

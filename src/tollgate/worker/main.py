@@ -35,6 +35,7 @@ async def run_workers(
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if isolation.user:
         _check_job_user(isolation.user, Path(tokens_dir) / "worker", dir)
+        _open_to_job_user(dir, names)
     tokens = Tokens(tokens_dir)
     async with client_session(tls_ca) as session:
         cache = ObjectCache(dir / CACHE, session, tokens)
@@ -53,6 +54,14 @@ async def run_workers(
                     nodes.create_task(Node(name, host, preference).run(drain))
         except* TollgateError as refusals:
             raise refusals.exceptions[0] from None
+
+
+def _open_to_job_user(dir: Path, names: Sequence[str]) -> None:
+    """That account's git reads the cache and enters each worker's folder, whatever the umask is or was."""
+    os.umask(os.umask(0) & ~0o055)
+    # Other processes of the machine may be adding and deleting files meanwhile.
+    subprocess.run(["chmod", "-Rf", "go+rX", "--", dir / CACHE], check=False)
+    subprocess.run(["chmod", "-f", "go+rx", "--", *(dir / name for name in names)], check=False)
 
 
 def _check_job_user(user: str, token_file: Path, dir: Path) -> None:

@@ -23,6 +23,7 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.packs.publish.added_content import AddedContent
 from tollgate.runtime.notifier import Notifier
+from tollgate.runtime.tasks import race
 
 log = structlog.get_logger()
 
@@ -30,8 +31,6 @@ RETRY_SECONDS = 0.5
 REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
-# A pass that is older has its submodule commits and LFS objects confirmed again.
-FRESH_PASS_SECONDS = 1.0
 
 # Asked just before each push to main. After a no, it holds the changes back until it would say yes.
 LandingCheck = Callable[[Sequence[Change]], Awaitable[bool]]
@@ -245,15 +244,21 @@ class Lander:
             self._turn_began = time.monotonic()
 
     async def _has_its_content(self, landing: Landing) -> bool:
-        """If a server has dropped what a tree adds, the tree is built again to find the fault."""
+        """Unless its servers confirm what a tree adds, the tree is built again to find the fault."""
         builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.steps)}
         trees = [self._state.root.tree or "", *(step.tree for step in landing.steps)]
-        fresh_from = self._engine.now() - FRESH_PASS_SECONDS
-        stale = [(onto, tree) for onto, tree in pairwise(trees) if (builds[tree].ended_at or 0) < fresh_from]
+        if not (self._added.by_tree or self._added.unknown):
+            return landing == self._state.landing
+
+        async def called_off() -> None:
+            while landing == self._state.landing:
+                await self.outcome_known.wait()
+
         with self._asking_others():
-            dropped = await self._added.first_dropped(stale)
+            dropped = await race(self._added.first_unconfirmed(list(pairwise(trees))), called_off())
         if dropped and landing == self._state.landing:
             tree, why = dropped
+            self._added.forget(tree)
             self._engine.submit(Gate.content_dropped, builds[tree].candidate, why)
             self._settled(reread=False)
         return landing == self._state.landing

@@ -4,52 +4,79 @@ Only a worker knows exactly what a checkout needs. It names the tree when it con
 """
 
 import asyncio
-import contextlib
+import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
 from tollgate.base.errors import TollgateError
 from tollgate.packs.faults import Unbuildable
-from tollgate.packs.publish.blame import NoObject, NoRepository
 from tollgate.packs.requests import AnyQuestion, Confirm
 from tollgate.packs.transfer import SourceRequest
+from tollgate.runtime.tasks import all_of
 
-# A server that is down holds up no landing for longer, since it has not said that anything is gone.
-ANSWER_SECONDS = 5.0
+# A landing rides out this much of a server's trouble. After that its tree is built again, and a build knows
+# how long to wait and whom to blame.
+PATIENCE_SECONDS = 10.0
+RETRY_SECONDS = 0.5
+AT_ONCE = 8
 
 
 class AddedContent:
     def __init__(self, ask: Callable[[SourceRequest], Awaitable[object]]) -> None:
         self._ask = ask
         self.by_tree: dict[str, set[Confirm]] = {}
+        # Trees that add something, and whose lists did not reach this leader.
+        self.unknown: set[str] = set()
+        # Returns once the next leader would know of both.
+        self.save: Callable[[], Awaitable[None]] | None = None
 
-    def note(self, request: SourceRequest) -> SourceRequest:
+    async def note(self, request: SourceRequest) -> SourceRequest:
         """Returns it without the tree, so that the builds of several trees share one request to a server."""
         question = msgspec.json.decode(request.json, type=AnyQuestion)
         if not (isinstance(question, Confirm) and question.passed_tree):
             return request
         plain = msgspec.structs.replace(question, passed_tree="")
         self.by_tree.setdefault(question.passed_tree, set()).add(plain)
+        # The worker reports its pass only after this.
+        if self.save:
+            await self.save()
         return SourceRequest.of(plain)
 
     def keep_only(self, trees: set[str | None]) -> None:
         self.by_tree = {tree: added for tree, added in self.by_tree.items() if tree in trees}
+        self.unknown = {tree for tree in self.unknown if tree in trees}
 
-    async def first_dropped(self, steps: Sequence[tuple[str, str]]) -> tuple[str, str] | None:
-        """Takes each tree with the one that it lands on. Returns one that lacks content now, and why."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(ANSWER_SECONDS):
-                for onto, tree in steps:
-                    for question in self.by_tree.get(tree, set()) - self.by_tree.get(onto, set()):
-                        if why := await self._why_missing(question):
-                            return tree, why
+    def forget(self, tree: str) -> None:
+        """Its pass is void, and the next will name all that it adds."""
+        self.by_tree.pop(tree, None)
+        self.unknown.discard(tree)
+
+    async def first_unconfirmed(self, steps: Sequence[tuple[str, str]]) -> tuple[str, str] | None:
+        """Takes each tree with the one that it lands on. Returns one that may lack content now, and why."""
+        confirmed: set[Confirm] = set()
+        for onto, tree in steps:
+            if tree in self.unknown:
+                return (
+                    tree,
+                    "the list of the LFS objects and submodule commits that it adds went with a leader",
+                )
+            questions = list(self.by_tree.get(tree, set()) - self.by_tree.get(onto, set()) - confirmed)
+            try:
+                for first in range(0, len(questions), AT_ONCE):
+                    await all_of(map(self._confirm, questions[first : first + AT_ONCE]))
+            except TollgateError as error:
+                return tree, str(error)
+            confirmed.update(questions)
         return None
 
-    async def _why_missing(self, question: Confirm) -> str | None:
-        with contextlib.suppress(TollgateError):
+    async def _confirm(self, question: Confirm) -> None:
+        give_up_at = time.monotonic() + PATIENCE_SECONDS
+        while True:
             try:
                 await self._ask(SourceRequest.of(question))
-            except (Unbuildable, NoObject, NoRepository) as error:
-                return str(error)
-        return None
+                return
+            except TollgateError as error:
+                if isinstance(error, Unbuildable) or time.monotonic() >= give_up_at:
+                    raise
+            await asyncio.sleep(RETRY_SECONDS)

@@ -1,15 +1,18 @@
 """Decides where a URL from a tree leads, whether the gate goes there, and with which credentials.
 
 Any author can write `.gitmodules` and `.lfsconfig`. So only the origin's host and the hosts that the operator
-lists are *trusted*: no other is shown a password, an SSH key, or the account's git configuration.
+lists are *trusted*: no other is shown a password, an SSH key, or the account's git configuration. A login
+may read more than an author may, so the supplier uses it only for what main names or the operator lists.
 """
 
+import copy
 import os
 import re
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 from yarl import URL
 
 from tollgate.base.redaction import redact
@@ -36,9 +39,16 @@ class Address(Struct, frozen=True):
     # None for a repository on this machine.
     url: URL | None
     trusted: bool
+    # The gate has a login for its host, and does not use it for this repository.
+    unlisted: bool = False
 
     def __str__(self) -> str:
         return redact(self.text)
+
+    @property
+    def repository(self) -> tuple[str, ...] | None:
+        """Its host and path, alike for git and LFS. None if a server might read the path another way."""
+        return _repository(self.url) if self.url else None
 
     async def environment(self, git_dir: Path) -> dict[str, str]:
         """For a git that knows this address as the remote `REMOTE`."""
@@ -80,13 +90,32 @@ class Addresses:
         self._origin = access.url
         self._local = list(map(_path, local_folders))
         # The operator's come first, so that they take the place of the origin's, which can push.
-        self._listed = read_logins(tokens).urls
+        self._lines = read_logins(tokens).urls
+        self._listed = list(self._lines)
+        self._signs_in = True
         if url := _parse(access.url):
             has_login = access.user is not None
             self._listed.append(
                 url.with_user(access.user).with_password(access.password) if has_login else url
             )
         self._beside_origin = [] if url else [_path(origin).parent]
+
+    def anonymous(self) -> "Addresses":
+        """The same places, with no login for any."""
+        other = copy.copy(self)
+        other._signs_in = False
+        return other
+
+    def is_listed(self, address: Address) -> bool:
+        """Whether a line of the operator's has its path, or that of a folder above it."""
+        return any(_covers(line, address.url) for line in self._lines if address.url and _has_path(line))
+
+    def lists_its_host(self, address: Address) -> bool:
+        return any(
+            site_of(line) == site_of(address.url)
+            for line in self._lines
+            if address.url and not _has_path(line)
+        )
 
     def repository(self, via: Via) -> Address:
         """Raises Unbuildable for a place where the gate does not go."""
@@ -110,13 +139,18 @@ class Addresses:
             return Address(str(self._allowed(text)), None, trusted=False)
         if url.scheme not in SCHEMES or not HOST.fullmatch(url.raw_host or "") or text.startswith("-"):
             raise Unbuildable(f"the gate does not fetch from {redact(text)}: use an https or ssh URL")
-        known = self._known(url)
+        known = self._known(url) if self._signs_in else None
+        unlisted = not self._signs_in and bool(self._known(url))
         if url.scheme == "ssh":
-            return Address(text, url, trusted=True) if known else self.over_the_web(url)
+            return (
+                Address(text, url, trusted=True)
+                if known
+                else replace(self.over_the_web(url), unlisted=unlisted)
+            )
         if known and (known.user or known.password):
             url = url.with_user(known.user).with_password(known.password)
         # Git gets the URL as it was read here, so the two can't disagree about its host.
-        return Address(str(url), url, trusted=bool(known))
+        return Address(str(url), url, trusted=bool(known), unlisted=unlisted)
 
     def over_the_web(self, url: URL) -> Address:
         """The repository of an SSH URL, with no need of a key. A web port that the operator names is used."""
@@ -125,7 +159,13 @@ class Addresses:
         return self.at(str(site.with_path(url.path)))
 
     def _known(self, url: URL) -> URL | None:
-        return next((each for each in self._listed if site_of(each) == site_of(url)), None)
+        """A line with a path and no login only lists that path, and leaves the login to the others."""
+
+        def rank(line: URL) -> tuple[bool, int]:
+            only_lists = _has_path(line) and line in self._lines and not (line.user or line.password)
+            return only_lists, -len(line.parts) if line in self._lines and _covers(line, url) else 0
+
+        return min((each for each in self._listed if site_of(each) == site_of(url)), key=rank, default=None)
 
     def _allowed(self, text: str) -> Path:
         path = _repository_at(text)
@@ -143,6 +183,24 @@ class Addresses:
         raise Unbuildable(
             f"the gate does not read {redact(text)} from its own machine: see checkout.local_folders"
         )
+
+
+def _repository(url: URL) -> tuple[str, ...] | None:
+    path = url.path.strip("/").removesuffix("/info/lfs").removesuffix(".git")
+    parts = tuple(filter(None, path.split("/")))
+    is_plain = not (
+        url.query_string or url.fragment or {".", ".."} & {*parts} or re.search(r"[%;?#\\]", path)
+    )
+    return (url.host or "", *parts) if is_plain else None
+
+
+def _has_path(line: URL) -> bool:
+    return bool(line.path.strip("/"))
+
+
+def _covers(line: URL, url: URL) -> bool:
+    listed, found = _repository(line.with_path(line.path.removesuffix("*"))), _repository(url)
+    return bool(listed and found and found[: len(listed)] == listed)
 
 
 def _parse(text: str) -> URL | None:

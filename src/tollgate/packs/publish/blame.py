@@ -5,10 +5,13 @@ Blaming at once fails good changes in every short outage, and never blaming lets
     what happens                       origin's host, or one main needs    listed host     any other host
     it lacks an LFS object             a minute                            a minute        a minute
     it has no such repository          a minute, if it serves main's       ten minutes     a minute
-    it refuses access                  never                               ten minutes     a minute
-    it is down                         never                               ten minutes     ten minutes
+    it refuses access                  never                               never           a minute
+    it is down                         ten minutes, if it serves main's    ten minutes     ten minutes
+    one answer takes too long          an hour                             an hour         ten minutes
 
-A listed host was shown the operator's login, which may be why it refuses.
+A listed host was shown the operator's login, which may be why it refuses. If the gate keeps its login from a
+repository, a refusal counts as "no such repository". What main itself needs is never a change's fault, but
+for a missing LFS object.
 """
 
 import asyncio
@@ -24,11 +27,13 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.wording import duration
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import Address
-from tollgate.runtime.logins import host_of, read_logins
+from tollgate.runtime.logins import CREDENTIALS_FILE, host_of, read_logins
 from tollgate.runtime.tokens import Tokens
 
 REFUSAL_SECONDS = 60.0
 OUTAGE_SECONDS = 600.0
+# For one request, however steadily its answer trickles in.
+STRANGERS_ANSWER_SECONDS, ANSWER_SECONDS = 600.0, 3600.0
 # A retry comes this soon. Of a longer time between two failed tries only a little counts, since the server
 # may have been well for the rest.
 RETRY_GAP_SECONDS = 45.0
@@ -52,6 +57,10 @@ class Down(Unavailable):
 
 class Refused(Unavailable):
     """The server answered, and said no."""
+
+
+class Denied(Refused):
+    """It does not take the login, or wants one."""
 
 
 class NoRepository(Refused):
@@ -103,6 +112,8 @@ class Blame:
         self._main_needs = main_needs
         # By address, service and missing object. The longest unseen is first.
         self._troubles: dict[tuple[str, Service, str], _Trouble] = {}
+        # Until when each that took too long counts as doing so again, and the verdict.
+        self._too_slow: dict[tuple[str, Service], tuple[float, str]] = {}
 
     @property
     def outage(self) -> str | None:
@@ -129,10 +140,51 @@ class Blame:
         await self._repeat_verdict(need)
         began = time.monotonic()
         try:
-            yield
+            async with self._within_time(need):
+                yield
         except (Down, Refused) as error:
-            raise await self._judge(address, service, await _sharpened(address, error), began) from None
+            cause = _explained(address, await _sharpened(address, error))
+            raise await self._judge(address, service, cause, began) from None
         self._troubles.pop((str(address), service, ""), None)
+
+    @contextlib.asynccontextmanager
+    async def _within_time(self, need: Need) -> AsyncIterator[None]:
+        key, began = (str(need.address), need.service), time.monotonic()
+        self._too_slow = {each: found for each, found in self._too_slow.items() if found[0] > began}
+        if key in self._too_slow:
+            raise Unbuildable(self._too_slow[key][1])
+
+        async def stop_when_overdue() -> None:
+            await asyncio.sleep(STRANGERS_ANSWER_SECONDS)
+            while not await self._is_overdue(need, began):
+                await asyncio.sleep(STRANGERS_ANSWER_SECONDS)
+            limit.reschedule(asyncio.get_running_loop().time())
+
+        try:
+            async with asyncio.timeout(None) as limit:
+                watch = asyncio.create_task(stop_when_overdue())
+                try:
+                    yield
+                finally:
+                    watch.cancel()
+        except TimeoutError:
+            if not limit.expired():
+                raise
+            verdict = (
+                f"{need.address} was still answering one request after {duration(time.monotonic() - began)}"
+            )
+            # A change fails only after several tries, and each would take as long.
+            self._too_slow[key] = time.monotonic() + OUTAGE_SECONDS, verdict
+            raise Unbuildable(verdict) from None
+
+    async def _is_overdue(self, need: Need, began: float) -> bool:
+        with contextlib.suppress(Unavailable):
+            if need.address.url and not _is_among(
+                need.address, need.service, needs := await self._main_needs()
+            ):
+                is_strangers = not (need.address.trusted or _on_host(need.address, needs))
+                return is_strangers or time.monotonic() - began >= ANSWER_SECONDS
+        return False
 
     async def _repeat_verdict(self, need: Need) -> None:
         """A change fails only after several tries, and each would wait for a silent server to time out."""
@@ -154,6 +206,10 @@ class Blame:
         if isinstance(error, Refused) and (problem := read_logins(self._tokens).problem):
             trouble.outage = f"{problem}. So the gate can't tell why {error}"
             return Unavailable(trouble.outage)
+        if isinstance(error, Denied) and address.trusted:
+            # Only the operator can renew the login.
+            trouble.outage = str(error) if trouble.seconds >= SHOWN_AFTER_SECONDS else None
+            return error
         refuses = isinstance(error, Refused) and trouble.refused_seconds >= REFUSAL_SECONDS
         is_overdue = refuses or trouble.seconds >= OUTAGE_SECONDS
         # What is missing may yet prove to be the change's fault, on any host.
@@ -197,7 +253,8 @@ class Blame:
         if not on_host:
             return not address.trusted or trouble.seconds >= OUTAGE_SECONDS
         peers = [need for need in on_host if need.service == service]
-        if not isinstance(error, NoRepository) or any(str(need.address) == str(address) for need in peers):
+        is_down_for_long = isinstance(error, Down) and trouble.seconds >= OUTAGE_SECONDS
+        if not (isinstance(error, NoRepository) or is_down_for_long) or _is_among(address, service, peers):
             return False
         # A host may have no LFS server at all. If main needs none there, git shows that the login works.
         for need in peers or on_host:
@@ -205,6 +262,30 @@ class Blame:
                 await need.probe()
                 return True
         return False
+
+
+def _is_among(address: Address, service: Service, needs: Sequence[Need]) -> bool:
+    same = (need.address for need in needs if need.service == service)
+    return any(
+        (each.repository or str(each)) == (address.repository or str(address))
+        and _site(each) == _site(address)
+        for each in same
+    )
+
+
+def _site(address: Address) -> object:
+    return address.url and host_of(address.url)
+
+
+def _explained(address: Address, error: Down | Refused) -> Down | Refused:
+    if not (address.unlisted and address.url) or isinstance(error, NoObject):
+        return error
+    line = str(address.url.with_user(None)).rstrip("/").removesuffix("/info/lfs")
+    why = f"{address} refuses access" if isinstance(error, Denied) else str(error)
+    return (Down if isinstance(error, Down) else NoRepository)(
+        f"the gate signs in only where main or its operator says. If this repository is private, an operator"
+        f" must add the line {line} to {CREDENTIALS_FILE}. Without a login, {why}"
+    )
 
 
 def _on_host(address: Address, needs: Sequence[Need]) -> list[Need]:

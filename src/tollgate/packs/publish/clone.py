@@ -13,7 +13,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.git.command import GitFailed, git, init_bare, is_disk_full, is_local_fault, lock_files
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import REMOTE, Address
-from tollgate.packs.publish.blame import Down, NoRepository, Refused
+from tollgate.packs.publish.blame import Denied, Down, NoRepository, Refused
 from tollgate.packs.publish.packer import Packer
 from tollgate.runtime.logins import CREDENTIALS_FILE
 
@@ -37,8 +37,8 @@ _DENIED = re.compile(
 _REFUSED = re.compile(r"remote error:|returned error: 4(?!08|29)|certificate|redirect", re.IGNORECASE)
 
 
-def denied(address: object) -> Refused:
-    return Refused(f"{address} refuses access: check the URL, and its login in the gate's {CREDENTIALS_FILE}")
+def denied(address: object) -> Denied:
+    return Denied(f"{address} refuses access: check the URL, and its login in the gate's {CREDENTIALS_FILE}")
 
 
 class Clone:

@@ -114,7 +114,7 @@ class Publisher:
         if isinstance(wanted, TreeRequest):
             return await (await self._trees.get(wanted, wants_fresh(request))).send(request)
         if isinstance(wanted, SourceRequest):
-            answer = await self._sources.get(self.added.note(wanted), wants_fresh(request))
+            answer = await self._sources.get(await self.added.note(wanted), wants_fresh(request))
             return await answer.send(request)
         for stream in self._streams:
             if stream.name == wanted.name and wanted.need <= stream.log.length:

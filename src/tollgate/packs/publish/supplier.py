@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import os
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -16,13 +15,13 @@ from tollgate.base.errors import NotFound, Unavailable
 from tollgate.git.command import GitFailed, git
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import Credentials
-from tollgate.packs.declarations import LIST_CONFIG, lfs_url, parse_config, submodule_urls
 from tollgate.packs.disk import LfsStore, folder_for, tidy
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import Address, Addresses
 from tollgate.packs.publish.blame import Blame, Need
 from tollgate.packs.publish.clone import Clone
 from tollgate.packs.publish.lfs import LfsServer
+from tollgate.packs.publish.main_sources import MainSources, Source
 from tollgate.packs.requests import (
     AnyQuestion,
     Confirm,
@@ -36,6 +35,7 @@ from tollgate.packs.requests import (
     digest,
 )
 from tollgate.packs.transfer import PackStream, SourceRequest, chunks_of
+from tollgate.runtime.logins import host_of
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -62,6 +62,7 @@ class Supplier:
         self._clones: dict[Path, Clone] = {}
         self._locks: defaultdict[Path, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._tag_lists: dict[str, bytes] = {}
+        self._main = MainSources(mirror, self._clone_of_mains)
         self.blame = Blame(tokens, self._main_needs)
 
     async def answer(self, request: SourceRequest, fresh: bool) -> PackStream:
@@ -88,9 +89,37 @@ class Supplier:
         login = await self._credentials() if self._credentials else None
         return Addresses(self._mirror.repo.url, self._tokens, self._checkout.local_folders, login)
 
+    async def _addresses_for(self, via: Via, url: str | None = None) -> Addresses:
+        """They hold logins only if main or the operator names this repository, and not just a change."""
+        addresses = await self._addresses()
+        address = _resolve(addresses, via, url)
+        if not (via or url) or not address.url or addresses.is_listed(address):
+            return addresses
+        # A login for a host that main does not use can only be meant for what changes will name.
+        is_for_changes = addresses.lists_its_host(address)
+        try:
+            async with contextlib.aclosing(self._main.walk()) as sources:
+                async for source in sources:
+                    named = list(_named_in(source, addresses))
+                    if address.repository and address.repository in {each.repository for each in named}:
+                        return addresses
+                    is_for_changes &= not any(
+                        each.url and host_of(each.url) == host_of(address.url) for each in named
+                    )
+        except Unavailable:
+            # The change may be the one that mends main's submodule.
+            is_for_changes = False
+        return addresses if is_for_changes else addresses.anonymous()
+
     async def _clone(self, via: Via) -> tuple[Clone, Address]:
+        return self._clone_at(via, await self._addresses_for(via))
+
+    async def _clone_of_mains(self, via: Via) -> tuple[Clone, Address]:
+        return self._clone_at(via, await self._addresses())
+
+    def _clone_at(self, via: Via, addresses: Addresses) -> tuple[Clone, Address]:
         """The origin's borrows from the mirror, so only tags are fetched twice, and no landing waits."""
-        address = (await self._addresses()).repository(via)
+        address = addresses.repository(via)
         git_dir, lender = (
             folder_for(self._folder, str(address), bool(via)),
             None if via else self._mirror.git_dir,
@@ -99,11 +128,11 @@ class Supplier:
         return self._clones.setdefault(git_dir, clone), address
 
     async def _lfs_server(self, via: Via, url: str | None) -> LfsServer:
-        addresses = await self._addresses()
-        address = addresses.at(url) if url else addresses.repository(via)
-        return LfsServer(
-            addresses, address, bool(url), self._mirror.git_dir, self._mirror.repo.timeout_seconds
-        )
+        return self._lfs_server_at(via, url, await self._addresses_for(via, url))
+
+    def _lfs_server_at(self, via: Via, url: str | None, addresses: Addresses) -> LfsServer:
+        address, timeout_seconds = _resolve(addresses, via, url), self._mirror.repo.timeout_seconds
+        return LfsServer(addresses, address, bool(url), self._mirror.git_dir, timeout_seconds)
 
     async def _confirm(self, question: Confirm) -> None:
         if isinstance(question, ConfirmCommit):
@@ -117,20 +146,15 @@ class Supplier:
 
     async def _main_needs(self) -> list[Need]:
         """Raises Unavailable if one of main's submodules is out of reach, since it may name any host."""
-        if not (main := self._mirror.ref(self._mirror.branch)):
-            raise Unavailable("main has not been read from the origin yet")
-        needs, repositories = [], [(Via(), main)]
-        for via, commit in repositories:
-            # What main names, and the gate would never fetch, needs no host.
+        needs, addresses = [], await self._addresses()
+        async for via, commit, clone, address, declared in self._main.walk(
+            submodules=self._checkout.submodules
+        ):
             with contextlib.suppress(Unbuildable):
-                clone, address = await self._clone(via)
                 needs.append(_git_need(clone, address))
                 await clone.require(address, commit)
-                lfs, submodules = await _declared_in(clone.git_dir, commit)
-                if self._checkout.submodules:
-                    repositories += [((*via, url), commit) for url, commit in submodules]
                 if await _has_lfs_files(clone.git_dir, commit):
-                    needs.append(_lfs_need(await self._lfs_server(via, lfs)))
+                    needs.append(_lfs_need(self._lfs_server_at(via, declared.lfs_url, addresses)))
         return needs
 
     async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
@@ -175,6 +199,18 @@ class Supplier:
                 yield chunk
 
 
+def _resolve(addresses: Addresses, via: Via, url: str | None) -> Address:
+    return addresses.at(url) if url else addresses.repository(via)
+
+
+def _named_in(source: Source, addresses: Addresses) -> Iterator[Address]:
+    """Itself, its LFS server and its submodules."""
+    submodules = [((*source.via, url), None) for url, _ in source.declared.submodules]
+    for via, url in ((source.via, None), (source.via, source.declared.lfs_url), *submodules):
+        with contextlib.suppress(Unbuildable):
+            yield _resolve(addresses, via, url)
+
+
 def _git_need(clone: Clone, address: Address) -> Need:
     return Need(address, "git", partial(clone.probe, address))
 
@@ -193,22 +229,3 @@ async def _has_lfs_files(git_dir: Path, commit: str) -> bool:
             raise
         return False
     return True
-
-
-async def _declared_in(git_dir: Path, commit: str) -> tuple[str | None, list[tuple[str, str]]]:
-    """The commit's LFS server, and the URL and commit of each of its submodules."""
-
-    async def entries(kind: str, *paths: str) -> dict[str, str]:
-        listing = await git(git_dir, "--literal-pathspecs", "ls-tree", "-z", commit, "--", *paths)
-        rows = (row.split(maxsplit=3) for row in os.fsdecode(listing).split("\0")[:-1])
-        return {path: oid for _, found, oid, path in rows if found == kind}
-
-    files = await entries("blob", ".lfsconfig", ".gitmodules")
-    configs = {
-        name: parse_config(await git(git_dir, *LIST_CONFIG, "--blob", oid)) for name, oid in files.items()
-    }
-    urls = submodule_urls(configs.get(".gitmodules", {}))
-    links = await entries("commit", *filter(None, urls)) if urls else {}
-    return lfs_url(configs.get(".lfsconfig", {})), [
-        (urls[path], links[path]) for path in urls if path in links
-    ]

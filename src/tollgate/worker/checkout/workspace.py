@@ -42,6 +42,7 @@ _MACHINE_FAULTS = (
     *map(os.strerror, (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS, errno.EACCES)),
     *map(os.strerror, (errno.EPERM, errno.ENOMEM, errno.EMFILE, errno.ENFILE, errno.EAGAIN, errno.ESTALE)),
     *("Out of memory", "unable to write", "failed to write", "died of signal", "external filter"),
+    "not a git repository",
 )
 _BAD_PATHS = (os.strerror(errno.ENAMETOOLONG), "error: invalid path")
 
