@@ -44,7 +44,7 @@ async def test_a_change_that_is_withdrawn_while_its_content_is_confirmed_is_not_
         asked.set()
         await answered.wait()
 
-    monkeypatch.setattr(AddedContent, "first_dropped", slowly)
+    monkeypatch.setattr(AddedContent, "first_unconfirmed", slowly)
     leader = await site.elect()
     change = await site.approve(site.host.change("A"))
     await until(asked.is_set)

@@ -247,8 +247,6 @@ class Lander:
         """Unless its servers confirm what a tree adds, the tree is built again to find the fault."""
         builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.steps)}
         trees = [self._state.root.tree or "", *(step.tree for step in landing.steps)]
-        if not (self._added.by_tree or self._added.unknown):
-            return landing == self._state.landing
 
         async def called_off() -> None:
             while landing == self._state.landing:

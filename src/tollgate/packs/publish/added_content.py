@@ -65,7 +65,7 @@ class AddedContent:
             try:
                 for first in range(0, len(questions), AT_ONCE):
                     await all_of(map(self._confirm, questions[first : first + AT_ONCE]))
-            except TollgateError as error:
+            except (TollgateError, OSError) as error:
                 return tree, str(error)
             confirmed.update(questions)
         return None
