@@ -6,6 +6,7 @@ import pytest
 
 from tests.coordinator.rig import until
 from tests.git.rig import LINES
+from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict, NotFound
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.runtime.tokens import Caller, Forbidden
@@ -22,10 +23,21 @@ async def landed(site, commit: str) -> int:
     return change.id
 
 
-async def revert(site, id: int) -> int:
-    change, _ = await site.ask(lambda service: service.revert(id, THE_GATE))
+async def revert(site, id: int, replaces: int | None = None) -> int:
+    change, _ = await site.ask(lambda service: service.revert(id, THE_GATE, replaces))
     assert (await site.verdict(change.id)).state == "merged"
     return change.id
+
+
+async def land_first(site) -> None:
+    """Lets only the first change of a held queue pass."""
+    state, farm = site.current.leader.engine.state, site.farm
+    id = state.queue[0]
+    await until(lambda: {state.builds[build].change for build in farm.running} >= set(state.queue))
+    farm.running = {build: run for build, run in farm.running.items() if state.builds[build].change == id}
+    farm.held = False
+    await site.verdict(id)
+    farm.held = True
 
 
 def with_main(host, commit: str) -> str:
@@ -120,8 +132,64 @@ async def test_asking_twice_makes_one_revert_and_a_withdrawn_one_can_be_made_aga
         (2, "Ada", False),
     ]
     await site.ask(lambda service: service.withdraw(2))
+    with pytest.raises(Conflict, match="send `replaces: 2`"):
+        await revert(site, id)
+    assert (await site.ask(lambda service: service.revert(id, ada, 2)))[0].id == 3
+    await site.ask(lambda service: service.withdraw(3))
+    with pytest.raises(Conflict, match="send `replaces: 3`"):
+        await revert(site, id, replaces=2)
+    assert (await site.ask(lambda service: service.last_revert(id))).id == 3
     site.farm.held = False
-    assert (await revert(site, id), names(site)) == (3, "")
+    assert (await revert(site, id, replaces=3), names(site)) == (4, "")
+
+
+async def test_a_retried_revert_is_the_revert_and_undoes_only_once(site):
+    await site.elect()
+    host = site.host
+    id = await landed(site, host.commit(host.first, {"src/lines.txt": None}))
+    site.farm.held = True
+    await site.ask(lambda service: service.revert(id, THE_GATE))
+    await site.ask(lambda service: service.withdraw(2))
+    await site.ask(lambda service: service.retry(RetryRequest(changes=[2], key="again"), THE_GATE))
+    change, is_new = await site.ask(lambda service: service.revert(id, THE_GATE, 2))
+    assert (change.id, is_new) == (3, False)
+    site.farm.held = False
+    await site.verdict(3)
+    await landed(site, host.commit(host.main, {"src/lines.txt": None, "src/renamed.txt": LINES}))
+    with pytest.raises(Conflict, match="change 3 has undone change 1"):
+        await revert(site, id, replaces=3)
+
+
+async def test_a_change_whose_revert_was_reverted_can_be_undone_again(site):
+    await site.elect()
+    id = await landed(site, site.host.change("A"))
+    await revert(site, undoing := await revert(site, id))
+    await revert(site, id, replaces=undoing)
+    assert names(site) == ""
+
+
+@pytest.mark.parametrize("more", [{}, {"src/A.txt": "A"}], ids=["alone", "with a file"])
+async def test_a_union_merge_does_not_keep_what_a_revert_is_to_remove(site, more):
+    host = site.host
+    host.set_main(host.commit(host.first, {"NEWS": "news\n", ".gitattributes": "NEWS merge=union\n"}))
+    await site.elect()
+    id = await landed(site, host.commit(host.main, {"NEWS": "news\na\n"} | more))
+    await landed(site, host.commit(host.main, {"NEWS": "news\na\nb\n"}))
+    with pytest.raises(Conflict, match="later edits in NEWS, from change 2"):
+        await revert(site, id)
+
+
+async def test_a_change_that_came_from_outside_is_undone_without_what_a_sibling_landed(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    shared = host.change("X")
+    first, second = [await site.approve(host.change(name, shared)) for name in "ST"]
+    await land_first(site)
+    host.set_main(with_main(host, second.commit))
+    await site.verdict(second.id)
+    site.farm.held = False
+    await revert(site, second.id)
+    assert (first.covers[1], names(site)) == (shared, "SX")
 
 
 async def test_with_a_forge_only_an_admin_may_revert(site):

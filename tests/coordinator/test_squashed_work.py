@@ -3,10 +3,11 @@
 import pytest
 
 from tests.coordinator.rig import until
-from tests.coordinator.test_revert import landed, names, revert, with_main
+from tests.coordinator.test_revert import land_first, landed, names, revert, with_main
 from tests.git.rig import LINES
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.core.model import Build, Probe
 
 FILE = "src/lines.txt"
 
@@ -136,11 +137,7 @@ async def test_a_commit_that_was_forced_off_main_does_not_come_back(site, method
         site.farm.held = True
     child = await site.approve(host.change("B", secret))
     if how == "landed since":
-        await until(lambda: len(site.farm.running) == 2)
-        site.farm.running = {id: run for id, run in site.farm.running.items() if state.builds[id].change == 1}
-        site.farm.held = False
-        await site.verdict(parent.id)
-        site.farm.held = True
+        await land_first(site)
     elif how == "pushed since":
         host.set_main(secret)
         await until(lambda: state.main == secret)
@@ -169,3 +166,39 @@ async def test_a_move_of_main_under_a_deep_stack_records_only_what_arrived(site)
     assert not any(event["covers"] for event in await site.events("main_moved"))
     site.farm.held = False
     assert (await site.verdict(changes[-1].id)).state == "merged"
+
+
+async def test_a_probe_for_a_partner_merges_as_a_landing_would(site, host):
+    await landed(site, parent := host.change("A"))
+    onto, probes = host.main, site.current.leader._assembler.probes
+    site.farm.held = True
+    child = await site.approve(host.commit(parent, {"src/A.txt": None}))
+    build = Build(
+        id=0,
+        kind="scout",
+        candidate=0,
+        change=child.id,
+        base=onto,
+        base_depth=0,
+        job="",
+        shards=1,
+        planned_at=0,
+    )
+    assert await probes.tree_of(build, Probe(0, onto)) == host.tree(host.first)
+
+
+async def test_a_given_title_leads_even_if_it_is_the_last_commits_subject(site, host):
+    for parent in (host.commit(host.first, {"a": "a"}, "wip"), host.first):
+        commit = host.commit(parent, {parent: "b"}, "Add the export")
+        await site.verdict((await site.approve(commit, title="Add the export")).id)
+        assert host.git("log", "-1", "--format=%s", "main") == "Add the export"
+    assert host.git("log", "-1", "--format=%B", "main").count("Add the export") == 1
+
+
+async def test_a_merge_with_edits_of_its_own_keeps_its_message_and_author(site, host):
+    await landed(site, host.change("A"))
+    files = {"src/A.txt": "A\n", "adapter": "x"}
+    await landed(site, host.commit(host.change("B"), files, "Merge and adapt", "Bea", f"merge {host.main}\n"))
+    message = host.git("log", "-1", "--format=%B", "main")
+    assert "* Merge and adapt" in message
+    assert "Co-authored-by: Bea" in message

@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from tests.coordinator.rig import until
+from tests.coordinator.test_revert import land_first
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
-from tollgate.base.errors import Conflict
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.core.model import Change
 
 
 async def retry(site, *ids, key="once"):
@@ -139,3 +141,54 @@ async def test_named_needs_hold_whatever_has_become_of_them(held):
     with pytest.raises(Conflict, match="no longer queued"):
         await submit(ApprovalRequest(commit=gone.commit, key="twin"), "", None, joins=gone.id)
     assert await drain(held) == ["C"]
+
+
+@pytest.mark.parametrize("how", ["retry", "approve"])
+async def test_a_commit_that_was_purged_from_the_origin_is_refused(held, how):
+    purged, kept = [await held.approve(held.host.change(name)) for name in "AB"]
+    await withdraw(held, purged, kept)
+    await drain(held)
+    held.host.git("update-ref", "refs/heads/kept", kept.commit)
+    held.host.forget_branches()
+    if how == "retry":
+        assert [change.commit for change in await retry(held, purged.id, kept.id)] == [kept.commit]
+    else:
+        with pytest.raises(TollgateError, match="is not on the origin"):
+            await held.approve(purged.commit, "again")
+        await held.approve(kept.commit, "again")
+    assert await drain(held) == ["B"]
+
+
+async def test_a_change_does_not_land_once_main_has_lost_the_one_that_it_must_follow(held):
+    change = await held.approve(held.host.change("B"), after=1)
+    await land_first(held)
+    held.host.set_main(held.host.first)
+    held.farm.held = False
+    assert "must land after change 1, which has been taken off" in (await held.verdict(change.id)).verdict
+    [again] = await retry(held, change.id)
+    assert (await held.verdict(again.id)).state == "failed"
+    await held.check()
+
+
+async def test_another_gates_trailer_names_none_of_this_gates_changes(site):
+    host = site.host
+    trailers = f"Tollgate-Change: 1 {(theirs := host.commit(host.first, {'README': 'theirs'}))} key"
+    landing = host.git(
+        "commit-tree",
+        "-p",
+        host.first,
+        "-p",
+        theirs,
+        host.tree(theirs),
+        stdin=f"Merge\n\n{trailers}\nTollgate-Build: 1\n",
+    )
+    host.set_main(landing)
+    await site.elect()
+    assert (await site.verdict((await site.approve(host.change("A", landing))).id)).id == 1
+    failed = await site.verdict((await site.approve(host.commit(host.first, {"README": "mine"}))).id)
+    assert (failed.reason, failed.because_of) == ("conflict", ())
+    probes = site.current.leader._assembler.probes
+    listed = await probes._landed_since_fork(
+        Change(id=9, commit=failed.commit, key="", approved_at=0, place=9, failed_on=host.main)
+    )
+    assert [each.change for each in listed] == [None, 1]

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 import os
 import re
 import secrets
@@ -406,3 +407,29 @@ async def test_a_mirror_opens_after_it_held_attributes_deeper_than_pythons_stack
     await leader.mirror.open()
     assert not any(leader.mirror.scratch.iterdir())
     assert not any(leader.folder.glob("discarded-*"))
+
+
+@pytest.mark.parametrize("fault", ["a padded mode", "a long attribute line"])
+async def test_a_commit_is_not_refused_for_an_old_object_of_main(host, leader, fault):
+    files = {f"lib/f{number}": "x" for number in range(20)} | {"lib/sub/s": "s"}
+    old = host.commit(
+        host.first, files | ({} if "mode" in fault else {".gitattributes": "a" * 3000 + " text\n"})
+    )
+    if "mode" in fault:
+        git = functools.partial(subprocess.run, cwd=host.path, capture_output=True, check=True)
+        padded = git(["git", "cat-file", "tree", f"{old}:lib"]).stdout.replace(b"40000 sub", b"040000 sub")
+        lib = git(
+            ["git", "hash-object", "-ttree", "-w", "--literally", "--stdin"], input=padded
+        ).stdout.decode()
+        old = host.git("commit-tree", "-mOld", host.git("mktree", stdin=f"040000 tree {lib.strip()}\tlib\n"))
+    host.set_main(old)
+    await leader.origin.read_main()
+    [found] = await inspect(leader, commit := host.commit(old, {"lib/f1": "edited"}))
+    assert found.covers == (commit,)
+
+
+async def test_an_old_file_is_checked_once_it_becomes_an_attribute_file(host, leader):
+    host.set_main(host.commit(host.first, {"notes": (text := "a" * 3000 + " text\n")}))
+    await leader.origin.read_main()
+    [refusal] = await inspect(leader, host.commit(host.main, {".gitattributes": text}))
+    assert "gitattributesLineLength" in str(refusal)

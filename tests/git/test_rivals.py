@@ -1,3 +1,5 @@
+from unittest import mock
+
 import pytest
 
 from tests.git.rig import LINES, approval
@@ -29,7 +31,8 @@ async def rivals(leader, commit: str, ahead: list[str], how: str = "queued") -> 
         onto = await leader.merged(onto, other.commit, main.history)
     conflict = await leader.merger.merge(onto, commit, main.history)
     assert isinstance(conflict, Conflicted)
-    ids = await ConflictFinder(leader.mirror, leader.merger).find(change, conflict.paths, onto, main, queued)
+    finder = ConflictFinder(leader.mirror, leader.merger, mock.AsyncMock(side_effect=set))
+    ids = await finder.find(change, conflict.paths, onto, main, queued)
     return [{other.id: other.commit for other in others}.get(id) for id in ids]
 
 

@@ -37,6 +37,13 @@ class RetryRequest(Request, frozen=True):
     alone: Annotated[bool, Meta(description="Leave out the changes that failed because these did.")] = False
 
 
+class RevertRequest(Request, frozen=True):
+    replaces: (
+        Annotated[int, Meta(ge=1, lt=2**53, description="The change's last revert, if that has ended.")]
+        | None
+    ) = None
+
+
 class PromoteRequest(Request, frozen=True):
     urgent: Annotated[bool, Meta(description="Let it land even while an admin has paused merging.")] = False
 

@@ -156,8 +156,11 @@ class GitChecks:
             return
         merged = (each.approval for each in history.changes.values() if each.merged_as and each.approval)
         had = history.reached.union(*(approval.get("covers", ()) for approval in merged))
-        own = set((history.changes[id].approval or {}).get("covers", ())) - had
-        more = set(self._origin.beyond(main, commit)) - own
+        approval = history.changes[id].approval or {}
+        more = set(self._origin.beyond(main, commit)) - (set(approval.get("covers", ())) - had)
+        # Or main has lost the change that it was to follow.
+        if (first := history.changes.get(approval.get("after", 0))) and first.merged_as:
+            more |= set() if self._origin.holds(main, first.merged_as) else {first.merged_as}
         if not more and (history.trimmed or history.restores):
             self._skip(TRIMMED)
         else:

@@ -102,7 +102,10 @@ async def revert(gate: Gate, change: int, wait: bool) -> None:
     Only that change is undone: not those that landed with it, its parents, or what it merged from main.
     """
     async with gate.client(patience=30) as client:
-        made = await client.call("POST", f"/v1/changes/{change}/revert")
+        # Naming the last one keeps a late copy of this request from making yet another.
+        last = await client.request("GET", path := f"/v1/changes/{change}/revert")
+        has_ended = last.status == 200 and last.json()["state"] != "queued"
+        made = await client.call("POST", path, {"replaces": last.json()["id"]} if has_ended else None)
     if not gate.as_json:
         say(f"Approved {made['commit'][:12]} as change {made['id']}: {made['title']}")
     if wait:

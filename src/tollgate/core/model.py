@@ -68,6 +68,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     key: str
     author: str = ""
     title: str = ""
+    # Whether the approver gave that, or it is the commit's own. Not known before format 4.
+    title_given: bool | None = None
     ref: str | None = None
     after: int | None = None
     # The commits between main and `commit`, newest first. It never grows.

@@ -22,7 +22,7 @@ from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.path_check import survey_whole
-from tollgate.runtime.tasks import Background, race
+from tollgate.runtime.tasks import Background, both, race
 
 BATCH = 500
 # A batch costs about as much as one approval. So while several are in hand, batches begin up to this far
@@ -168,13 +168,16 @@ class Admission:
         fetches = {}
         try:
             self._require_known_main()
+            unpinned = {each.request.commit for each in batch}.difference(self._state.holders)
             fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
-            await self._lander.confirm_main()
+            purged, _ = await both(self._mirror.purged(unpinned), self._lander.confirm_main())
         except TollgateError as error:
             for applicant in batch:
                 applicant.obstacle = error
             self._to_admit.join(batch)
             return
+        for applicant in batch:
+            applicant.obstacle = applicant.obstacle or purged.get(applicant.request.commit)
         self._fetching |= fetches
         while awaited := [self._fetching[each] for each in batch if each in self._fetching]:
             await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
@@ -326,6 +329,7 @@ class Admission:
             key=request.key,
             author=request.author or found.author,
             title=request.title or found.title,
+            title_given=bool(request.title),
             ref=request.ref,
             after=request.after,
             by=applicant.by,

@@ -27,6 +27,15 @@ class Renewal(NamedTuple):
 Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
 
 
+async def latest_approval(change: Change, state: State, archive: Archive, history: HistoryQueries) -> Change:
+    """Of the same commit."""
+    for id in state.holders.get(change.commit, ()):
+        if state.changes[id].commit == change.commit:
+            return state.changes[id]
+    later = [id for id in (await history.attempts(change.commit)).ids if id > change.id]
+    return [change, *await archive.changes(later[-1:])][-1]
+
+
 class Retry:
     """One request. It goes by commits, so a change stands for the latest approval of its commit."""
 
@@ -151,11 +160,7 @@ class Retry:
         return [await self._latest(each) for each in missing]
 
     async def _latest(self, change: Change) -> Change:
-        for id in self._state.holders.get(change.commit, ()):
-            if self._state.changes[id].commit == change.commit:
-                return self._state.changes[id]
-        later = [id for id in (await self._history.attempts(change.commit)).ids if id > change.id]
-        return [change, *await self._changes(later[-1:])][-1]
+        return await latest_approval(change, self._state, self._archive, self._history)
 
     async def _merged_in(self, change: Change) -> int | None:
         return (
@@ -185,14 +190,15 @@ class Retry:
         if earlier := self._earlier.get(self._key(change)):
             after = earlier.after
         elif parent and await self._is_met(parent):
-            after = self._bringers.get(parent.commit)
+            # Even one that has merged is named, since main may lose it.
+            after = self._bringers.get(parent.commit) or await self._merged_in(parent)
         elif parent:
             raise Conflict(f"change {change.id} was not retried: it must land after change {parent.id}")
         return ApprovalRequest(
             commit=change.commit,
             key=self._key(change),
             author=change.author,
-            title=change.title,
+            title=None if change.title_given is False else change.title,
             ref=change.ref,
             after=after,
         )

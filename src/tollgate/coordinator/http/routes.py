@@ -130,10 +130,16 @@ async def withdraw(service: GateService, path: Id, _: None, by: Caller) -> objec
     return await service.commands.withdraw(path.id, by=by)
 
 
+@route("GET /v1/changes/{id}/revert", READ, views.ChangeView)
+async def last_revert(service: GateService, path: Id, _: None) -> object:
+    """The latest change that was made to undo this one."""
+    return await service.approvals.last_revert(path.id)
+
+
 @route("POST /v1/changes/{id}/revert", APPROVE, views.ChangeView)
-async def revert(service: GateService, path: Id, _: None, by: Caller) -> object:
+async def revert(service: GateService, path: Id, body: views.RevertRequest, by: Caller) -> object:
     """Make and approve the commit that undoes a merged change. 200 if that is queued; 409 if it conflicts."""
-    change, created = await service.approvals.revert(path.id, by)
+    change, created = await service.approvals.revert(path.id, by, body.replaces)
     return Created(change) if created else change
 
 

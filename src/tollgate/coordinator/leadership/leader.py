@@ -133,8 +133,8 @@ class Leader:
         )
         identity, lander_is_due = Identity(store, term), asyncio.Event()
         self._origin = origin = Origin(mirror, lambda: identity.owner)
-        self._assembler = Assembler(engine, mirror, context.merger, self.publisher, self.pool)
         archive = Archive(store, state)
+        self._assembler = Assembler(engine, archive, mirror, context.merger, self.publisher, self.pool)
         self._outbox = Outbox(engine, archive, mirror, origin, lander_is_due)
         self._pins = pins = QueuePins(engine, mirror, origin, self._outbox)
         self._takeover = Takeover(store, term, engine, mirror, origin, identity, pins, last_epoch)
@@ -173,7 +173,7 @@ class Leader:
             views,
             queries,
             self._admission,
-            Reverts(archive, self._assembler, context.mirror, context.merger),
+            Reverts(engine.state, archive, history, self._assembler, context.mirror, context.merger),
             lambda request: Retry(request, engine.state, archive, history),
             self._vet if config.forge else None,
         )

@@ -13,6 +13,8 @@ from tollgate.coordinator.merging.coverage import Coverage
 from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.merging.lanes import Lanes, Turns
 from tollgate.coordinator.merging.probes import Probes
+from tollgate.coordinator.merging.trailers import on_record
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
 from tollgate.core.gate import Gate
@@ -44,7 +46,13 @@ FETCH_SECONDS = 30.0
 
 class Assembler:
     def __init__(
-        self, engine: Engine, mirror: Mirror, merger: Merger, publisher: Publisher, pool: Pool
+        self,
+        engine: Engine,
+        archive: Archive,
+        mirror: Mirror,
+        merger: Merger,
+        publisher: Publisher,
+        pool: Pool,
     ) -> None:
         self._engine, self._state = engine, engine.state
         self._mirror, self._merger, self._publisher, self._pool = mirror, merger, publisher, pool
@@ -61,9 +69,11 @@ class Assembler:
         self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._chain_lane = Lanes(1, self._serve)
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
-        self._rivals, self.probes = ConflictFinder(mirror, merger), Probes(engine, mirror, merger)
+        self.on_record = functools.partial(on_record, archive)
+        self._rivals = ConflictFinder(mirror, merger, self.on_record)
+        self.probes = Probes(engine, mirror, merger, self.on_record, self.require_main)
         self._bases = JobBases(self._state, mirror, merger)
-        self.coverage = Coverage(self._state, mirror, merger)
+        self.coverage = Coverage(self._state, archive, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:

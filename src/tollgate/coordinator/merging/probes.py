@@ -1,6 +1,7 @@
 """The git side of the search for a partner: what has landed since a change forked, and each probe's tree."""
 
 import asyncio
+from collections.abc import Callable
 from typing import NamedTuple
 
 import structlog
@@ -10,11 +11,11 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change, Landed, Probe
 from tollgate.git.commits import parse_landed
-from tollgate.git.merge.conflicts import first_parent_steps
+from tollgate.git.merge.conflicts import OnRecord, first_parent_steps
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.merge.selection import write_base
-from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.mirror import Main, Mirror
 
 log = structlog.get_logger()
 
@@ -30,7 +31,10 @@ class _Made(NamedTuple):
 class Probes:
     """A failed change has no pin, so its commit may be gone. That ends its search, and holds up nothing."""
 
-    def __init__(self, engine: Engine, mirror: Mirror, merger: Merger) -> None:
+    def __init__(
+        self, engine: Engine, mirror: Mirror, merger: Merger, on_record: OnRecord, main: Callable[[], Main]
+    ) -> None:
+        self._on_record, self._main = on_record, main
         self._engine, self._state = engine, engine.state
         self._mirror, self._merger = mirror, merger
         self._to_list: asyncio.Queue[Change] = asyncio.Queue()
@@ -56,7 +60,8 @@ class Probes:
         await self._mirror.require([change.commit])
         steps, found = await first_parent_steps(self._mirror, change.failed_on, change.commit), list[Landed]()
         for count, (after, before) in enumerate(reversed(steps), start=1):
-            if landing := parse_landed(after, "", self._mirror.objects.message_of(after)):
+            landing = parse_landed(after, "", self._mirror.objects.message_of(after))
+            if landing and len(await self._on_record(landing.changes)) == len(landing.changes):
                 found += (Landed(each.id, each.commit, before, after) for each in landing.changes)
             else:
                 found.append(Landed(None, after, before, after))
@@ -84,7 +89,8 @@ class Probes:
         mirror, merger = self._mirror, self._merger
         commits = (*probe.carried, self._state.changes[build.change or 0].commit)
         await mirror.require([probe.onto])
-        merged = merger.start_from(probe.onto)
+        history = await mirror.squashes.history_of(probe.onto, self._main().history)
+        merged = merger.start_from(history)
         for commit in commits:
             if isinstance(result := await merger.merge(merged, commit), Conflicted):
                 self._engine.submit(Gate.conflicted, build.candidate, result.paths)
@@ -92,7 +98,7 @@ class Probes:
             merger.save(merged := result)
         base = build.base
         if probe.also_selects:
-            fork = await merger.fork_of(probe.also_selects, probe.onto)
+            fork = await merger.fork_of(probe.also_selects, history)
             base = await write_base(
                 mirror.objects, base, merged.tree, probe.also_selects, fork, build.planned_at
             )

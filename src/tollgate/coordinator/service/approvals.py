@@ -72,10 +72,15 @@ class Approvals:
             vetted = bool(self._vet) and by.right != "admin"
             return await retry.approve(renew, vetted=vetted)
 
-    async def revert(self, id: int, by: Caller) -> tuple[ChangeView, bool]:
+    async def last_revert(self, id: int) -> ChangeView:
+        async with self._guard.confirmed():
+            revert = await self._reverts.last(await self._guard.settled_change(id))
+        return await self._queries.change(revert.id)
+
+    async def revert(self, id: int, by: Caller, replaces: int | None = None) -> tuple[ChangeView, bool]:
         if self._vet and by.right != "admin":
             raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
         async with self._reverts.lock:
             async with self._guard.changing():
-                request = await self._reverts.prepare(await self._guard.settled_change(id), by.name)
+                request = await self._reverts.prepare(await self._guard.settled_change(id), by.name, replaces)
             return await self.approve(request, by)

@@ -6,12 +6,12 @@ that the rival was written on does not.
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from posixpath import dirname
 
 from tollgate.core.model import Approval
 from tollgate.git.command import GitFailed
-from tollgate.git.commits import Landed, parse_landed
+from tollgate.git.commits import Landed, LandedChange, parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -22,6 +22,9 @@ SEARCH_SECONDS = 2.0
 MOST_RIVALS = 10
 MOST_LANDINGS = 20_000
 REMEMBERED = 100_000
+
+# Picks those that this gate has landed. Main may also hold the trailers of another gate, with the same ids.
+OnRecord = Callable[[Sequence[LandedChange]], Awaitable[set[LandedChange]]]
 
 
 async def first_parent_steps(mirror: Mirror, main: str, since: str) -> list[tuple[str, str]]:
@@ -46,8 +49,8 @@ async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]
 
 
 class ConflictFinder:
-    def __init__(self, mirror: Mirror, merger: Merger) -> None:
-        self._mirror, self._merger = mirror, merger
+    def __init__(self, mirror: Mirror, merger: Merger, on_record: OnRecord) -> None:
+        self._mirror, self._merger, self._on_record = mirror, merger, on_record
         # The same two changes meet in many futures.
         self._clashes: dict[tuple[str, str], frozenset[str]] = {}
         self._verdicts: dict[tuple[str, str], bool] = {}
@@ -98,7 +101,8 @@ class ConflictFinder:
             before = self._mirror.objects.parents_of(landing.commit)[0]
             for other in reversed(landing.changes):
                 approved.pop()
-                if await self._is_rival(other.commit, [before, *approved], commit, onto):
+                is_rival = await self._is_rival(other.commit, [before, *approved], commit, onto)
+                if is_rival and await self._on_record([other]):
                     found.add(other.id)
             # Whatever clashed earlier has been undone.
             if not await self._clash(before, commit, onto):

@@ -8,9 +8,8 @@ from collections.abc import Collection, Sequence
 
 from tollgate.base.errors import Conflict
 from tollgate.core.model import Change
-from tollgate.git.command import git
 from tollgate.git.commits import one_line, parse_landed
-from tollgate.git.merge.conflicts import landings
+from tollgate.git.merge.conflicts import OnRecord, landings
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -19,19 +18,22 @@ MOST_NAMED = 5
 
 
 async def write_revert(
-    mirror: Mirror, merger: Merger, main: Main, change: Change, parents: Collection[str]
+    mirror: Mirror, merger: Merger, main: Main, change: Change, parents: Collection[str], on_record: OnRecord
 ) -> str:
     """A child of `main` that may be approved. `parents`: the commits of the changes below it."""
     objects, landing = mirror.objects, change.merged_as or ""
     if not mirror.has(landing) or not await mirror.ancestry.holds(main.commit, landing):
         raise Conflict(f"change {change.id} is no longer on {mirror.repo.branch}, which has been rewound")
-    before, after = await _around(mirror, merger, change, landing, parents)
+    before, after = await _around(mirror, merger, main, change, parents)
     # With the change as their base, git merges its undoing into main.
     base = objects.write_speculative(after.tree, [])
     ours, theirs = (objects.write_speculative(tree, [base]) for tree in (main.tree, before.tree))
-    tree = await merger.by_attributes_of(merger.start_from(main.history), ours, theirs)
-    if isinstance(tree, Conflicted):
-        raise Conflict(await _explain(mirror, main, change, landing, tree.paths))
+    # First without attributes: `merge=union` would settle a conflict by keeping the lines that are to go.
+    for attributes in (objects.write_commit(None, [], ""), main.history):
+        tree = await merger.by_attributes_of(merger.start_from(attributes), ours, theirs)
+        if isinstance(tree, Conflicted):
+            raise Conflict(await _explain(mirror, main, change, tree.paths, on_record))
+    assert isinstance(tree, str)
     if tree == main.tree:
         raise Conflict(
             f"there is nothing to revert: {mirror.repo.branch} has none of change {change.id}'s edits"
@@ -41,16 +43,18 @@ async def write_revert(
         f"This reverts commit {change.commit},\nwhich landed as change {change.id} in {landing}.\n"
     )
     commit = objects.write_commit(tree, [main.commit], message)
-    # Only what came from the origin may be approved. This is an exception, and its pin takes it there.
-    target, wanted = f"{mirror.maintenance.fetched}/objects/pack/pack", f"{commit}\n^{main.commit}\n"
-    await git(mirror.git_dir, "pack-objects", "--revs", "--local", "--quiet", target, stdin=wanted.encode())
+    await mirror.adopt(commit, main)
     return commit
 
 
 async def _around(
-    mirror: Mirror, merger: Merger, change: Change, landing: str, parents: Collection[str]
+    mirror: Mirror, merger: Merger, main: Main, change: Change, parents: Collection[str]
 ) -> tuple[Merged, Merged]:
-    objects = mirror.objects
+    async def merged(commits: Sequence[str]) -> Merged:
+        onto = merger.start_from(await mirror.squashes.history_of(commits[0], main.history))
+        return await _merge_all(merger, change, onto, commits[1:])
+
+    objects, landing = mirror.objects, change.merged_as or ""
     landed = parse_landed(landing, "", objects.message_of(landing))
     commits = [each.commit for each in landed.changes] if landed else []
     if change.commit not in commits:
@@ -60,16 +64,16 @@ async def _around(
             *parents,
             *(parent for each in own for parent in objects.parents_of(each) if parent not in own),
         }
-        latest = (await mirror.git("merge-base", "--independent", *forks)).decode().split()
-        return await _merge_all(merger, change, latest), merger.start_from(change.commit)
+        return await merged(await mirror.squashes.latest(forks, main.history)), merger.start_from(
+            change.commit
+        )
     line, place = [objects.parents_of(landing)[0], *commits], commits.index(change.commit) + 1
     after = [landing] if place == len(commits) else line[: place + 1]
-    return await _merge_all(merger, change, line[:place]), await _merge_all(merger, change, after)
+    return await merged(line[:place]), await merged(after)
 
 
-async def _merge_all(merger: Merger, change: Change, commits: Sequence[str]) -> Merged:
-    merged = merger.start_from(commits[0])
-    for commit in commits[1:]:
+async def _merge_all(merger: Merger, change: Change, merged: Merged, commits: Sequence[str]) -> Merged:
+    for commit in commits:
         result = await merger.merge(merged, commit)
         if isinstance(result, Conflicted):
             raise Conflict(f"git can't tell change {change.id} from what it merged: revert it by hand")
@@ -77,10 +81,15 @@ async def _merge_all(merger: Merger, change: Change, commits: Sequence[str]) -> 
     return merged
 
 
-async def _explain(mirror: Mirror, main: Main, change: Change, landing: str, paths: Sequence[str]) -> str:
+async def _explain(
+    mirror: Mirror, main: Main, change: Change, paths: Sequence[str], on_record: OnRecord
+) -> str:
+    landing = change.merged_as or ""
     since = "".join(mirror.objects.parents_of(landing)[:1]) or landing
     touched = await landings(mirror, main.commit, since, paths) if paths else []
-    ids = [each.id for landed in reversed(touched) for each in landed.changes]
+    named = [each for landed in reversed(touched) for each in landed.changes]
+    own = await on_record(named)
+    ids = [each.id for each in named if each in own]
     later = [str(id) for id in (ids[ids.index(change.id) + 1 :] if change.id in ids else ids)]
     where = f" in {_some(paths)}" if paths else ""
     problem = f"can't revert change {change.id}: undoing it conflicts with later edits{where}"

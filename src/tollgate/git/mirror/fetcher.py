@@ -1,11 +1,12 @@
 """Brings commits from the origin into the mirror by their ids, if git finds nothing wrong with them."""
 
 import asyncio
+import contextlib
 import re
 import tempfile
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from statistics import median
 
@@ -25,6 +26,9 @@ PARTS = 8
 LARGE_PACK_BYTES = 4 * 2**20
 KEPT_LARGE = 16
 _REFUSED_COMMIT = re.compile(r"not our ref|unadvertised object|couldn't find remote ref|no such remote ref")
+_FAULTY = re.compile(r"error: object ([0-9a-f]{40}): ")
+_CHECKED_FILES = (b".gitattributes", b".gitmodules")
+_ABSENT = "is not on the origin: push it first"
 _MALFORMED = re.compile(r"fsck error|bad revision")
 
 
@@ -54,7 +58,7 @@ class Fetcher:
         problems: Problems = {}
         arrivals = {}
         for count, commit in enumerate(dict.fromkeys(commits), 1):
-            if not (re.fullmatch(r"[0-9a-f]{40}", commit) and commit.strip("0")):
+            if not _is_full_id(commit):
                 problems[commit] = TollgateError("commit must be a full id: 40 lower-case hex digits")
             elif not (kind := self._from_origin.kind(commit)):
                 arrivals[commit] = self._arrivals.get(commit) or self._ask_for(commit)
@@ -66,6 +70,22 @@ class Fetcher:
             if problem := await asyncio.shield(arrival):
                 problems[commit] = problem
         return problems
+
+    async def refused(self, commits: list[str]) -> Problems:
+        """Asks the origin for commits that are here already. It has nothing to send for those that it has."""
+        try:
+            with self._quarantine(commits) as quarantine:
+                # Without a depth, git would see that it has them, and not ask.
+                await self._remote.fetch(quarantine, "--depth=1", *commits)
+        except OSError as error:
+            raise OriginDown(f"can't ask the origin for commits: {error}") from None
+        except OriginDown as error:
+            if not _REFUSED_COMMIT.search(str(error)):
+                raise
+            if not (half := len(commits) // 2):
+                return {commits[0]: TollgateError(f"commit {commits[0]} {_ABSENT}")}
+            return await self.refused(commits[:half]) | await self.refused(commits[half:])
+        return {}
 
     def _ask_for(self, commit: str) -> asyncio.Future[TollgateError | None]:
         if len(self._unsent) in (0, MOST_FETCHED_AT_ONCE):
@@ -127,7 +147,7 @@ class Fetcher:
             if len(commits) > 1:
                 return 2
             detail = str(error).partition(": ")[2]
-            why = "is not on the origin: push it first" if absent else f"is refused by git: {detail}"
+            why = _ABSENT if absent else f"is refused by git: {detail}"
             return {commits[0]: TollgateError(f"commit {commits[0]} {why}")}
         self._last_fetched_at, self._failures = time.monotonic(), 0
         self._seconds.append(self._last_fetched_at - began)
@@ -143,8 +163,17 @@ class Fetcher:
                 problems[commit] = _not_a_commit(commit, kind)
         return problems
 
-    def _is_commit(self, oid: str) -> bool:
-        return self._from_origin.kind(oid) == "commit"
+    def has(self, commit: str) -> bool:
+        return _is_full_id(commit) and self._from_origin.kind(commit) == "commit"
+
+    @contextlib.contextmanager
+    def _quarantine(self, held: Iterable[str]) -> Iterator[Path]:
+        """It borrows the mirror's objects. As its refs, `held` tell the origin what not to send."""
+        with tempfile.TemporaryDirectory(dir=self._maintenance.scratch, ignore_cleanup_errors=True) as folder:
+            init_bare(quarantine := Path(folder), borrow_from=self._maintenance.fetched)
+            for commit in held:
+                (quarantine / "refs" / commit).write_text(f"{commit}\n")
+            yield quarantine
 
     async def _fetch_checked(self, commits: list[str]) -> None:
         """Git checks each object, and that all it names are here, before the pack joins the mirror.
@@ -155,17 +184,11 @@ class Fetcher:
         """
         fetched = self._maintenance.fetched
         try:
-            with tempfile.TemporaryDirectory(
-                dir=self._maintenance.scratch, ignore_cleanup_errors=True
-            ) as folder:
-                init_bare(quarantine := Path(folder), borrow_from=fetched)
-                # As refs, they tell the origin that a commit on top of one needs none of its files.
-                for commit in filter(self._is_commit, self._large):
-                    (quarantine / "refs" / commit).write_text(f"{commit}\n")
+            with self._quarantine(filter(self.has, self._large)) as quarantine:
                 await race(self._remote.fetch(quarantine, *commits), _pack_arrives(quarantine))
                 for index in _indexes(quarantine):
                     pack = index.with_suffix(".pack")
-                    await git(quarantine, "index-pack", "--verify", "--strict", "--threads=1", str(pack))
+                    await self._verify(quarantine, pack)
                     if pack.stat().st_size > LARGE_PACK_BYTES:
                         self._remote.negotiate_for_a_while()
                         self._large += commits
@@ -173,6 +196,43 @@ class Fetcher:
                         file.replace(fetched / "objects/pack" / file.name)
         except (GitFailed, OSError) as error:
             raise OriginDown(f"can't take the origin's objects: {error}") from None
+
+    async def _verify(self, quarantine: Path, pack: Path) -> None:
+        """Git also checks old objects: those that the pack's deltas rest on, and attribute files."""
+        excused, listing = set[str](), quarantine / "excused"
+        while True:
+            listing.write_text("".join(f"{id}\n" for id in excused))
+            try:
+                strict = f"--strict=skiplist={listing.name}"
+                await git(
+                    quarantine,
+                    "-C",
+                    str(quarantine),
+                    "index-pack",
+                    "--verify",
+                    strict,
+                    "--threads=1",
+                    str(pack),
+                )
+            except GitFailed as error:
+                old = [id for id in set(_FAULTY.findall(str(error))) - excused if await self._is_old(id)]
+                if not old:
+                    raise
+                excused.update(old)
+            else:
+                return
+
+    async def _is_old(self, id: str) -> bool:
+        """A file is checked for its name, so main must have it under such a name."""
+        if (kind := self._from_origin.kind(id)) != "blob":
+            return kind is not None
+        branch = self._maintenance.branch
+        files = (await git(self._maintenance.fetched, "ls-tree", "-r", "-z", branch)).split(b"\0")
+        return any(id.encode() in file and file.endswith(_CHECKED_FILES) for file in files)
+
+
+def _is_full_id(commit: str) -> bool:
+    return bool(re.fullmatch(r"[0-9a-f]{40}", commit) and commit.strip("0"))
 
 
 def _not_a_commit(id: str, kind: str) -> TollgateError:

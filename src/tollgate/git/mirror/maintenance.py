@@ -44,7 +44,7 @@ class Maintenance:
         self.in_use: dict[str, Callable[[], Iterable[str]]] = {}
         self._sweep_before: float | None = None
         self._kept_bytes = 0
-        self._branch = f"refs/heads/{repo.branch}"
+        self.branch = f"refs/heads/{repo.branch}"
         self._tidy_lock = asyncio.Lock()
         self._graph_lock = asyncio.Lock()
         self._graph_chain = self.fetched / "objects/info/commit-graphs/commit-graph-chain"
@@ -89,7 +89,7 @@ class Maintenance:
         async with self._graph_lock:
             for lock in self._graph_chain.parent.glob("*.lock"):
                 lock.unlink(missing_ok=True)
-            source = ["--reachable"] if self.from_origin.ref(self._branch) else []
+            source = ["--reachable"] if self.from_origin.ref(self.branch) else []
             await git(self.fetched, "commit-graph", "write", "--split", *source)
 
     def _is_graph_whole(self) -> bool:
@@ -204,7 +204,7 @@ class Maintenance:
 
     async def _sweep(self, before: float) -> None:
         """Deletes the older objects of `work` that nothing uses. `git prune` would walk all of history."""
-        main = self.from_origin.ref(self._branch)
+        main = self.from_origin.ref(self.branch)
         tips = {tip for holder in self.in_use.values() for tip in holder()}
         asked = "".join(f"{tip}\n" for tip in (*tips, *([f"^{main}"] if main else []))).encode()
         options = ("--objects", "--no-object-names", "--ignore-missing", "--stdin")

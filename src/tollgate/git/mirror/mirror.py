@@ -66,6 +66,7 @@ class Mirror:
         # The other failed fetches since the last success.
         self._failures = 0
         self._pins_are_stale = False
+        self._adopted: set[str] = set()
         self._main: tuple[tuple[object, ...], Main] | None = None
 
     @property
@@ -88,6 +89,17 @@ class Mirror:
                 with contextlib.suppress(GitFailed):
                     await self._copy_landings()
         return await self._fetcher.fetch(commits)
+
+    async def adopt(self, commit: str, main: Main) -> None:
+        """Lets the gate's own child of `main` be approved. Its pin takes it to the origin."""
+        target, wanted = f"{self._fetched}/objects/pack/pack", f"{commit}\n^{main.commit}\n"
+        await git(self.git_dir, "pack-objects", "--revs", "--local", "--quiet", target, stdin=wanted.encode())
+        self._adopted.add(commit)
+
+    async def purged(self, commits: Iterable[str]) -> Problems:
+        """Those that came from the origin once, and that it no longer has. The mirror drops nothing."""
+        known = [each for each in set(commits) - self._adopted if self._fetcher.has(each)]
+        return await self._fetcher.refused(known) if known else {}
 
     async def refresh(self, *, pins: bool = True, also: Sequence[str] = ()) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""

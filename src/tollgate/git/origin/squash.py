@@ -7,6 +7,7 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from tollgate.git.command import GitFailed
 from tollgate.git.commits import LandingStep, one_line, trailers, without_fixup
 from tollgate.git.mirror.inspection import MOST_MESSAGE_BYTES
 from tollgate.git.mirror.mirror import Mirror
@@ -37,17 +38,33 @@ async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: S
     """The author of the oldest commit stays the author, and the others are named as co-authors."""
     [change] = step.changes
     originals = await _read(mirror, [*reversed(covers)] or [change.commit])
-    own = [each for each in originals if not each.is_merge or each.has_body] or originals[-1:]
+    bare = await _without_edits(
+        mirror, [each.id for each in originals if each.is_merge and not each.has_body]
+    )
+    own = [each for each in originals if each.id not in bare] or originals[-1:]
     first = next((each for each in own if not each.is_merge), own[0])
-    # A title that was only taken from the commit adds nothing.
-    is_default = without_fixup(change.title) == without_fixup(mirror.objects.title_of(change.commit))
-    title = b"" if is_default else one_line(change.title).encode()
+    is_the_tips = without_fixup(change.title) == without_fixup(mirror.objects.title_of(change.commit))
+    # A title adds nothing if it was only taken from the commit, or leads the message anyway.
+    is_needless = is_the_tips and (not change.title_given or [each.id for each in own] == [change.commit])
+    title = b"" if is_needless else one_line(change.title).encode()
     text, block = _alone(first, title) if len(own) == 1 else _together(own, first, title)
     text = _GATES_TRAILER.sub(b"> ", _SCISSORS.sub(b"> ", text)).rstrip() or b"Squash change %d" % change.id
     block = _GATES_TRAILER.sub(b"Original-", block).rstrip(b"\n")
     message = b"%s\n\n%s%s" % (text, block + b"\n" if block else b"", trailers(step).encode())
     author = first.author + mirror.objects.author_date_of(first.id)
     return mirror.objects.write_authored(step.tree, parent, author, message)
+
+
+async def _without_edits(mirror: Mirror, merges: Sequence[str]) -> set[str]:
+    """Those that git would make by itself. None, if git can't make them again."""
+    if not merges:
+        return set()
+    options = ("--stdin", "--no-walk", "--remerge-diff", "--name-only", "--format=%x00%H")
+    try:
+        output = await mirror.git("log", *options, stdin="".join(f"{id}\n" for id in merges).encode())
+    except GitFailed:
+        return set()
+    return {entry[:40].decode() for entry in output.split(b"\0")[1:] if not entry[40:].strip()}
 
 
 async def _read(mirror: Mirror, commits: Sequence[str]) -> list[_Original]:
