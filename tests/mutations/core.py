@@ -219,7 +219,12 @@ LISTED = {
         ("a failed fetch leaves no pack", "self.maintenance.remove_partial_packs()", "pass"),
     ],
     "git/mirror/fetcher.py": [
-        ("approved objects are checked", '"--strict", ', ""),
+        ("approved objects are checked", "--strict=skiplist={listing.name}", "--no-rev-index"),
+        ("only main's own attribute files are excused", " and file.endswith(_CHECKED_FILES)", ""),
+    ],
+    "git/mirror/ancestry.py": [
+        ("a walk goes by generations", '"--topo-order", ', ""),
+        ("a walk has a commit graph", "await self._require_graph()", "pass"),
     ],
 }
 
