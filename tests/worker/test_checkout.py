@@ -14,6 +14,7 @@ from tests.git.rig import full_disk
 from tests.worker.machine import Machine, next_second
 from tollgate.packs.faults import MachineFault, Unbuildable
 from tollgate.worker.checkout import worktree
+from tollgate.worker.main import _open_to_job_user
 
 
 @pytest.mark.parametrize("large_index_bytes", [0, worktree.LARGE_INDEX_BYTES])
@@ -177,6 +178,21 @@ async def test_a_full_disk_fails_the_checkout_and_spares_the_cache(machine):
     assert not machine.workdir.exists()
     machine.require_exactly(await machine.check_out(supply))
     assert not machine.network.to_machines
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root can act as another account")
+async def test_the_job_user_gets_its_checkout_whatever_the_umask_was(machine):
+    umask = os.umask(0o027)
+    try:
+        with tempfile.TemporaryDirectory(dir="/tmp") as name:
+            (folder := Path(name)).chmod(0o755)
+            other = Machine(machine.network, folder)
+            with pytest.raises(MachineFault):
+                await other.build(machine.host.change("a"), user="nobody")
+            _open_to_job_user(folder, ["node"])
+            await other.build(machine.host.change("b"), user="nobody")
+    finally:
+        os.umask(umask)
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can act as another account")

@@ -1,8 +1,10 @@
 """A node and its shards, with no cell and no fetch."""
 
 import asyncio
+import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from tests.pool.rig import until
 from tollgate.base.config import Job
@@ -11,7 +13,7 @@ from tollgate.core.model import MAX_SYMPTOMS
 from tollgate.protocol.messages import Held, Limit, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.node import Node
-from tollgate.worker.runner import Runner, Verdict
+from tollgate.worker.runner import Disturbed, Runner, Verdict
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 
@@ -113,3 +115,31 @@ async def test_a_configured_timeout_replaces_the_learnt_limit(node):
     ending = await until(lambda: node.report().held.ending, 10)
     assert (ending.outcome, ending.silence) == ("timeout", None) and ending.seconds >= 0.99
     assert [symptom.test for symptom in node.report().held.symptoms] == [None]
+
+
+@pytest.mark.parametrize(("waits_for_cell", "fault"), [(False, "tree"), (True, "machine")])
+async def test_a_checkout_that_is_late_by_itself_is_its_trees(node, monkeypatch, waits_for_cell, fault):
+    if waits_for_cell:
+        monkeypatch.setattr(shard.Workspace, "fetch", lambda _, supply: supply.through_cell(None))
+    node.checked_out.clear()
+    node.obey(replace(start(1), prepare_seconds=1))
+    assert "no checkout after 1 s" in await until(lambda: node.report().held.error, 30)
+    assert node.report().held.fault == fault
+
+
+@pytest.mark.parametrize("trouble", ["disturbed the job 5 times", "kept the job waiting"])
+async def test_restarts_and_waits_for_a_turn_end(node, monkeypatch, trouble):
+    class Unlucky(shard.runner_named("any")):
+        @contextlib.asynccontextmanager
+        async def turn(self):
+            if "waiting" in trouble:
+                await asyncio.Event().wait()
+            yield
+
+        async def run(self, log):
+            raise Disturbed("a neighbour")
+
+    monkeypatch.setattr(shard, "runner_named", lambda name: Unlucky)
+    monkeypatch.setattr(shard, "TURN_SECONDS", 0)
+    node.obey(start(1, timeout_seconds=1))
+    assert trouble in await until(lambda: node.report().held.error, 30)

@@ -410,3 +410,9 @@ async def test_a_submodules_later_tag_reaches_a_machine_that_has_its_commit(mach
     lib.git("tag", "v1", lib.first)
     await machine.build(commit)
     assert machine.git("-C", "lib", "tag") == "v1"
+
+
+async def test_a_pointer_that_no_disk_could_hold_is_the_trees_fault(machine, server):
+    server.upload("origin.git", b"a")
+    with pytest.raises(Unbuildable, match="more than the whole disk"):
+        await machine.build(with_lfs(machine.host, {"a.bin": pointer(b"a", 10**17)}))

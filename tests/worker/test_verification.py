@@ -9,7 +9,7 @@ import pytest
 
 from tests.git.rig import damage
 from tests.worker.machine import next_second
-from tollgate.packs.faults import MachineFault, ServerFault, Unbuildable
+from tollgate.packs.faults import MachineFault, ServerFault, TreeFault, Unbuildable
 from tollgate.packs.format import object_ids
 from tollgate.packs.publish import publisher
 from tollgate.worker.cache import cache as cache_module
@@ -299,3 +299,9 @@ async def test_a_tree_that_no_machine_can_check_out_is_unbuildable(machine, name
     assert not (machine.workdir.parent / "escaped").exists()
     machine.host.set_main(machine.host.first)
     machine.require_exactly(await machine.build())
+
+
+async def test_a_tree_that_trips_the_worker_up_counts_against_itself(machine, monkeypatch):
+    monkeypatch.setattr(verify.Verification, "_hash", lambda *_: {}["a bug"])
+    with pytest.raises(TreeFault, match="unexpected KeyError"):
+        await machine.build(machine.host.change("a"))

@@ -40,7 +40,7 @@ def _drop_unused(parent: Path) -> None:
 
 
 class WrongSize(Damaged):
-    """The content is right, and its pointer is not."""
+    """The pointer is at fault, and not what was sent."""
 
 
 class LfsStore:
@@ -68,7 +68,9 @@ class LfsStore:
         path, found = self.path(pointer), hashlib.sha256()
         path.parent.mkdir(parents=True, exist_ok=True)
         # It is copied once more, to be sent or checked out. A pointer may claim any size.
-        if shutil.disk_usage(path.parent).free < 2 * pointer.size:
+        if (disk := shutil.disk_usage(path.parent)).total < pointer.size:
+            raise WrongSize(f"LFS object {pointer.oid} claims {pointer.size} bytes, more than the whole disk")
+        if disk.free < 2 * pointer.size:
             raise OSError(errno.ENOSPC, f"no room for an LFS object of {pointer.size} bytes")
         scratch = path.with_name(f"incoming-{secrets.token_hex(8)}")
         try:

@@ -87,6 +87,10 @@ class Workspace:
                         break
         except (GitFailed, OSError) as error:
             raise MachineFault(f"can't check out tree {supply.ticket.tree}: {error}") from None
+        except (ValueError, LookupError, RecursionError) as error:
+            # No machine would do better, and the tree must not hold the queue for ever.
+            log.exception("an unexpected error ended a checkout", tree=supply.ticket.tree)
+            raise TreeFault(f"its checkout met an unexpected {type(error).__name__}: {error}") from None
         return supply.ticket.tree
 
     async def after_job(self, *, failed: bool, ran_out: bool = False, left_much: bool = False) -> None:
