@@ -87,7 +87,7 @@ LISTED = {
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
         ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),
     ),
-    "worker/sandbox/slots.py": (
+    "worker/checkout/slots.py": (
         (LIKE_A_SHELL,),
         (
             "only the checkout itself is moved back",

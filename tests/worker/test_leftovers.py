@@ -17,8 +17,8 @@ from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache import repository
 from tollgate.worker.checkout import workspace
+from tollgate.worker.checkout.slots import Slot
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox.slots import Slot
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.

@@ -30,9 +30,9 @@ from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.file_times import times_show_edits
 from tollgate.worker.checkout.leftovers import TIGHT_BYTES, clear, free_bytes, holds_mount, is_full, remove
+from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.worktree import Memory
-from tollgate.worker.sandbox.slots import SCRATCH, empty_abandoned_slot
 
 log = structlog.get_logger()
 

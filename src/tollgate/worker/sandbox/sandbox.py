@@ -32,6 +32,7 @@ from tollgate.runtime.private_paths import (
     token_folders,
 )
 from tollgate.worker.checkout.leftovers import clear, remove
+from tollgate.worker.checkout.slots import SCRATCH, Slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
@@ -39,7 +40,6 @@ from tollgate.worker.sandbox.home import give_own_home
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, own_programs
-from tollgate.worker.sandbox.slots import SCRATCH, Slot
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
 ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
