@@ -138,8 +138,6 @@ async def test_named_needs_hold_whatever_has_become_of_them(held):
     requests = [ApprovalRequest(commit=held.host.change(name), key=name) for name in "BC"]
     await submit(requests[0], "", None, needs=[gone.id])
     await submit(requests[1], "", None, needs=[1])
-    with pytest.raises(Conflict, match="no longer queued"):
-        await submit(ApprovalRequest(commit=gone.commit, key="twin"), "", None, joins=gone.id)
     assert await drain(held) == ["C"]
 
 

@@ -43,6 +43,12 @@ class GiteaPullRequest(PullRequest):
         until(lambda: int(time.time()) > second)
         self._team.call(self._team.author, "PATCH", f"/issues/comments/{comment}", {"body": text})
 
+    def delete(self, comment: int) -> None:
+        self._team.call(self._team.author, "DELETE", f"/issues/comments/{comment}")
+
+    def merge_by_hand(self, *, squash: bool = False) -> None:
+        assert not self.press_merge(self._team.owner, Do="squash" if squash else "merge", force_merge=True)
+
     def label(self, name: str, *, on: bool = True) -> None:
         call, who = self._team.call, self._team.reviewer
         known = [each for each in call(who, "GET", "/labels") if each["name"] == name]
@@ -62,12 +68,14 @@ class GiteaPullRequest(PullRequest):
         until(lambda: any(commit in each["body"] for each in self._timeline() if each["type"] == "pull_push"))
         return commit
 
-    def press_merge(self) -> str:
+    def press_merge(self, by: Account | None = None, **details: Any) -> str:
         """Why Gitea's own button refuses. Empty if it merged."""
 
         def press() -> list[str] | None:
             try:
-                self._team.call(self._team.reviewer, "POST", f"{self._pull}/merge", {"Do": "merge"})
+                self._team.call(
+                    by or self._team.reviewer, "POST", f"{self._pull}/merge", {"Do": "merge"} | details
+                )
             except AssertionError as refusal:
                 return None if "try again later" in str(refusal) else [str(refusal)]
             return [""]
@@ -175,6 +183,9 @@ class GiteaTeam(Team):
             enable_merge_whitelist=bool(mergers),
             merge_whitelist_usernames=["gate", *mergers],
         )
+
+    def grant(self, who: Account, right: str) -> None:
+        self.call(self.owner, "PUT", f"/collaborators/{who.name}", {"permission": right})
 
     def report(self, commit: str, check: str, state: str) -> None:
         self.call(self.owner, "POST", f"/statuses/{commit}", {"context": check, "state": state})

@@ -1,6 +1,7 @@
 """A repository with a protected main, its team, and a real gate: what a story needs of any forge."""
 
 import asyncio
+import uuid
 from abc import ABC, abstractmethod
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -35,6 +36,13 @@ class PullRequest(ABC):
     def reword(self, comment: Any, text: str) -> None: ...
 
     @abstractmethod
+    def delete(self, comment: Any) -> None: ...
+
+    @abstractmethod
+    def merge_by_hand(self, *, squash: bool = False) -> None:
+        """As an admin, past the rules."""
+
+    @abstractmethod
     def label(self, name: str, *, on: bool = True) -> None: ...
 
     @abstractmethod
@@ -66,6 +74,13 @@ class PullRequest(ABC):
 
     def is_told(self, text: str) -> str:
         return until(lambda: next((each for each in self.texts() if text in each), None))
+
+    def approve_by_token(self) -> tuple[int, dict]:
+        request, token = (
+            {"commit": self.commit, "key": uuid.uuid4().hex},
+            self._team.gate.cluster.token("approver"),
+        )
+        return self._team.api.ask("POST", "/v1/changes", request, token)
 
     def changes(self) -> list[dict]:
         """Oldest first."""
@@ -124,6 +139,10 @@ class Team(ABC):
         """Replaces these rules of main's."""
 
     @abstractmethod
+    def grant(self, who: Any, right: str) -> None:
+        """Takes read or write."""
+
+    @abstractmethod
     def report(self, commit: str, check: str, state: str) -> None: ...
 
     @abstractmethod
@@ -175,6 +194,11 @@ class Team(ABC):
     def connect(self, *options: object, status: int = 0) -> str:
         config = self.gate.folder / "tollgate.toml"
         return tollgate(self.forge, "connect", "--config", config, *options, status=status).stderr
+
+    def restart(self) -> None:
+        """The new leader knows only what is stored."""
+        self.gate.kill("coordinator-1")
+        self.gate.cli("up")
 
     def close(self) -> None:
         self.gate.down()

@@ -133,13 +133,28 @@ def test_on_github_one_query_asks_about_all_and_finds_a_new_conversation(github_
 
 
 @pytest.mark.parametrize("fault", ["FORBIDDEN", "INTERNAL"])
-def test_one_that_alone_is_unreadable_is_not_taken_for_deleted_and_holds_up_no_other(github_team, fault):
+def test_one_that_alone_is_unreadable_is_not_taken_for_deleted_and_waits(github_team, fault):
     team = github_team
-    ahead, unreadable, behind = pulls = queue(team, "ahead", "odd", "behind", settings="hold_seconds = 1")
+    ahead, unreadable, behind = pulls = queue(team, "ahead", "odd", "behind", settings="hold_seconds = 0.1")
     team.repo.faults[unreadable.number] = {("title",): fault}
     land_together(team, pulls)
-    assert team.api.endings(ahead.id, unreadable.id, behind.id) == ["merged", "withdrawn", "merged"]
-    assert "of waiting, the pull request can't be read" in team.api.change(unreadable.id)["note"]
+    assert team.api.endings(ahead.id) == ["merged"]
+    for _ in range(2):
+        team.server.read.clear()
+        until(lambda: unreadable.number in team.server.read)
+    paused(team, f"does not show pull request #{unreadable.number}")
+    team.repo.faults = {}
+    assert team.api.endings(unreadable.id, behind.id) == ["merged", "merged"]
+
+
+def test_a_slow_forge_pauses_the_gate_and_is_then_given_more_time(github_team):
+    team = github_team
+    (pull,) = queue(team, "patient", settings="hold_seconds = 0.1")
+    team.open("unreviewed")
+    team.server.rest_seconds = 6
+    team.gate.release()
+    paused(team, "gave no answer within 10 s")
+    assert team.api.endings(pull.id) == ["merged"]
 
 
 @pytest.mark.parametrize("lists_pulls", [True, False])

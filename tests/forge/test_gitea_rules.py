@@ -12,6 +12,7 @@ HEAD = "b" * 40
 PULL = PullRequest(
     number=1,
     state="open",
+    created_at=datetime(2030, 1, 1, tzinfo=UTC),
     updated_at=datetime(2030, 1, 1, tzinfo=UTC),
     title="Tolls",
     merged=False,

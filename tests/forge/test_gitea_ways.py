@@ -188,6 +188,40 @@ def test_a_change_to_a_protected_file_is_not_queued(gitea_team):
     assert "stop requiring signed commits" in team.connect(status=1)
 
 
+def test_a_protected_file_is_found_behind_a_change_of_type_and_a_rename_on_main(gitea_team):
+    team, project = gitea_team, gitea_team.project
+    base = project.branch("base", {"a": "1", "keys/root": "1", "loose": "line\n" * 20}, push=False)
+    project.git("mv", "loose", "keys/moved")
+    project.git("commit", "-m", "Protect it")
+    project.git("push", team.bot.git_url(team.repo), "HEAD:main")
+    team.protect(protected_file_patterns="keys/*")
+    team.start(connected=True)
+    renamed = team.open("renamed", {"loose": "line\n" * 21}, on=base)
+    project.branch("retyped", {"keys/root": "2"}, on=base, push=False)
+    (project.clone / "a").unlink()
+    (project.clone / "a").symlink_to("README")
+    project.git("commit", "-am", "Link it")
+    retyped = team.open_at("retyped", project.git("rev-parse", "HEAD"))
+    for pull, path in ((renamed, "keys/moved"), (retyped, "keys/root")):
+        pull.review()
+        pull.shows(f"Not queued: it changes {path}, which is a protected file")
+
+
+def test_a_request_counts_where_gitea_records_no_push_before_it(gitea_team):
+    team = gitea_team
+    team.start(settings='label = "ship"', connected=True)
+    team.gate.hold()
+    label = team.call(team.owner, "POST", "/labels", {"name": "ship", "color": "#00aa00"})["id"]
+    team.open("labelled", labels=[label]).queued()
+    pull = team.open("reopened")
+    pull.edit(state="closed")
+    head = team.project.branch("reopened", {"more": "1"}, on=pull.commit)
+    pull.edit(state="open")
+    # The first may come before the gate has seen the head.
+    until(lambda: pull.changes() or not pull.say("/merge"))
+    assert pull.queued()["commit"] == head
+
+
 def test_connect_refuses_a_token_that_lacks_a_scope(gitea_team):
     team = gitea_team
     team.start()

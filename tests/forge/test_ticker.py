@@ -2,10 +2,11 @@ from types import SimpleNamespace
 
 from tollgate.api.schemas import ChangePage
 from tollgate.base.config import ForgeSettings
+from tollgate.forge.clock import ForgeClock
 from tollgate.forge.messages import Messages
-from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
+from tollgate.forge.watched import Watched
 
 
 class Queue:
@@ -42,9 +43,7 @@ class Queue:
 async def test_a_long_queue_costs_few_statuses_and_none_is_far_off():
     settings = ForgeSettings(url="http://127.0.0.1", repo="a/b")
     queue, messages = Queue(400), Messages("http://gate", settings)
-    ticker = Ticker(
-        queue, queue, messages, Reconciler(queue, queue, None, Terms("forge", settings, "main"), None)
-    )
+    ticker = Ticker(queue, queue, messages, Watched(Terms("forge", settings, "main", ForgeClock())))
     while len(queue.statuses) < 400:
         await ticker.show(await ticker.read_queue())
     while queue.ids:

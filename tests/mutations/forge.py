@@ -6,6 +6,8 @@ APPROVERS = "tests/forge/test_approvers.py"
 GITHUB = "tests/forge/github/test_github.py::test_"
 CLEARANCE = "tests/forge/test_clearance.py::test_"
 RULES = "tests/forge/github/test_rules.py::test_"
+STACKS = "tests/forge/test_stacks.py::test_"
+SPENT = "tests/forge/test_spent_requests.py::test_"
 NEWER = "tests/forge/test_newer_gitea.py"
 
 # The file, the check's name, its code, what stands there without it, and the test that answers for it.
@@ -13,22 +15,22 @@ LISTED = (
     (
         "coordinator/service/approvals.py",
         "a token's approval is vetted",
-        "pull = await self._vet(request)",
-        "pass",
+        "pull, beneath = await self.bridge.vet(request)",
+        "beneath = ()",
         f"{APPROVERS}::test_a_token_lands_a_pull_request_only_once_its_rules_are_met[github]",
     ),
     (
         "forge/terms.py",
         "a token is on no list of mergers",
-        "if ruling.restricted and not",
+        "if judged.ruling.restricted and not",
         "if False and not",
         f"{APPROVERS}::test_a_token_is_nobody_on_a_list_of_those_who_may_merge[github]",
     ),
     (
-        "forge/reconciler.py",
+        "forge/entry.py",
         "a token takes no unqueued parent along",
-        "obstacle or await self._beneath(pull)",
-        "obstacle",
+        "if obstacle else await self.check(judged)",
+        "",
         f"{APPROVERS}::test_only_an_admin_lands_what_no_pull_request_allows[github]",
     ),
     (
@@ -98,7 +100,7 @@ LISTED = (
     (
         "forge/clearance.py",
         "a pending pull request is held",
-        "elif judged.ruling.pending:",
+        "elif finding.pending:",
         "elif False:",
         f"{CLEARANCE}a_pending_check_holds_the_landing_until_it_passes_and_a_new_leader_asks_again",
     ),
@@ -112,21 +114,21 @@ LISTED = (
     (
         "forge/clearance.py",
         "a forge that is down clears nothing",
-        "answer.waiting or paused",
-        "answer.waiting",
+        " or (self._outage and not is_urgent)",
+        "",
         f"{CLEARANCE}a_forge_that_is_down_is_a_pause_which_an_urgent_change_passes[github]",
     ),
     (
         "forge/clearance.py",
-        "an outage withdraws nothing",
-        "answer.outage = await self._find_outage([*found])",
-        "pass",
-        f"{CLEARANCE}a_forge_that_is_down_is_a_pause_which_an_urgent_change_passes[github]",
+        "what can't be read is held",
+        "others | unread | answer.waiting",
+        "others | answer.waiting",
+        f"{CLEARANCE}one_that_alone_is_unreadable_is_not_taken_for_deleted_and_waits",
     ),
     (
         "forge/clearance.py",
         "a rule that can't be judged lands nothing",
-        "answer.outage = _unjudged([*found.values()])",
+        "answer.outage = answer.outage or judged.ruling.unjudged",
         "pass",
         f"{CLEARANCE}a_new_rule_that_the_gate_cannot_judge_pauses_it_and_empties_no_queue",
     ),
@@ -142,7 +144,7 @@ LISTED = (
         "an unreadable pull request is not deleted",
         'pull is None and [(each.type, each.path[1:]) for each in faults] == [("NOT_FOUND", [name])]',
         "pull is None",
-        f"{CLEARANCE}one_that_alone_is_unreadable_is_not_taken_for_deleted_and_holds_up_no_other",
+        f"{CLEARANCE}one_that_alone_is_unreadable_is_not_taken_for_deleted_and_waits",
     ),
     (
         "forge/github/ruling.py",
@@ -194,18 +196,11 @@ LISTED = (
         f"{RULES}a_review_that_github_moves_to_a_later_head_does_not_queue_that",
     ),
     (
-        "forge/reconciler.py",
+        "forge/entry.py",
         "a fork's LFS content is copied",
-        "if pull.fork:",
+        "if pull.fork and not beneath.obstacle:",
         "if False:",
         "tests/forge/test_forks.py",
-    ),
-    (
-        "forge/clearance.py",
-        "a new leader looks for other pull requests",
-        "await self._forge.updated(None)",
-        "pass",
-        f"{CLEARANCE}when_no_pull_request_can_be_read_a_new_leader_pauses_and_withdraws_none[False]",
     ),
     (
         "forge/github/rules.py",
@@ -262,6 +257,62 @@ LISTED = (
         "return self._terms.branch == (",
         "return True or (",
         f"{RULES}a_gate_leaves_a_command_to_the_gate_of_its_branch",
+    ),
+    (
+        "forge/claims.py",
+        "a past head is learnt",
+        "each.pull.past_heads for",
+        "() for",
+        f"{STACKS}a_bottom_that_came_and_moved_while_the_gate_was_down_is_found[github]",
+    ),
+    (
+        "forge/stacks.py",
+        "a child needs the change that clears its parent's commits",
+        "Beneath(tuple(sorted(set(bringers.values()))))",
+        "Beneath()",
+        f"{STACKS}the_top_follows_a_corrected_bottom_and_falls_with_it[github]",
+    ),
+    (
+        "forge/stacks.py",
+        "a refused commit has no twin",
+        "elif _is_refused(other, commit, claim):",
+        "elif False:",
+        f"{STACKS}a_refused_head_does_not_land_through_a_twin[github]",
+    ),
+    (
+        "forge/clearance.py",
+        "a stack is checked again before its push",
+        "return Finding(why)",
+        "pass",
+        f"{STACKS}a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it[github]",
+    ),
+    (
+        "forge/reconciler.py",
+        "an ending spends the requests before it",
+        "pull = await self._spent.end(pull, latest)",
+        "pass",
+        f"{SPENT}a_review_that_is_first_read_after_the_withdrawal_does_not_undo_it[github]",
+    ),
+    (
+        "forge/spent.py",
+        "a void request stays void",
+        "void=timeline.lasting_voids(mergers) | row.void",
+        "void={}",
+        f"{SPENT}a_cancel_is_not_taken_back[github-deleted]",
+    ),
+    (
+        "forge/terms.py",
+        "a token's approval is dated by the forge's clock",
+        "change.asked_at or self",
+        "self",
+        f"{SPENT}a_cancel_of_a_tokens_approval_counts_by_the_forges_clock_and_after_a_restore",
+    ),
+    (
+        "forge/interface.py",
+        "two gates have two statuses",
+        "if len(gated) > 1 else",
+        "if False else",
+        "tests/forge/test_adoption_and_faults.py::test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button[github]",
     ),
 )
 

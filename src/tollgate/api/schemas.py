@@ -91,6 +91,8 @@ class ChangeView(Struct, kw_only=True):
     evidence: tuple[str, ...] = ()
     # The pull request whose rules it is held to.
     pull: int | None = None
+    # When it was asked for, by the clock of that pull request's forge.
+    asked_at: float | None = None
     approved_by: str = ""
     promoted_by: str = ""
     withdrawn_by: str = ""

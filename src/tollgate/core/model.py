@@ -82,6 +82,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     by: str = ""
     # The pull request whose rules it is held to.
     pull: int | None = None
+    # By the forge's clock, when it was asked for. A later /cancel withdraws it.
+    asked_at: float | None = None
 
 
 class Change(Approval, kw_only=True):

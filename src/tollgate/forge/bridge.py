@@ -6,23 +6,31 @@ of what a lost one would have said. Whether a pull request lands rests on neithe
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 import aiohttp
 import structlog
 from aiohttp import web
 
-from tollgate.api.schemas import ApprovalRequest
+from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
+from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
-from tollgate.forge.interface import CopyLfs, Deferred, ForgeError, GateService
+from tollgate.forge.entry import Entry
+from tollgate.forge.grounds import Grounds
+from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, GateService, Vetted
+from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.reporter import Reporter
+from tollgate.forge.spent import Spent
+from tollgate.forge.stacks import Stacks
 from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
+from tollgate.forge.watched import Watched
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
@@ -52,19 +60,28 @@ class Bridge:
         tokens: Tokens,
         session: aiohttp.ClientSession,
         service: GateService,
+        commits: Commits,
+        rows: Rows,
         copy_lfs: CopyLfs,
     ) -> None:
-        self._forge, settings = open_forge(config, tokens, session), settings_of(config)
+        self._forge = forge = open_forge(config, tokens, session, commits)
+        settings, branch, memory = settings_of(config), config.repo.branch, Memory(rows, forge.name)
         self._service, self._sync_seconds = service, settings.sync_seconds
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
-        terms = Terms(self._forge.name, settings, config.repo.branch)
-        self.clearance = Clearance(self._forge, service, terms, settings)
-        messages = Messages(config.dashboard_url, settings)
+        terms = Terms(forge.name, settings, branch, forge.clock)
+        self._claims = claims = Claims(forge, memory, lambda numbers: self._add(self._due, numbers))
+        spent, stacks = Spent(forge, terms, memory), Stacks(forge, service, commits, claims, branch)
+        grounds = Grounds(forge, terms, spent, commits)
+        self.clearance = Clearance(service, terms, grounds, claims, stacks, settings)
+        self._entry = Entry(forge, terms, grounds, claims, stacks, copy_lfs)
+        messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
-        reporter = Reporter(self._forge, service, messages, silent=self._silent)
-        self._reconciler = Reconciler(self._forge, service, reporter, terms, copy_lfs)
-        self._ticker = Ticker(self._forge, service, messages, self._reconciler)
+        reporter = Reporter(forge, service, messages, silent=self._silent)
+        self._reconciler = Reconciler(
+            forge, service, terms, self._watched, spent, grounds, self._entry, reporter
+        )
+        self._ticker = Ticker(forge, service, messages, self._watched)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
         self._news: dict[int, None] = {}
@@ -74,7 +91,10 @@ class Bridge:
         self._unsettled: set[int] = set()
         self._in_hand: set[int] = set()
         self._work = asyncio.Event()
-        self._since: float | None = None
+        # Those whose new head a webhook has told of. The next push may erase it from the forge.
+        self._moved: set[int] = set()
+        self._has_moved = asyncio.Event()
+        self._is_started = False
         self._syncs, self._sweep_due = 0, False
         self._problems: list[str] = []
         # The last error of each activity, until it next succeeds.
@@ -87,14 +107,26 @@ class Bridge:
     async def handle(self, request: web.Request) -> web.Response:
         if request.match_info["forge"] != self._forge.name:
             raise NotFound(f"this gate takes webhooks from {self._forge.name} only")
-        numbers = self._forge.notified(request.headers, await request.read())
-        if len(self._due) < MOST_DUE:
-            self._add(self._due, numbers)
+        hint = self._forge.notified(request.headers, await request.read())
+        if len(self._due) + len(self._moved) < MOST_DUE:
+            self._add(self._due, hint.news)
+            self._moved.update(hint.moved)
+            self._has_moved.set()
         return json_response({}, 202)
 
-    async def vet(self, request: ApprovalRequest) -> int:
-        """For an approval by a token: the commit's pull request. Raises unless that one may merge."""
-        if self._since is None:
+    def now(self) -> float:
+        """By the forge's clock, and never ahead of it."""
+        return self._forge.clock.earliest(time.time())
+
+    def adopt(self, change: ChangeView) -> None:
+        """For what a token has queued, which may end before the queue is next read."""
+        if number := self._watched.adopt(change):
+            self._watched.add(change.id, number)
+            self._add(self._news, [number])
+
+    async def vet(self, request: ApprovalRequest) -> Vetted:
+        """For an approval by a token. Raises unless the commit's pull request may merge."""
+        if not self._is_started:
             raise Unavailable(self._errors.get("sync", "the forge's rules have not been read yet: try again"))
         if request.key.startswith(f"{self._forge.name}/"):
             raise TollgateError(
@@ -103,8 +135,8 @@ class Bridge:
         for seconds in LAG_SECONDS:
             if request.commit not in self._forge.heads.values():
                 await asyncio.sleep(seconds)
-                await self._catch_up()
-        return await self._reconciler.vet(request.commit)
+                await self._claims.catch_up()
+        return await self._entry.vet(request.commit)
 
     async def run(self) -> None:
         await race(self._follow_forge(), self._recheck_holds())
@@ -115,14 +147,15 @@ class Bridge:
                 await self.clearance.recheck()
 
     async def _follow_forge(self) -> None:
-        while self._since is None:
+        while not self._is_started:
             with self._noting("sync"):
                 await self._start()
-            if self._since is None:
+            if not self._is_started:
                 await asyncio.sleep(self._retry_seconds)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat("sync", self._sync))
             tasks.create_task(self._retry_failed())
+            tasks.create_task(self._learn_heads())
             tasks.create_task(self._repeat("status", self._tick))
             for _ in range(self._forge.at_once):
                 tasks.create_task(self._serve())
@@ -131,20 +164,25 @@ class Bridge:
         self._problems = (await self._forge.check()).problems
         queue = await self._ticker.read_queue()
         ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
-        numbers, since = await self._forge.updated(None)
-        known = {each.id: number for each in (*queue, *ended) if (number := self._reconciler.adopt(each))}
+        await self._claims.catch_up()
+        known = {each.id: number for each in (*queue, *ended) if (number := self._watched.adopt(each))}
         for id, number in known.items():
             self._ticker.follow(id, number)
-        self._add(self._backlog, [*known.values(), *numbers])
-        self._since = since
+        self._add(self._backlog, [*known.values(), *self._claims.first_news])
+        self._is_started = True
 
-    async def _catch_up(self) -> None:
-        numbers, self._since = await self._forge.updated(self._since)
-        self._add(self._due, numbers)
+    async def _learn_heads(self) -> None:
+        """The next listing makes up for a failure."""
+        while True:
+            await self._has_moved.wait()
+            self._has_moved.clear()
+            while batch := [self._moved.pop() for _ in range(min(AT_ONCE, len(self._moved)))]:
+                with self._noting("heads"):
+                    await self._claims.read(batch)
 
     async def _sync(self) -> float:
         self._syncs += 1
-        await self._catch_up()
+        await self._claims.catch_up()
         self._add(self._backlog, await self._ticker.late_news())
         self._sweep_due |= self._syncs % SYNCS_PER_SWEEP == 0
         if self._syncs % SYNCS_PER_RETRY == 0 or (self._problems and self._forge.has_spare_quota):
@@ -155,7 +193,7 @@ class Bridge:
             if self._forge.has_spare_quota:
                 self._add(self._backlog, sorted(self._unsettled))
                 if self._sweep_due:
-                    self._add(self._backlog, (await self._forge.updated(None))[0])
+                    self._add(self._backlog, (await self._forge.updated(None)).news)
                     self._sweep_due = False
         return self._sync_seconds
 

@@ -1,12 +1,13 @@
 """What the bridge needs from a forge, and from the gate."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
-from typing import Any, Literal, Protocol
+from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
+from typing import Any, Literal, NamedTuple, Protocol
 
 from msgspec import Struct
 
 from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status, Story
 from tollgate.base.errors import Unavailable
+from tollgate.forge.clock import ForgeClock
 
 # The name of the gate's own status or check run, in a repository with one gate.
 CONTEXT = "tollgate"
@@ -55,8 +56,20 @@ class Event(Struct, frozen=True, kw_only=True):
     text: str = ""
     # The commit that was reviewed, or that a push made the head.
     commit: str = ""
+    # The head that a force push replaced.
+    before: str = ""
     edited: bool = False
     dismissed: bool = False
+    # From earlier readings: why a request is void for good, and the change whose ending came after it.
+    void: str = ""
+    ended: int = 0
+
+
+class Reset(NamedTuple):
+    """An event that voids the requests before it."""
+
+    at: float
+    why: str
 
 
 class CommitStatus(Struct, frozen=True):
@@ -86,6 +99,47 @@ class Pull(Struct, frozen=True, kw_only=True):
     fork: str = ""
     # All that the forge said of it, for that forge's own use.
     reading: Any = None
+    # From earlier readings too.
+    last_reset: Reset | None = None
+
+    @property
+    def recorded_head(self) -> str | None:
+        """That of the last push among its events."""
+        return next((each.commit for each in reversed(self.events) if each.kind == "push"), None)
+
+    @property
+    def past_heads(self) -> set[str]:
+        """Those that its events name."""
+        return {commit for each in self.events for commit in (each.commit, each.before)} - {"", self.head}
+
+
+class History(NamedTuple):
+    pull: Pull
+    # Of a long one, the forge may list only some.
+    commits: list[str]
+
+
+class Listing(NamedTuple):
+    # The pull requests that are worth a look, latest last.
+    news: list[int]
+    # Of all that are listed, open or not.
+    heads: dict[int, str]
+    # For the next listing.
+    since: float
+
+
+class Hint(NamedTuple):
+    """A webhook only says where to look."""
+
+    news: Sequence[int] = ()
+    # Those that were opened or pushed to.
+    moved: Sequence[int] = ()
+
+
+class Vetted(NamedTuple):
+    pull: int
+    # The changes that must land first.
+    needs: tuple[int, ...]
 
 
 class Ruling(Struct, frozen=True, kw_only=True):
@@ -134,6 +188,7 @@ class Forge(Protocol):
     heads: dict[int, str]
     # As `check` last found it.
     standing: Setup
+    clock: ForgeClock
 
     @property
     def has_spare_quota(self) -> bool:
@@ -148,11 +203,11 @@ class Forge(Protocol):
     async def check(self) -> Setup:
         """Must succeed once before `pull`."""
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
-        """The pull requests that a webhook is about. Raises unless the webhook is signed."""
+    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
+        """Raises unless the webhook is signed."""
 
-    async def updated(self, since: float | None) -> tuple[list[int], float]:
-        """Pull requests changed since then, or else all open ones, latest last; and the next `since`."""
+    async def updated(self, since: float | None, most: int | None = None) -> Listing:
+        """Pull requests changed since then, or else all open ones. With `most`, only about so many."""
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         """One that was deleted counts as closed. After a glance, `updated` still reports it as changed."""
@@ -162,8 +217,10 @@ class Forge(Protocol):
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
         """A glance at each and a ruling on it, as quickly as can be. Raises if any can't be read."""
 
-    def commits(self, pull: Pull) -> AsyncIterator[str]:
-        """The latest first."""
+    async def histories(self, numbers: Sequence[int]) -> list[History]:
+        """Without the calls that only a ruling needs. Raises if any can't be read."""
+
+    async def may_write(self, login: str) -> bool: ...
 
     async def status(self, pull: Pull) -> CommitStatus | None:
         """What the gate has put on its head."""
@@ -181,8 +238,25 @@ class Forge(Protocol):
         """Those that it says it fixes, and that are still open."""
 
 
+class Commits(Protocol):
+    """Git's answers, against main as the gate last read it. Each raises if the commit can't be approved."""
+
+    async def confirm_main(self) -> None:
+        """Returns once the gate has acted on every push to main before the call."""
+
+    async def covers(self, commit: str, /) -> tuple[str, ...]:
+        """The commits that it would bring in, newest first."""
+
+    async def changed_paths(self, commit: str, /) -> list[str]:
+        """Those of its own diff, and those that merging it would change."""
+
+    async def adds_nothing(self, commit: str, /) -> bool: ...
+
+
 class GateService(Protocol):
-    async def approve_pull_request(self, request: ApprovalRequest, by: str, pull: int, /) -> ChangeView: ...
+    async def approve_pull_request(
+        self, request: ApprovalRequest, by: str, pull: int, needs: Sequence[int], /
+    ) -> ChangeView: ...
 
     def hold(self, changes: Mapping[int, str], outage: str, /) -> None: ...
 
@@ -190,7 +264,9 @@ class GateService(Protocol):
 
     async def change(self, change: int, /) -> ChangeView: ...
 
-    async def queued(self, commit: str) -> ChangeView | None: ...
+    async def latest(self, commit: str, /) -> ChangeView | None: ...
+
+    async def bringers(self, commits: Sequence[str], ahead_of: int | None, /) -> dict[str, int]: ...
 
     async def by_key(self, key: str, /) -> ChangeView | None: ...
 

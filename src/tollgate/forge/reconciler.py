@@ -1,7 +1,6 @@
-"""Makes the queue and one pull request agree, from the present facts of both.
+"""Makes the queue and one pull request agree, from the present facts of both and from what is spent.
 
-Nothing here needs to survive a failover. A signal's id is part of its approval's key, so the gate's own
-record tells which signals are spent, and a marker in each comment tells what has been said.
+A signal's id is part of its approval's key, and a marker in each comment tells what has been said.
 """
 
 import asyncio
@@ -9,61 +8,66 @@ import weakref
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.forge.interface import CopyLfs, Forge, GateService, Pull, Ruling
+from tollgate.forge.entry import Entry
+from tollgate.forge.grounds import Grounds
+from tollgate.forge.interface import Forge, GateService, Judged, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
+from tollgate.forge.spent import Spent
 from tollgate.forge.terms import Terms
 from tollgate.forge.timeline import Signal
+from tollgate.forge.watched import Watched
 
 
 class Reconciler:
     def __init__(
-        self, forge: Forge, service: GateService, reporter: Reporter, terms: Terms, copy_lfs: CopyLfs
+        self,
+        forge: Forge,
+        service: GateService,
+        terms: Terms,
+        watched: Watched,
+        spent: Spent,
+        grounds: Grounds,
+        entry: Entry,
+        reporter: Reporter,
     ) -> None:
-        self._forge, self._service, self._reporter, self._terms = forge, service, reporter, terms
-        self._copy_lfs = copy_lfs
-        self._locks: weakref.WeakValueDictionary[int, asyncio.Lock] = weakref.WeakValueDictionary()
-        # By change id, the pull requests that have yet to be told of an ending.
-        self.watched: dict[int, int] = {}
+        self._forge, self._service, self._terms, self._watched = forge, service, terms, watched
+        self._spent, self._grounds, self._entry, self._reporter = spent, grounds, entry, reporter
+        # By commit. A twin's approval that was on its way must not follow the other's ending.
+        self._queuing: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         # Approved pull requests, each with the one beneath it that must be queued first.
         self.held: dict[int, int] = {}
-        # The latest change of each pull request. The key of one that a token approved does not lead to it.
-        self._latest: dict[int, int] = {}
-
-    def adopt(self, change: ChangeView) -> int | None:
-        """Notes a change that was queued for a pull request, and returns that one's number."""
-        if number := self._terms.number_of(change):
-            self._latest[number] = max(change.id, self._latest.get(number, 0))
-            if change.state == "queued":
-                self.watched.setdefault(change.id, number)
-        return number
-
-    def lock(self, number: int) -> asyncio.Lock:
-        """Held while a pull request is read and written, so that nothing acts on an older reading."""
-        return self._locks.setdefault(number, asyncio.Lock())
 
     async def reconcile(self, number: int) -> bool:
         """False if it waits for something that may change without a word from the forge."""
-        async with self.lock(number):
+        async with self._watched.lock(number):
             pull = await self._forge.pull(number)
             self.held.pop(number, None)
-            timeline, watched = self._terms.timeline(pull), self._watched_for(number)
-            if not (timeline.speakers or watched or number in self._latest):
+            speakers, watched = self._terms.timeline(pull).speakers, self._watched.by(number)
+            matters = speakers or watched or number in self._watched.latest
+            ruling = (
+                await self._forge.ruling(pull, speakers)
+                if matters and self._terms.is_in_play(pull)
+                else Ruling()
+            )
+            judged = await self._spent.recall(Judged(pull, ruling))
+            if not matters:
                 return True
-            in_play = self._terms.is_in_play(pull)
-            ruling = await self._forge.ruling(pull, timeline.speakers) if in_play else Ruling()
-            signals = timeline.signals(ruling.mergers)
-            spent = {each: await self._service.by_key(self._terms.key(pull, each)) for each in signals}
-            ids = {*watched, self._latest.get(number), *(change.id for change in spent.values() if change)}
-            changes = {id: await self._service.change(id) for id in sorted(filter(None, ids))}
-            settled = await self._withdraw_outdated(pull, ruling, changes)
-            since = self._forge.standing.connected_at
-            current = {signal: change for signal, change in spent.items() if signal.event.at >= since}
-            obstacle = await self._enqueue(pull, ruling, current, changes)
+            changes = await self._changes_of(judged, watched)
+            settled = await self._withdraw_outdated(judged, changes)
+            async with self._queuing.setdefault(pull.head, asyncio.Lock()):
+                judged, latest = await self._spend(judged, changes)
+                obstacle, made = await self._enqueue(judged, latest)
+            if made:
+                changes[made.id] = made
+                judged, latest = await self._spend(judged, changes)
+            signals = self._signals(judged, latest, changes, joins=not obstacle)
+            changes |= {change.id: change for change in signals.values() if change}
             outcome = Outcome(
-                pull=pull,
+                pull=judged.pull,
                 mergers=ruling.mergers,
-                signals=current,
-                changes=list(changes.values()),
+                signals=signals,
+                changes=[changes[id] for id in sorted(changes)],
+                latest=latest,
                 watched=watched,
                 obstacle=obstacle,
                 elsewhere=self._elsewhere(pull),
@@ -71,28 +75,120 @@ class Reconciler:
             )
             told = await self._reporter.report(outcome)
             for change in changes.values():
-                if change.state == "queued":
-                    self.watched.setdefault(change.id, number)
-                else:
-                    self.watched.pop(change.id, None)
+                (self._watched.add if change.state == "queued" else self._watched.discard)(change.id, number)
             if told and pull.state != "open":
-                self._latest.pop(number, None)
+                self._watched.latest.pop(number, None)
             return settled and told and not obstacle
 
-    async def vet(self, commit: str) -> int:
-        """The pull request whose head this is. Raises unless the forge's rules would let it merge."""
-        why = f"it is not the head of an open pull request for {self._terms.branch}"
-        for number in [number for number, head in self._forge.heads.items() if head == commit]:
-            pull = await self._forge.pull(number, glance=True)
-            if self._terms.is_in_play(pull) and pull.head == commit:
-                ruling = await self._forge.ruling(pull, self._terms.timeline(pull).speakers)
-                obstacle = ruling.blocker or self._terms.lacks_merger(pull, ruling)
-                if not (obstacle := obstacle or await self._beneath(pull) or await self._stranded_lfs(pull)):
-                    return number
-                why = f"pull request #{number} may not merge yet, as {obstacle}"
-        raise Conflict(
-            f"{commit[:12]} can't be approved: {why}. Only an admin may approve past the forge's rules"
+    async def _changes_of(self, judged: Judged, watched: list[int]) -> dict[int, ChangeView]:
+        pull = judged.pull
+        signals = self._terms.timeline(pull).signals(judged.ruling.mergers)
+        keyed = [await self._service.by_key(self._terms.key(pull, each.event)) for each in signals]
+        changes = {change.id: change for change in keyed if change}
+        for id in {*watched, self._watched.latest.get(pull.number, 0)} - {0, *changes}:
+            changes[id] = await self._service.change(id)
+        return changes
+
+    async def _withdraw_outdated(self, judged: Judged, changes: dict[int, ChangeView]) -> bool:
+        """False if one is being pushed just now. A change that an admin queued is left alone."""
+        settled = True
+        for change in changes.values():
+            if change.state != "queued" or not (number := self._terms.number_of(change)):
+                continue
+            (own,) = [judged] if number == judged.pull.number else await self._grounds.judge([number])
+            if refusal := (await self._grounds.weigh(change, own, reads_main=True)).refusal:
+                try:
+                    await self._service.withdraw(change.id, refusal)
+                except Conflict:
+                    settled = False
+                changes[change.id] = await self._service.change(change.id)
+        return settled
+
+    async def _spend(
+        self, judged: Judged, changes: dict[int, ChangeView]
+    ) -> tuple[Judged, ChangeView | None]:
+        """Also gives the head's latest change, whoever queued it."""
+        pull = judged.pull
+        if not (latest := await self._service.latest(pull.head) if pull.head else None):
+            # The index of endings may lack the oldest.
+            own = (each for each in changes.values() if each.commit == pull.head)
+            if not (latest := max(own, key=lambda each: each.id, default=None)):
+                return judged, None
+        if latest.id in changes:
+            changes[latest.id] = latest
+        if (
+            latest.state in ("failed", "withdrawn")
+            and pull.state == "open"
+            and not self._terms.is_left_by_a_twin(pull, latest)
+        ):
+            pull = await self._spent.end(pull, latest)
+        return Judged(pull, judged.ruling), latest
+
+    async def _enqueue(self, judged: Judged, latest: ChangeView | None) -> tuple[str, ChangeView | None]:
+        """Sends one approval, however many signals stand. Gives what is in the way, or the change."""
+        pull, fresh = judged.pull, None
+        for signal in self._current_signals(judged):
+            if not (fresh or signal.void or self._has_landed(signal, latest)):
+                fresh = None if await self._service.by_key(self._terms.key(pull, signal.event)) else signal
+        if not fresh:
+            return "", None
+        if latest and latest.state == "queued":
+            is_twin = self._terms.number_of(latest) != pull.number
+            return judged.ruling.refusal if is_twin else "", None
+        beneath = await self._entry.check(judged)
+        if beneath.number:
+            self.held[pull.number] = beneath.number
+        if beneath.obstacle:
+            return beneath.obstacle, None
+        request = ApprovalRequest(
+            commit=pull.head,
+            key=self._terms.key(pull, fresh.event),
+            author=pull.author,
+            title=f"{pull.title} (#{pull.number})",
+            ref=pull.branch,
         )
+        try:
+            change = await self._service.approve_pull_request(
+                request, fresh.event.by, pull.number, beneath.needs
+            )
+        except Unavailable:
+            raise
+        except TollgateError as refusal:
+            return str(refusal), None
+        self._watched.add(change.id, pull.number)
+        return "", change
+
+    def _current_signals(self, judged: Judged) -> list[Signal]:
+        signals = self._terms.timeline(judged.pull).signals(judged.ruling.mergers)
+        return [each for each in signals if each.event.at >= self._forge.standing.connected_at]
+
+    def _has_landed(self, signal: Signal, latest: ChangeView | None) -> bool:
+        if not latest or latest.state != "merged":
+            return False
+        return signal.event.at <= self._forge.clock.latest(latest.ended_at or 0)
+
+    def _signals(
+        self, judged: Judged, latest: ChangeView | None, changes: dict[int, ChangeView], *, joins: bool
+    ) -> dict[Signal, ChangeView | None]:
+        """Each with the change that answers it, if one does."""
+        pull = judged.pull
+        keyed = {change.key: change for change in changes.values()}
+
+        def answer(signal: Signal) -> ChangeView | None:
+            if change := keyed.get(self._terms.key(pull, signal.event)):
+                return change
+            if not latest:
+                return None
+            if latest.state == "queued":
+                return latest if joins and not signal.void else None
+            is_earlier = signal.event.at + 1 <= self._forge.clock.earliest(latest.ended_at or 0)
+            if not self._terms.is_in_play(pull):
+                return latest if is_earlier and latest.id in changes else None
+            if self._has_landed(signal, latest):
+                return None if signal.void else latest
+            return latest if is_earlier and signal.is_only_ended else None
+
+        return {signal: answer(signal) for signal in self._current_signals(judged)}
 
     def _elsewhere(self, pull: Pull) -> str:
         if pull.state != "open":
@@ -106,78 +202,3 @@ class Reconciler:
         """Each gate answers for its own branch, and the first of them for a branch that has none."""
         gated = self._forge.standing.gated
         return self._terms.branch == (pull.target if pull.target in gated else min(gated))
-
-    async def _withdraw_outdated(self, pull: Pull, ruling: Ruling, changes: dict[int, ChangeView]) -> bool:
-        """False if one is being pushed just now. A change that an admin queued is left alone."""
-        settled = True
-        for change in changes.values():
-            own = change.state == "queued" and self._terms.number_of(change) == pull.number
-            if own and (objection := self._terms.objection(pull, ruling, change)):
-                try:
-                    await self._service.withdraw(change.id, objection)
-                except Conflict:
-                    settled = False
-                changes[change.id] = await self._service.change(change.id)
-        return settled
-
-    async def _enqueue(
-        self,
-        pull: Pull,
-        ruling: Ruling,
-        signals: dict[Signal, ChangeView | None],
-        changes: dict[int, ChangeView],
-    ) -> str:
-        """Spends every signal, so that none can undo a later withdrawal. Returns what is in the way."""
-        fresh = [signal for signal, change in signals.items() if not (signal.void or change)]
-        if not fresh or any(each.state == "merged" and each.commit == pull.head for each in changes.values()):
-            return ""
-        if obstacle := ruling.blocker or await self._beneath(pull) or await self._stranded_lfs(pull):
-            return obstacle
-        for signal in fresh:
-            request = ApprovalRequest(
-                commit=pull.head,
-                key=self._terms.key(pull, signal),
-                author=pull.author,
-                title=f"{pull.title} (#{pull.number})",
-                ref=pull.branch,
-            )
-            try:
-                change = await self._service.approve_pull_request(request, signal.event.by, pull.number)
-            except Unavailable:
-                raise
-            except TollgateError as refusal:
-                return str(refusal)
-            signals[signal] = changes[change.id] = change
-            self.watched[change.id] = pull.number
-        return ""
-
-    async def _beneath(self, pull: Pull) -> str:
-        """Queued first, it would take along the commits of the one that it is built on, approved or not."""
-        heads = self._forge.heads
-        numbers = {head: number for number, head in heads.items() if head != pull.head}
-        async for commit in self._forge.commits(pull):
-            if number := numbers.get(commit):
-                if await self._is_queued(number, commit):
-                    break
-                await self._forge.pull(number, glance=True)
-                if heads.get(number) == commit:
-                    self.held[pull.number] = number
-                    return f"it is built on #{number}, which must be queued first"
-        return ""
-
-    async def _stranded_lfs(self, pull: Pull) -> str:
-        """Copies a fork's LFS content, since builds look for it on the origin. Says why it could not."""
-        try:
-            if pull.fork:
-                await self._copy_lfs(pull.fork, pull.head)
-        except TollgateError as error:
-            return str(error)
-        return ""
-
-    async def _is_queued(self, number: int, commit: str) -> bool:
-        """It asks the queue, since what a token has just approved is not watched yet."""
-        change = await self._service.queued(commit)
-        return change is not None and self._terms.number_of(change) == number
-
-    def _watched_for(self, number: int) -> list[int]:
-        return [id for id, watcher in self.watched.items() if watcher == number]

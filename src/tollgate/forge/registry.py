@@ -8,7 +8,7 @@ from tollgate.forge.gitea.forge import GiteaForge
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.app import App
 from tollgate.forge.github.forge import GitHubForge
-from tollgate.forge.interface import Forge
+from tollgate.forge.interface import Commits, Forge
 from tollgate.git.mirror.remote import Credentials
 from tollgate.runtime.tokens import Tokens
 
@@ -19,11 +19,14 @@ def settings_of(config: Config) -> ForgeSettings:
     return config.forge
 
 
-def open_forge(config: Config, tokens: Tokens, session: aiohttp.ClientSession) -> Forge:
+def open_forge(
+    config: Config, tokens: Tokens, session: aiohttp.ClientSession, commits: Commits | None = None
+) -> Forge:
+    """Only a ruling needs `commits`."""
     if config.github:
         return GitHubForge(config, config.github, tokens, GitHubApi(config.github, config.security, session))
     assert config.gitea
-    return GiteaForge(config, config.gitea, tokens, session)
+    return GiteaForge(config, config.gitea, tokens, session, commits)
 
 
 def git_credentials(config: Config) -> Credentials | None:

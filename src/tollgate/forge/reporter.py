@@ -19,10 +19,12 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
     pull: Pull
     mergers: Set[str]
-    # Those since the gate was connected, oldest first, each with the change that it queued.
+    # Those since the gate was connected, oldest first, each with the change that answers it.
     signals: dict[Signal, ChangeView | None]
     # Oldest first.
     changes: list[ChangeView]
+    # The head's latest change, whoever queued it.
+    latest: ChangeView | None
     # The ids of those that were still queued at the last look.
     watched: list[int]
     # What keeps a signal that stands from queuing it.
@@ -54,7 +56,8 @@ class Reporter:
             # At the front, the verdict is too near for a warning to be of use.
             due = not queued or (change.suspect and change.position != 1)
         said = self._said(pull, marker(change))
-        if not (said or queued) and change.commit != pull.head and (due or change.id in outcome.watched):
+        is_untold = not (said or queued) and (due or change.id in outcome.watched)
+        if is_untold and change.commit != pull.head and await self._is_latest(change):
             await self._forge.set_status(change.commit, await self._ending(change))
         if due and (not said or change.reason == "tests"):
             story = await self._service.story(change.id)
@@ -64,6 +67,10 @@ class Reporter:
             # The partner that it fails with may be found, or ruled out, after the verdict.
             elif self._messages.cause(story) not in said.text:
                 await self._forge.edit_comment(said, text)
+
+    async def _is_latest(self, change: ChangeView) -> bool:
+        """A status belongs to the commit, which may have been queued again for another pull request."""
+        return (await self._service.latest(change.commit) or change).id == change.id
 
     async def _answer(self, outcome: Outcome, signal: Signal) -> None:
         pull, event, change = outcome.pull, signal.event, outcome.signals[signal]
@@ -84,7 +91,9 @@ class Reporter:
         """The status of a queued change is the ticker's to keep."""
         pull = outcome.pull
         latest = next((each for each in reversed(outcome.changes) if each.commit == pull.head), None)
-        if (latest and latest.state == "queued") or not (status := await self._status(outcome, latest)):
+        if (latest and latest.state == "queued") or self._is_anothers(outcome, latest):
+            return
+        if not (status := await self._status(outcome, latest)):
             return
         shown = await self._forge.status(pull)
         # Before the status turns green. That would set off a merge that was scheduled on the forge. It also
@@ -92,10 +101,18 @@ class Reporter:
         if latest and latest.state == "merged":
             if not outcome.elsewhere:
                 await self._forge.mark_merged(pull, latest)
-            if not shown or shown.state != "success":
+            if latest.id in outcome.watched or not shown or shown.state != "success":
                 await self._forge.close_issues(pull)
         if not shown or (shown.state, shown.text) != (status.state, status.text):
             await self._forge.set_status(pull.head, status)
+
+    def _is_anothers(self, outcome: Outcome, own: ChangeView | None) -> bool:
+        """Whether the head's status is a twin's to write."""
+        pull, latest = outcome.pull, outcome.latest
+        if latest and latest != own and (outcome.elsewhere or latest.state in ("queued", "merged")):
+            return True
+        is_told = not own or (own.state != "merged" and own.id not in outcome.watched)
+        return bool(outcome.elsewhere) and is_told and pull.head in self._forge.heads.values()
 
     async def _status(self, outcome: Outcome, latest: ChangeView | None) -> CommitStatus | None:
         if outcome.obstacle:

@@ -3,9 +3,16 @@
 import re
 from typing import Protocol
 
+from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.interface import Pull, Ruling
-from tollgate.forge.timeline import Signal, Timeline
+from tollgate.forge.clock import ForgeClock
+from tollgate.forge.interface import Event, Judged, Pull
+from tollgate.forge.timeline import Timeline
+
+# The words of `departure`, which a withdrawn change keeps as its note.
+_DEPARTURE = re.compile(
+    r"the pull request was closed|the target changed to .*|\w+ was pushed after the approval", re.S
+)
 
 
 class Approved(Protocol):
@@ -16,18 +23,19 @@ class Approved(Protocol):
     key: str
     pull: int | None
     approved_at: float
+    asked_at: float | None
     urgent: bool
 
 
 class Terms:
-    def __init__(self, forge: str, settings: ForgeSettings, branch: str) -> None:
-        self._forge, self._settings, self.branch = forge, settings, branch
+    def __init__(self, forge: str, settings: ForgeSettings, branch: str, clock: ForgeClock) -> None:
+        self._forge, self._settings, self.branch, self._clock = forge, settings, branch, clock
 
     def timeline(self, pull: Pull) -> Timeline:
         return Timeline(pull, self._settings)
 
-    def key(self, pull: Pull, signal: Signal) -> str:
-        return f"{self._forge}/{pull.number}/{signal.event.id}"
+    def key(self, pull: Pull, request: Event) -> str:
+        return f"{self._forge}/{pull.number}/{request.id}"
 
     def number_of(self, change: Approved) -> int | None:
         """The pull request that the change was queued for. Format 1 has it only in the key."""
@@ -37,26 +45,60 @@ class Terms:
     def is_in_play(self, pull: Pull) -> bool:
         return pull.state == "open" and pull.target == self.branch
 
-    def objection(self, pull: Pull, ruling: Ruling, change: Approved) -> str:
-        """Why a queued change must be withdrawn. What is only pending is no reason."""
+    def departure(self, pull: Pull, change: Approved) -> str:
+        """Why the pull request no longer proposes the change's commit for the branch."""
+        if pull.state == "merged":
+            return (
+                f"the pull request was merged into {pull.target} by hand, and {self.branch} differs from it"
+            )
         if pull.state != "open":
             return "the pull request was closed"
         if pull.target != self.branch:
             return f"the target changed to {pull.target}"
-        if pull.head != change.commit:
-            return f"{pull.head[:10]} was pushed after the approval"
+        return f"{pull.head[:10]} was pushed after the approval" if pull.head != change.commit else ""
+
+    def is_left_by_a_twin(self, pull: Pull, change: ChangeView) -> bool:
+        """Such an ending takes nothing back from this pull request."""
+        is_anothers = self.number_of(change) not in (None, pull.number)
+        return is_anothers and change.state == "withdrawn" and bool(_DEPARTURE.fullmatch(change.note))
+
+    def objection(self, judged: Judged, change: Approved) -> str:
+        """Why a change that is still proposed must be withdrawn. What is only pending is no reason."""
+        pull, ruling = judged.pull, judged.ruling
         timeline = self.timeline(pull)
         signals = timeline.signals(ruling.mergers)
         if any(not signal.void for signal in signals):
             return ruling.refusal
         if not change.key.startswith(f"{self._forge}/"):
-            reset = timeline.reset_since(change.approved_at, ruling.mergers)
-            return reset or ruling.refusal or self.lacks_merger(pull, ruling)
-        own = [signal for signal in signals if self.key(pull, signal) == change.key] or signals
-        return own[-1].void if own else "the approval was edited or deleted"
+            reset = timeline.reset_since(self._asked_at(change), ruling.mergers)
+            return reset or ruling.refusal or self.lacks_merger(judged)
+        # Its own request counts even if the settings have changed since.
+        for event in pull.events:
+            if self.key(pull, event) == change.key:
+                return timeline.void(event, ruling.mergers) or ruling.refusal
+        return next(
+            (each.void for each in reversed(signals) if not each.event.ended), "the approval was deleted"
+        )
 
-    def lacks_merger(self, pull: Pull, ruling: Ruling) -> str:
+    def twins_objection(self, twin: Judged, change: Approved) -> str:
+        """A twin has a say once someone who may merge has asked for it."""
+        timeline, mergers = self.timeline(twin.pull), twin.ruling.mergers
+        signals = [each for each in timeline.signals(mergers) if each.event.by in mergers]
+        if not signals or any(not each.void for each in signals):
+            return ""
+        reset = timeline.reset_since(self._asked_at(change), mergers, by_a_person=True)
+        return reset and f"{reset} on #{twin.pull.number}, which has the same head"
+
+    def is_asked_for(self, judged: Judged, since: float) -> bool:
+        signals = self.timeline(judged.pull).signals(judged.ruling.mergers)
+        return any(not each.void and each.event.at >= since for each in signals)
+
+    def lacks_merger(self, judged: Judged) -> str:
         """For an approval by a token, which is nobody on the forge."""
-        if ruling.restricted and not self.timeline(pull).is_vouched_for(ruling.mergers):
+        if judged.ruling.restricted and not self.timeline(judged.pull).is_vouched_for(judged.ruling.mergers):
             return "none of those who may merge into the branch has approved it"
         return ""
+
+    def _asked_at(self, change: Approved) -> float:
+        """Before format 4 only the gate's time was stored."""
+        return change.asked_at or self._clock.earliest(change.approved_at)

@@ -9,7 +9,7 @@ import time
 from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import Forge, GateService
 from tollgate.forge.messages import Messages, stage
-from tollgate.forge.reconciler import Reconciler
+from tollgate.forge.watched import Watched
 
 PAGE = 1000
 DRIFT = 0.2
@@ -19,10 +19,8 @@ MOST_STATUSES_A_ROUND = 50
 
 
 class Ticker:
-    def __init__(
-        self, forge: Forge, service: GateService, messages: Messages, reconciler: Reconciler
-    ) -> None:
-        self._forge, self._service, self._messages, self._reconciler = forge, service, messages, reconciler
+    def __init__(self, forge: Forge, service: GateService, messages: Messages, watched: Watched) -> None:
+        self._forge, self._service, self._messages, self._watched = forge, service, messages, watched
         # By change id: the change and the pause as they were when its status was last set.
         self._shown: dict[int, tuple[ChangeView, str | None]] = {}
         self._warned: set[int] = set()
@@ -35,13 +33,13 @@ class Ticker:
 
     async def read_queue(self) -> list[ChangeView]:
         """The queued changes that have a pull request. One may be missed while the queue moves."""
-        watched, queue = self._reconciler.watched, list[ChangeView]()
+        watched, queue = self._watched.numbers, list[ChangeView]()
         while page := (await self._service.changes(None, len(queue), PAGE, False)).changes:
             queue += page
         for change in queue:
             if change.id not in watched:
                 self._adopted.add(change.id)
-            self._reconciler.adopt(change)
+            self._watched.adopt(change)
         return [change for change in queue if change.id in watched]
 
     def news(self, queue: list[ChangeView]) -> list[int]:
@@ -50,10 +48,12 @@ class Ticker:
         suspects = {change.id for change in queue if change.suspect} - self._warned
         self._warned = (self._warned & queued) | suspects
         self._shown = {id: shown for id, shown in self._shown.items() if id in queued}
-        watched = self._reconciler.watched
-        self._ended |= {id: number for id, number in watched.items() if id not in queued}
+        watched = self._watched.numbers
+        self._ended = {id: min(numbers) for id, numbers in watched.items() if id not in queued} | self._ended
         changed, self._adopted = suspects | self._adopted, set()
-        return [number for id, number in watched.items() if id not in queued or id in changed]
+        return [
+            each for id, numbers in watched.items() if id not in queued or id in changed for each in numbers
+        ]
 
     def follow(self, change: int, number: int) -> None:
         self._ended[change] = number
@@ -78,7 +78,7 @@ class Ticker:
         stale.sort(key=self._is_minor)
         for id in [change.id for change in stale[:MOST_STATUSES_A_ROUND]]:
             # One that is being looked at may be waiting for its pin. It has its turn in the next round.
-            if (lock := self._reconciler.lock(self._reconciler.watched.get(id, 0))).locked():
+            if (lock := self._watched.lock(min(self._watched.numbers.get(id, {0})))).locked():
                 continue
             async with lock:
                 # Read again, or this could overwrite the status of its ending.

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.interface import Event, Pull
+from tollgate.forge.interface import Event, Pull, Reset
 
 _MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)
 _MERGE = re.compile(r"\s*/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M | re.I)
@@ -21,11 +21,18 @@ class Signal(Struct, frozen=True):
     event: Event
     # Why it does not stand for the present head. Empty if it does.
     void: str
+    # Nothing is wrong with it, but that the head's change has ended since.
+    is_only_ended: bool = False
 
 
 def is_command(event: Event) -> bool:
     """Whether it is a comment that is meant as a `/merge`, well written or not."""
     return event.kind == "comment" and bool(_MERGE_ATTEMPT.match(event.text))
+
+
+def may_ask(event: Event) -> bool:
+    """Whether it is a request to merge under some settings."""
+    return event.kind in ("approval", "label") or is_command(event)
 
 
 def is_the_label(settings: ForgeSettings, name: str) -> bool:
@@ -57,24 +64,70 @@ class Timeline:
         return {each.by for each in events if each.kind == "approval" or self._asks(each) or _objects(each)}
 
     def signals(self, mergers: Set[str]) -> list[Signal]:
-        return [signal for signal in self._approvals(mergers) if self._asks(signal.event)]
+        return [signal for signal in self._requests(mergers) if self._asks(signal.event)]
+
+    def void(self, request: Event, mergers: Set[str]) -> str:
+        """Why it does not stand, whether or not the settings still make it a signal."""
+        mergers = mergers if request.by in self.speakers else {*mergers, request.by}
+        found = (each.void for each in self._requests(mergers) if each.event == request)
+        return next(found, "the approval was edited")
 
     def is_vouched_for(self, mergers: Set[str]) -> bool:
         """Whether someone who may merge stands behind the head, if only with a review."""
-        return any(not signal.void for signal in self._approvals(mergers))
+        vouching = (
+            each
+            for each in self._requests(mergers)
+            if each.event.kind == "approval" or self._asks(each.event)
+        )
+        return any(not each.void or each.is_only_ended for each in vouching)
 
-    def reset_since(self, moment: float, mergers: Set[str]) -> str:
-        """Why an approval that was given at that moment, away from the forge, no longer stands."""
+    def lasting_voids(self, mergers: Set[str]) -> dict[str, str]:
+        """By event id. A command is answered as it stands, while a review's commit may be the head again."""
+        found = {
+            each.event.id: each.void
+            for each in self.signals(mergers)
+            if is_command(each.event) and each.void and not each.is_only_ended
+        }
+        reset = ""
+        for event in reversed(self._pull.events):
+            if (event.kind == "approval" or self._asks(event)) and (
+                why := self._lacks_right(event, mergers) or reset
+            ):
+                found.setdefault(event.id, why)
+            if event.kind != "hidden":
+                reset = self._reset(event, mergers) or reset
+        return found
+
+    def last_reset(self, mergers: Set[str]) -> Reset | None:
+        """Of those that an edit, a deletion or a change of rights could undo."""
+        found = (
+            Reset(each.at, self._reset(each, mergers))
+            for each in reversed(self._pull.events)
+            if _objects(each)
+        )
+        return next((each for each in found if each.why), None)
+
+    def reset_since(self, moment: float, mergers: Set[str], *, by_a_person: bool = False) -> str:
+        """Why an approval that was given at that moment, away from this pull request, no longer stands."""
+        events = [
+            each for each in self._pull.events if not by_a_person or _objects(each) or each.kind == "unlabel"
+        ]
+        resets = [*(Reset(each.at, self._reset(each, mergers)) for each in events), self._pull.last_reset]
         # A forge's times are whole seconds.
-        later = (event for event in self._pull.events if event.at >= int(moment))
-        return next(filter(None, (self._reset(event, mergers) for event in later)), "")
+        return next((each.why for each in resets if each and each.why and each.at >= int(moment)), "")
 
-    def _approvals(self, mergers: Set[str]) -> list[Signal]:
+    def _requests(self, mergers: Set[str]) -> list[Signal]:
         """Walks back in time, so that each knows what has happened since."""
         signals, reset, pushed = [], "", False
         for event in reversed(self._pull.events):
-            if event.kind == "approval" or self._asks(event):
-                signals.append(Signal(event, self._flaw(event, mergers, pushed=pushed) or reset))
+            if may_ask(event):
+                void = self._flaw(event, mergers, pushed=pushed) or event.void or reset
+                if event.ended and not void:
+                    signals.append(
+                        Signal(event, f"it was asked for before change {event.ended} ended: ask again", True)
+                    )
+                else:
+                    signals.append(Signal(event, void))
             pushed = pushed or event.kind == "push"
             reset = self._reset(event, mergers) or reset
         return signals[::-1]
@@ -98,8 +151,8 @@ class Timeline:
 
     def _flaw(self, event: Event, mergers: Set[str], *, pushed: bool) -> str:
         head, named = self._pull.head, event.commit
-        if event.by not in mergers:
-            return f"{event.by} may not merge into {self._pull.target}"
+        if lack := self._lacks_right(event, mergers):
+            return lack
         if event.dismissed:
             return f"{event.by}'s review was dismissed"
         if event.kind == "comment":
@@ -118,17 +171,16 @@ class Timeline:
         if (
             event.kind != "approval"
             and not pushed
-            and self._recorded_head() == head
+            and self._pull.recorded_head == head
             and head.startswith(named)
         ):
             return ""
         return f"{event.by}'s approval is not of {head[:10]}: comment /merge {head}"
 
-    def _recorded_head(self) -> str | None:
-        return next((each.commit for each in reversed(self._pull.events) if each.kind == "push"), None)
+    def _lacks_right(self, event: Event, mergers: Set[str]) -> str:
+        return "" if event.by in mergers else f"{event.by} may not merge into {self._pull.target}"
 
 
 def _objects(event: Event) -> bool:
-    if event.kind == "rejection":
-        return not event.dismissed
-    return event.kind == "comment" and bool(_CANCEL.match(event.text))
+    """A request for changes that is dismissed no longer blocks, but what it took back stays so."""
+    return event.kind == "rejection" or (event.kind == "comment" and bool(_CANCEL.match(event.text)))

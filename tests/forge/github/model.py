@@ -162,6 +162,23 @@ class Repository:
                         entry |= {"body": body, "lastEditedAt": self.clock.stamp()}
                         self._commented(pull, by, "edited", body, changes=changes)
 
+    def delete_comment(self, pull: PullRequest, id: str, by: str) -> None:
+        with self.lock:
+            (entry,) = [each for each in pull.timeline if each.get("fullDatabaseId") == id]
+            pull.timeline.remove(entry)
+            self._commented(pull, by, "deleted", entry["body"])
+
+    def merge(self, pull: PullRequest, *, squash: bool) -> None:
+        """An admin presses its button."""
+        with self.lock:
+            base = self._tips[pull.base]
+            tree = self.git.merge_commits(self.git[base], self.git[pull.head]).write_tree(self.git)
+            github = pygit2.Signature("GitHub", "noreply@example.com", int(self.clock.now()))
+            parents = [base] if squash else [base, pull.head]
+            self.git.create_commit(f"refs/heads/{pull.base}", github, github, pull.title, tree, parents)
+            self.edit(pull, "owner", state="merged")
+            self.pushed("owner")
+
     def label(self, pull: PullRequest, by: str, name: str, *, on: bool) -> None:
         with self.lock:
             self._record(pull, "LabeledEvent" if on else "UnlabeledEvent", by, label={"name": name})
@@ -296,7 +313,13 @@ class Repository:
 
     def _new_head(self, pull: PullRequest, by: str, head: str) -> None:
         if not self.git.descendant_of(head, pull.head):
-            self._record(pull, "HeadRefForcePushedEvent", by, afterCommit={"oid": head})
+            self._record(
+                pull,
+                "HeadRefForcePushedEvent",
+                by,
+                afterCommit={"oid": head},
+                beforeCommit={"oid": pull.head},
+            )
         self._set_head(pull, head)
         self._changed(pull, by, "synchronize")
 

@@ -60,6 +60,12 @@ class GitHubPullRequest(PullRequest):
     def reword(self, comment: str, text: str) -> None:
         self._repo.edit_comment(comment, "ann", text)
 
+    def delete(self, comment: str) -> None:
+        self._repo.delete_comment(self.model, comment, "ann")
+
+    def merge_by_hand(self, *, squash: bool = False) -> None:
+        self._repo.merge(self.model, squash=squash)
+
     def label(self, name: str, *, on: bool = True) -> None:
         self._read_the_push()
         self._repo.label(self.model, "rob", name, on=on)
@@ -137,6 +143,9 @@ class GitHubTeam(Team):
         self.repo.classic = (
             {"restrictsPushes": True, "pushers": [model.APP_ID, *mergers]} if mergers else None
         )
+
+    def grant(self, who: str, right: str) -> None:
+        self.repo.rights[who] = right
 
     def report(self, commit: str, check: str, state: str) -> None:
         self.repo.set_status(commit, check, state)

@@ -271,11 +271,17 @@ def test_check_tries_each_assumption_and_names_those_that_fail(team):
 
 def test_talk_costs_no_reading_and_hides_no_approval_whose_webhook_was_lost(team):
     pull, marker = team.open("talkative"), team.open("marker")
+    # Each is read once, for its commits.
+    until(lambda: {pull.number, marker.number} <= team.server.read)
+    first = team.open("first")
+    first.review()
+    first.queued()
+    team.server.read.clear()
     pull.say("Looks fine.")
     pull.review(event="COMMENT")
     pull.label("bug")
     marker.review()
-    marker.shows("position 1")
+    marker.shows("position 2")
     assert pull.number not in team.server.read
     team.server.hook = {}
     with team.repo.lock:

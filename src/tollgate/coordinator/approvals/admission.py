@@ -49,7 +49,7 @@ class _Applicant:
     by: str
     pull: int | None
     needs: Sequence[int]
-    joins: int | None
+    asked_at: float | None
     within: Set[str] | None
     came: _Moment
     # The change, and whether this request made it.
@@ -123,17 +123,17 @@ class Admission:
         pull: int | None,
         *,
         needs: Sequence[int] = (),
-        joins: int | None = None,
+        asked_at: float | None = None,
         within: Set[str] | None = None,
     ) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it.
 
-        It lands only after each of `needs`, whatever has become of them. With `joins`, it can only add its
-        key to that queued change. With `within`, it is refused if it would cover any other commit.
+        It lands only after each of `needs`, whatever has become of them. With `within`, it is refused if it
+        would cover any other commit.
         """
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        self._unanswered.add(applicant := _Applicant(request, by, pull, needs, joins, within, self._now()))
+        self._unanswered.add(applicant := _Applicant(request, by, pull, needs, asked_at, within, self._now()))
         self._to_fetch.join([applicant])
         try:
             return await applicant.answer
@@ -277,8 +277,6 @@ class Admission:
                 if request.after is not None and not parent:
                     raise TollgateError(f"`after` names change {request.after}, which does not exist")
                 change = applicant.queued_as = queued_as(self._state, request.commit)
-                if applicant.joins not in (None, change and change.id):
-                    raise Conflict(f"change {applicant.joins} is no longer queued")
                 if change:
                     require_after(change, parent)
                 if applicant.obstacle:
@@ -334,6 +332,7 @@ class Admission:
             after=request.after,
             by=applicant.by,
             pull=applicant.pull,
+            asked_at=applicant.asked_at,
             covers=found.covers,
             paths=found.paths or applicant.paths or (),
             needs=(*unmet, *lost),

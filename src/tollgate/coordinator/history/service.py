@@ -64,6 +64,11 @@ class HistoryQueries:
         if await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS) >= id:
             raise Unavailable("this leader is still indexing the history: try again shortly")
 
+    async def endings_of(self, commit: str) -> list[int]:
+        """Oldest first. A catalog that is still being built lacks the oldest."""
+        await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS)
+        return (await self.attempts(commit)).ids
+
     async def attempts(self, commit: str) -> Attempts:
         def query(db: sqlite3.Connection) -> Attempts:
             covering = (

@@ -13,7 +13,6 @@ from typing import assert_never
 import aiohttp
 import structlog
 
-from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.approvals.admission import Admission
@@ -32,7 +31,8 @@ from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
-from tollgate.coordinator.service.gate_service import GateService, ServiceForForge
+from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
+from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
@@ -158,7 +158,8 @@ class Leader:
         self._host_problem: str | None = None
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)
-        self.bridge = self._make_bridge(context) if config.forge else None
+        self.bridge = self._make_bridge(context, term) if config.forge else None
+        self.service.approvals.bridge = self.bridge
         clearance = self.bridge.clearance if self.bridge else None
         self._notes = Notes(store, term, state, self.publisher, clearance)
 
@@ -175,15 +176,16 @@ class Leader:
             self._admission,
             Reverts(engine.state, archive, history, self._assembler, context.mirror, context.merger),
             lambda request: Retry(request, engine.state, archive, history),
-            self._vet if config.forge else None,
         )
         commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool)
         return GateService(approvals, commands, queries)
 
-    def _make_bridge(self, context: CoordinatorContext) -> Bridge:
+    def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
         config, tokens = context.config, context.tokens
         copy_lfs = ForkLfs(context.mirror, tokens, git_credentials(config)).copy
-        return Bridge(config, tokens, context.session, ServiceForForge(self.service), copy_lfs)
+        commits = CommitsForForge(context.mirror, context.merger, self._assembler, self._lander)
+        service, rows = ServiceForForge(self.service), RowsForForge(context.store, term)
+        return Bridge(config, tokens, context.session, service, commits, rows, copy_lfs)
 
     async def run(self) -> None:
         """Only ends by raising."""
@@ -205,10 +207,6 @@ class Leader:
             self._notes.run(),
             *([self.bridge.run()] if self.bridge else []),
         )
-
-    async def _vet(self, request: ApprovalRequest) -> int:
-        assert self.bridge
-        return await self.bridge.vet(request)
 
     async def _may_land(self, changes: Sequence[Change]) -> bool:
         assert self.bridge

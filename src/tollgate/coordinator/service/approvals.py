@@ -11,10 +11,8 @@ from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
+from tollgate.forge.bridge import Bridge
 from tollgate.runtime.tokens import Caller, Forbidden
-
-# With a forge connected: gives an approval's pull request, or raises if the forge's rules forbid it.
-ApprovalCheck = Callable[[ApprovalRequest], Awaitable[int]]
 
 
 @dataclass
@@ -25,7 +23,8 @@ class Approvals:
     _admission: Admission
     _reverts: Reverts
     _make_retry: Callable[[RetryRequest], Retry]
-    _vet: ApprovalCheck | None
+    # Set if a forge is connected.
+    bridge: Bridge | None = None
 
     async def approve(
         self,
@@ -37,27 +36,35 @@ class Approvals:
         within: Set[str] | None = None,
     ) -> tuple[ChangeView, bool]:
         """An admin's approval is not vetted. It is held to a pull request only if it names one."""
-        if self._vet and by.right != "admin" and not await self._queries.by_key(request.key):
-            pull = await self._vet(request)
-        return await self._admit(request, by.name, pull, needs=needs, within=within)
+        # The forge is asked later, so whatever it does not show yet comes after this.
+        asked_at = self.bridge.now() if self.bridge else None
+        if self.bridge and by.right != "admin" and not await self._queries.by_key(request.key):
+            pull, beneath = await self.bridge.vet(request)
+            needs = (*needs, *beneath)
+        change, created = await self._admit(request, by.name, pull, needs, asked_at if pull else None, within)
+        if self.bridge and created:
+            self.bridge.adopt(change)
+        return change, created
 
-    async def approve_pull_request(self, request: ApprovalRequest, by: str, pull: int) -> ChangeView:
+    async def approve_pull_request(
+        self, request: ApprovalRequest, by: str, pull: int, needs: Sequence[int]
+    ) -> ChangeView:
         """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
-        return (await self._admit(request, by, pull))[0]
+        assert self.bridge
+        return (await self._admit(request, by, pull, needs, self.bridge.now()))[0]
 
     async def _admit(
         self,
         request: ApprovalRequest,
         by: str,
         pull: int | None,
-        *,
-        needs: Sequence[int] = (),
-        joins: int | None = None,
+        needs: Sequence[int],
+        asked_at: float | None,
         within: Set[str] | None = None,
     ) -> tuple[ChangeView, bool]:
         async with self._guard.changing():
             change, created = await self._admission.submit(
-                request, by, pull, needs=needs, joins=joins, within=within
+                request, by, pull, needs=needs, asked_at=asked_at, within=within
             )
             await self._guard.until_saved(change)
             return self._views.change(change), created
@@ -69,7 +76,7 @@ class Approvals:
         retry = self._make_retry(request)
         async with self._guard.changing():
             await retry.choose()
-            vetted = bool(self._vet) and by.right != "admin"
+            vetted = bool(self.bridge) and by.right != "admin"
             return await retry.approve(renew, vetted=vetted)
 
     async def last_revert(self, id: int) -> ChangeView:
@@ -78,7 +85,7 @@ class Approvals:
         return await self._queries.change(revert.id)
 
     async def revert(self, id: int, by: Caller, replaces: int | None = None) -> tuple[ChangeView, bool]:
-        if self._vet and by.right != "admin":
+        if self.bridge and by.right != "admin":
             raise Forbidden("a revert skips the forge's review, so it needs an admin: or open a pull request")
         async with self._reverts.lock:
             async with self._guard.changing():

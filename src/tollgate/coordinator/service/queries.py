@@ -2,6 +2,8 @@
 
 import asyncio
 import copy
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tollgate.api.schemas import (
@@ -26,6 +28,7 @@ from tollgate.coordinator.status.describe import describe_build, pause_reason
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
+from tollgate.core.requests import not_doomed
 from tollgate.pool.pool import LogChunk, Pool
 from tollgate.pool.roster import MachineSummary
 
@@ -65,12 +68,26 @@ class Queries:
             await self._guard.until_saved(*filter(None, [change]))
             return self._views.change(change) if change else None
 
-    async def queued(self, commit: str) -> ChangeView | None:
-        """The queued change that approves this very commit."""
+    async def latest(self, commit: str) -> ChangeView | None:
+        """The change of this very commit that is queued, or else the last to end that is indexed."""
         async with self._guard.confirmed():
             state = self._engine.state
-            holders = map(state.changes.__getitem__, state.holders.get(commit, ()))
-            return next((self._views.change(each) for each in holders if each.commit == commit), None)
+            queued = [id for id in state.holders.get(commit, ()) if state.changes[id].commit == commit]
+            ids = queued or await self._history.endings_of(commit)
+            return self._views.change(await self._guard.saved_change(ids[-1])) if ids else None
+
+    async def bringers(self, commits: Sequence[str], ahead_of: int | None) -> dict[str, int]:
+        """By commit, the first queued change that holds it and may land."""
+        async with self._guard.confirmed():
+            state = self._engine.state
+            ids = {id for commit in commits for id in state.holders.get(commit, ())}
+            places = {each.id: each.place for each in not_doomed(state, map(state.changes.__getitem__, ids))}
+            last = state.changes[ahead_of].place if ahead_of in state.changes else math.inf
+            ahead = {
+                commit: [id for id in state.holders.get(commit, ()) if places.get(id, last) < last]
+                for commit in commits
+            }
+            return {commit: min(found, key=places.__getitem__) for commit, found in ahead.items() if found}
 
     async def changes(
         self,

@@ -36,6 +36,7 @@ def describe_approval(change: Change) -> ChangeView:
         merged_as=None,
         note="",
         pull=change.pull,
+        asked_at=change.asked_at,
         approved_by=change.by,
         promoted_by=change.promoted_by,
     )

@@ -1,8 +1,8 @@
 """Calls to Gitea's HTTP API, as the gate's account."""
 
 import contextlib
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
-from email.utils import parsedate_to_datetime
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -12,6 +12,7 @@ from yarl import URL
 
 from tollgate.base.config import Gitea, Security
 from tollgate.base.errors import TollgateError
+from tollgate.forge.clock import ForgeClock
 from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
 from tollgate.runtime.net import proxy_for
@@ -43,8 +44,7 @@ class GiteaApi:
         self._url, self._tokens, self._session = str(URL(settings.url)).rstrip("/"), tokens, session
         self.repo = f"/repos/{settings.repo}"
         self._tls = forge_context(security)
-        # Gitea's own time at its latest reply.
-        self.clock = 0.0
+        self.clock = ForgeClock()
         # Unknown until the settings have been read.
         self.version = ""
 
@@ -53,7 +53,7 @@ class GiteaApi:
             headers = {"Authorization": f"token {self._tokens.own(TOKEN_FILE)}"}
         except TollgateError as error:
             raise ForgeError(str(error)) from None
-        url = URL(f"{self._url}/api/v1{path}", encoded=True)
+        url, sent_at = URL(f"{self._url}/api/v1{path}", encoded=True), time.time()
         try:
             async with self._session.request(
                 method,
@@ -77,7 +77,7 @@ class GiteaApi:
             raise ForgeRefused(
                 f"Gitea refused {method} {url.path} with {response.status}: {said}", response.status
             )
-        self.clock = parsedate_to_datetime(response.headers["Date"]).timestamp()
+        self.clock.note(response.headers, sent_at)
         return reply
 
     async def get(self, path: str, kind: type[T]) -> T:

@@ -1,7 +1,8 @@
 """The forge interface over Gitea's API."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping, Sequence
+import time
+from collections.abc import Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import aiohttp
@@ -9,13 +10,19 @@ import msgspec
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.gitea import code_owners, issues, rights, rules, settings, timeline, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi
 from tollgate.forge.interface import (
+    CONTEXT,
+    Commits,
     CommitStatus,
     Event,
     ForgeRefused,
+    Hint,
+    History,
     Judged,
+    Listing,
     Pull,
     Ruling,
     Setup,
@@ -31,6 +38,8 @@ OVERLAP_SECONDS = 3
 # Each pull request in a list costs Gitea some git calls, and few change between two syncs.
 RECENT_PAGE = 10
 JUDGED_AT_ONCE = 8
+# As many as GitHub lists.
+MOST_COMMITS = 250
 
 
 class _Reading(NamedTuple):
@@ -46,11 +55,19 @@ class GiteaForge:
     has_spare_quota = True
     standing: Setup
 
-    def __init__(self, config: Config, gitea: Gitea, tokens: Tokens, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self,
+        config: Config,
+        gitea: Gitea,
+        tokens: Tokens,
+        session: aiohttp.ClientSession,
+        commits: Commits | None,
+    ) -> None:
         self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
+        self._commits, self.clock = commits, self._api.clock
         self.heads: dict[int, str] = {}
-        self._judging = asyncio.Semaphore(JUDGED_AT_ONCE)
+        self._judging, self._reading = asyncio.Semaphore(JUDGED_AT_ONCE), asyncio.Semaphore(self.at_once)
 
     @property
     def _context(self) -> str:
@@ -67,31 +84,34 @@ class GiteaForge:
         self.standing = await settings.read_standing(self._api, self._settings, self._branch)
         return self.standing
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
+    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         require_signature(self._tokens, self.name, headers.get("X-Gitea-Signature", ""), body)
         delivery = msgspec.json.decode(body, type=wire.Delivery)
         subject = delivery.pull_request or (delivery.issue if delivery.is_pull else None)
-        return [subject.number] if subject else []
+        numbers = [subject.number] if subject else []
+        return Hint(numbers, numbers if delivery.action in ("opened", "synchronized") else [])
 
-    async def updated(self, since: float | None) -> tuple[list[int], float]:
-        found, began = await self._list(since)
+    async def updated(self, since: float | None, most: int | None = None) -> Listing:
+        began, found = time.time(), await self._list(since, most)
         # Pages are cut by offset, so one that leaves the list of open pull requests hides another.
-        while since is None and (again := (await self._list(since))[0]).keys() - found.keys():
+        while since is None and (again := await self._list(since, most)).keys() - found.keys():
             found |= again
-        return sorted(found, key=lambda number: (found[number], number)), began - OVERLAP_SECONDS
+        return Listing(
+            news=sorted(found, key=lambda number: (found[number].updated_at, number)),
+            heads={number: pull.head.sha for number, pull in found.items()},
+            since=self.clock.earliest(began) - OVERLAP_SECONDS,
+        )
 
-    async def _list(self, since: float | None) -> tuple[dict[int, float], float]:
-        """When each was updated, and when the listing began."""
+    async def _list(self, since: float | None, most: int | None) -> dict[int, wire.PullRequest]:
         # With the latest first, an update during the listing repeats an entry, and never hides one.
         path = f"{self._repo}/pulls?sort=recentupdate&state={'open' if since is None else 'all'}"
-        found, began, size = {}, None, PAGE if since is None else RECENT_PAGE
-        async for pull in self._api.paged(path, list[wire.PullRequest], list, size):
-            began = began or self._api.clock
-            if since is not None and pull.updated_at.timestamp() < since:
+        found = dict[int, wire.PullRequest]()
+        async for pull in self._api.paged(path, list[wire.PullRequest], list, RECENT_PAGE if since else PAGE):
+            if pull.updated_at.timestamp() < (since or 0) or len(found) == most:
                 break
             self._note_head(pull.number, pull)
-            found[pull.number] = pull.updated_at.timestamp()
-        return found, began or self._api.clock
+            found[pull.number] = pull
+        return found
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         # The head is read first. A push after that shows in the timeline, or at the next look.
@@ -109,7 +129,7 @@ class GiteaForge:
             target=pull.base.label,
             head=pull.head.sha,
             fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
-            events=timeline.events(entries, reviews),
+            events=timeline.events(pull, entries, reviews),
             reading=_Reading(pull, reviews),
         )
 
@@ -150,16 +170,29 @@ class GiteaForge:
             unjudged=rules.beyond_judging(self._api.version, rule, self._settings),
         )
 
-    async def commits(self, pull: Pull) -> AsyncIterator[str]:
-        path = f"{self._repo}/pulls/{pull.number}/commits?verification=false&files=false"
-        async for commit in self._api.paged(path, list[wire.Commit], list):
-            yield commit.sha
+    async def histories(self, numbers: Sequence[int]) -> list[History]:
+        async def read(number: int) -> History:
+            async with self._reading:
+                pull, commits = await self.pull(number), list[str]()
+                path = f"{self._repo}/pulls/{number}/commits?verification=false&files=false"
+                if pull.head:
+                    async for commit in self._api.paged(path, list[wire.Commit], list):
+                        commits.append(commit.sha)
+                        if len(commits) == MOST_COMMITS:
+                            break
+                return History(pull, commits)
+
+        return await all_of(map(read, numbers))
+
+    async def may_write(self, login: str) -> bool:
+        return await rights.may_merge(self._api, login, wire.Protection())
 
     async def status(self, pull: Pull) -> CommitStatus | None:
-        for check in await self._checks(pull.head):
-            if check.context == self._context:
-                return CommitStatus(check.state, check.description, check.target_url)
-        return None
+        shown = {check.context: check for check in await self._checks(pull.head)}
+        # What the gate wrote before it had a neighbour is not written again.
+        if not (check := shown.get(self._context) or shown.get(CONTEXT)):
+            return None
+        return CommitStatus(check.state, check.description, check.target_url)
 
     async def set_status(self, commit: str, status: CommitStatus) -> None:
         body = {"state": status.state, "description": status.text, "target_url": status.link}
@@ -204,12 +237,17 @@ class GiteaForge:
     async def _guarded_file(self, pull: Pull, rule: wire.Protection) -> str:
         if not (rule.protected_file_patterns or rule.block_on_codeowner_reviews):
             return ""
-        files = self._api.paged(f"{self._repo}/pulls/{pull.number}/files", list[wire.File], list)
-        paths = [path async for file in files for path in (file.filename, file.previous_filename) if path]
+        # Gitea's own list costs a whole diff for each page, and leaves some files out.
+        assert self._commits
+        try:
+            paths = await self._commits.changed_paths(pull.head)
+        except Unavailable:
+            raise
+        except TollgateError as refusal:
+            return str(refusal)
         # Gitea would refuse the gate's push, and that would hold up the whole queue.
-        for path in paths:
-            if rules.protects(rule, path):
-                return f"it changes {path}, which is a protected file"
+        if path := await asyncio.to_thread(rules.first_protected, rule, paths):
+            return f"it changes {path}, which is a protected file"
         return await code_owners.blocker(self._api, pull, rule, pull.reading.reviews, paths)
 
     async def _open_dependency(self, number: int) -> str:

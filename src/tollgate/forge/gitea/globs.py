@@ -5,7 +5,11 @@ import re
 _TOKEN = re.compile(r"\\.|\[[^\]]+\]|\*\*|.", re.S)
 
 
-def matches(pattern: str, text: str, separators: str = "") -> bool:
+def matches(pattern: str, text: str) -> bool:
+    return bool(compile_glob(pattern).fullmatch(text))
+
+
+def compile_glob(pattern: str, separators: str = "") -> re.Pattern[str]:
     """`*` and `?` stop at `separators`. A malformed pattern matches nothing."""
     one = f"[^{re.escape(separators)}]" if separators else "."
     plain = {"**": ".*", "*": f"{one}*", "?": one, "{": "(?:"}
@@ -22,6 +26,6 @@ def matches(pattern: str, text: str, separators: str = "") -> bool:
         else:
             parts.append(re.escape(token[-1]))
     try:
-        return bool(re.fullmatch("".join(parts), text, re.S))
+        return re.compile("".join(parts), re.S)
     except re.error:
-        return False
+        return re.compile("(?!)")

@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence, Set
 
 from tollgate.base.config import Gitea
-from tollgate.forge.gitea.globs import matches
+from tollgate.forge.gitea.globs import compile_glob, matches
 from tollgate.forge.gitea.wire import Check, Protection, PullRequest, Review
 from tollgate.forge.interface import context_of, own_contexts
 
@@ -53,9 +53,9 @@ def refusal(pull: PullRequest, rule: Protection, reviews: Sequence[Review]) -> s
     return ""
 
 
-def protects(rule: Protection, path: str) -> bool:
-    patterns = rule.protected_file_patterns.lower().split(";")
-    return any(matches(pattern.strip(), path.lower(), separators="./") for pattern in patterns)
+def first_protected(rule: Protection, paths: Sequence[str]) -> str:
+    patterns = [compile_glob(each.strip(), "./") for each in rule.protected_file_patterns.lower().split(";")]
+    return next((path for path in paths if any(each.fullmatch(path.lower()) for each in patterns)), "")
 
 
 def opened_by_other_gates(rule: Protection, branch: str, gated: Set[str]) -> bool:

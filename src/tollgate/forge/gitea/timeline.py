@@ -12,6 +12,7 @@ from tollgate.forge.gitea.api import EMPTY_PAGES, GiteaApi
 from tollgate.forge.interface import Event, ForgeError
 from tollgate.forge.timeline import commands_in_review, hidden_after
 
+OPENING_SECONDS = 2
 Entries = list[wire.Event | None]
 
 
@@ -39,12 +40,21 @@ async def _latest_id(api: GiteaApi, issue: str, pull: wire.PullRequest) -> int:
     return max([0, *(each.id for each in comments), *(each.id for each in latest if each)])
 
 
-def events(entries: Entries, reviews: Sequence[wire.Review]) -> tuple[Event, ...]:
+def events(pull: wire.PullRequest, entries: Entries, reviews: Sequence[wire.Review]) -> tuple[Event, ...]:
     """Gitea lists null for an entry that it fails to load. That keeps its place behind the one before it."""
     ids = itertools.accumulate(entries, lambda last, each: each.id if each else last, initial=0)
     by_id, found = {review.id: review for review in reviews}, list[Event]()
     for _, entry in sorted(zip([*ids][1:], entries, strict=True), key=lambda pair: pair[0]):
         found += _events(entry, by_id) if entry else [hidden_after(found)]
+    # The labels that it was opened with are recorded just before the commits that it was opened with.
+    first = next((each for each in found if each.kind != "label"), None)
+    if (
+        first
+        and first.kind == "push"
+        and not first.before
+        and first.at - pull.created_at.timestamp() <= OPENING_SECONDS
+    ):
+        found.insert(0, found.pop(found.index(first)))
     return tuple(found)
 
 
@@ -67,8 +77,9 @@ def _events(entry: wire.Event, reviews: Mapping[int, wire.Review]) -> Iterator[E
         case "label" if entry.label:
             yield event(kind="label" if entry.body else "unlabel", text=entry.label.name)
         case "pull_push":
-            commits = msgspec.json.decode(entry.body, type=wire.Push).commit_ids
-            yield event(kind="push", commit=commits[-1] if commits else "")
+            push = msgspec.json.decode(entry.body, type=wire.Push)
+            commits = push.commit_ids or [""]
+            yield event(kind="push", commit=commits[-1], before=commits[0] if push.is_force_push else "")
         case "change_target_branch":
             yield event(kind="retarget", text=entry.new_ref)
         case "close":

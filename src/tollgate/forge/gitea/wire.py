@@ -87,12 +87,8 @@ class Commit(Struct):
     sha: str
 
 
-class File(Struct):
-    filename: str
-    previous_filename: str = ""
-
-
 class PullRequest(Issue):
+    created_at: datetime
     updated_at: datetime
     title: str
     merged: bool
@@ -142,6 +138,8 @@ class Push(Struct):
     """The body of a `pull_push` event. The new head comes last."""
 
     commit_ids: list[str] | None = None
+    # It then lists the old head and the new.
+    is_force_push: bool = False
 
 
 class Review(Struct):
@@ -178,6 +176,7 @@ class Numbered(Struct):
 class Delivery(Struct):
     """A webhook's body. A comment's has the pull request's number under `issue`."""
 
+    action: str = ""
     pull_request: Numbered | None = None
     issue: Numbered | None = None
     is_pull: bool = False

@@ -44,7 +44,7 @@ class Reply(NamedTuple):
 class GitHubApi:
     def __init__(self, settings: GitHub, security: Security, session: aiohttp.ClientSession) -> None:
         self.client, self.app = Client(settings, security, session), App(settings, security)
-        self.limits = self.client.limits
+        self.limits, self.clock = self.client.limits, self.client.clock
         self.repo = f"/repos/{settings.repo}"
         self.owner, self._name = settings.repo.split("/")
 

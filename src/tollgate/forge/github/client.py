@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Iterator, Mapping
 from contextvars import ContextVar
 from typing import Any
@@ -12,6 +13,7 @@ import msgspec
 from yarl import URL
 
 from tollgate.base.config import GitHub, Security
+from tollgate.forge.clock import ForgeClock
 from tollgate.forge.github.limits import Limits, Resource
 from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
@@ -52,11 +54,12 @@ class Client(gidgethub.abc.GitHubAPI):
         self._session, self._tls = session, forge_context(security)
         self._slots = asyncio.Semaphore(MOST_AT_ONCE)
         self._landing_slots = asyncio.Semaphore(MOST_AT_ONCE_FOR_LANDING)
-        self.limits = Limits()
+        self.limits, self.clock = Limits(), ForgeClock()
 
     async def _request(
         self, method: str, url: str, headers: Mapping[str, str], body: bytes = b""
     ) -> tuple[int, Mapping[str, str], bytes]:
+        sent_at = time.time()
         async with (
             self._landing_slots if _is_for_landing.get() else self._slots,
             self._session.request(
@@ -71,6 +74,7 @@ class Client(gidgethub.abc.GitHubAPI):
             ) as response,
         ):
             reply = await response.read()
+        self.clock.note(response.headers, sent_at)
         resource: Resource = "graphql" if url == self.graphql_url else "core"
         as_app = headers.get("authorization", "").startswith("bearer ")
         self.limits.note(None if as_app else resource, response.status, response.headers, reply)

@@ -6,22 +6,16 @@ from urllib.parse import quote
 
 from msgspec.structs import replace
 
-from tollgate.base.config import GitHub
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import Event
-from tollgate.forge.timeline import commands_in_review, hidden_after, is_command, is_the_label
+from tollgate.forge.timeline import commands_in_review, hidden_after, may_ask
 
 
-async def read_events(api: GitHubApi, pull: wire.PullRequest, settings: GitHub) -> list[Event]:
+async def read_events(api: GitHubApi, pull: wire.PullRequest) -> list[Event]:
     """GitHub's timeline leaves out a plain push, and its place decides which commit a `/merge` was for."""
-    events, head = _events(pull), pull.head_ref_oid
-    asks = [
-        each
-        for each in events
-        if is_command(each) or (each.kind == "label" and is_the_label(settings, each.text))
-    ]
-    if pull.state != "OPEN" or not (asks or any(each.kind == "approval" for each in events)):
+    events, head = listed_events(pull), pull.head_ref_oid
+    if pull.state != "OPEN" or not any(map(may_ask, events)):
         return events
     pushed = await pushed_at(api, pull)
     forced = max((index for index, each in enumerate(events) if each.kind == "push"), default=0)
@@ -44,7 +38,7 @@ async def read_events(api: GitHubApi, pull: wire.PullRequest, settings: GitHub) 
     return events
 
 
-def _events(pull: wire.PullRequest) -> list[Event]:
+def listed_events(pull: wire.PullRequest) -> list[Event]:
     dismissals = {each.review.id: each.previous_review_state for each in pull.events.shown if each.review}
     events: list[Event] = []
     for entry in pull.events.nodes:
@@ -86,7 +80,7 @@ def _events_of(entry: wire.Entry, dismissals: Mapping[str, str]) -> Iterator[Eve
         case "LabeledEvent" | "UnlabeledEvent" if entry.label:
             yield event(kind="label" if entry.kind == "LabeledEvent" else "unlabel", text=entry.label.name)
         case "HeadRefForcePushedEvent":
-            yield event(kind="push")
+            yield event(kind="push", before=entry.before_commit.oid if entry.before_commit else "")
         case "BaseRefChangedEvent":
             yield event(kind="retarget", text=entry.current_ref_name)
         case "ClosedEvent":

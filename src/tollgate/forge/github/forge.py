@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal
 from urllib.parse import quote
 
@@ -13,11 +13,11 @@ from tollgate.base.config import Config, GitHub
 from tollgate.forge.github import checks, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.client import for_landing
-from tollgate.forge.github.events import read_events
+from tollgate.forge.github.events import listed_events, read_events
 from tollgate.forge.github.limits import Need
 from tollgate.forge.github.news import MOST_REMEMBERED, News, list_pulls
 from tollgate.forge.github.pulls import read_pulls
-from tollgate.forge.github.ruling import rule_on
+from tollgate.forge.github.ruling import permission_of, rule_on
 from tollgate.forge.interface import (
     CONTEXT,
     CommitStatus,
@@ -25,7 +25,10 @@ from tollgate.forge.interface import (
     Event,
     ForgeError,
     ForgeRefused,
+    Hint,
+    History,
     Judged,
+    Listing,
     Pull,
     Ruling,
     Setup,
@@ -57,7 +60,7 @@ class GitHubForge:
     def __init__(self, config: Config, github: GitHub, tokens: Tokens, api: GitHubApi) -> None:
         self._api, self._repo, self._settings, self._tokens = api, config.repo, github, tokens
         self._news = News(api, github, config.repo.branch)
-        self.heads = self._news.heads
+        self.heads, self.clock = self._news.heads, api.clock
         self._context = CONTEXT
         # By commit, the gate's check run, or None if it is known to have none.
         self._runs: dict[str, wire.Run | None] = {}
@@ -97,13 +100,13 @@ class GitHubForge:
                     names.update((await checks.unmet_checks(self._api, pull, found.checks)).unprovable)
         return names
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> list[int]:
+    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         signature = headers.get("X-Hub-Signature-256", "").removeprefix("sha256=")
         require_signature(self._tokens, self.name, signature, body)
         return self._news.in_webhook(msgspec.json.decode(body, type=wire.Delivery))
 
-    async def updated(self, since: float | None) -> tuple[list[int], float]:
-        return await self._news.since(since)
+    async def updated(self, since: float | None, most: int | None = None) -> Listing:
+        return await self._news.since(since, most)
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         (pull,) = await read_pulls(self._api, self._repo.branch, [number])
@@ -113,18 +116,21 @@ class GitHubForge:
         if not pull:
             self.heads.pop(number, None)
             return Pull(number=number, state="closed")
-        events = await read_events(self._api, pull, self._settings)
+        events = await read_events(self._api, pull)
         self._news.note_reading(pull, glance=glance)
         # What the gate itself wrote is newer than any reading.
-        run = self._own_run(pull)
+        run = self._own_run(pull, self._context)
         self._runs.setdefault(
             pull.head_ref_oid, wire.Run(run.database_id or 0, run.conclusion) if run else None
         )
         while len(self._runs) > MOST_REMEMBERED:
             del self._runs[next(iter(self._runs))]
+        return self._pull(pull, events)
+
+    def _pull(self, pull: wire.PullRequest, events: list[Event]) -> Pull:
         source = pull.head_repository.name_with_owner if pull.head_repository else ""
         return Pull(
-            number=number,
+            number=pull.number,
             state=_STATES[pull.state],
             title=pull.title,
             author=pull.author.name if pull.author else "",
@@ -142,6 +148,8 @@ class GitHubForge:
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
         with for_landing():
+            if not hasattr(self, "standing"):
+                await self.check()
             read = await read_pulls(self._api, self._repo.branch, numbers)
             protection = next((each.protection for each in read if each), None)
             describing = (self._describe(*each, glance=True) for each in zip(numbers, read, strict=True))
@@ -162,12 +170,25 @@ class GitHubForge:
         self._news.rulings[pull.number] = ruling = await rule_on(self._api, pull, people, found, unmet)
         return ruling
 
-    async def commits(self, pull: Pull) -> AsyncIterator[str]:
-        for each in reversed(pull.reading.commits.shown):
-            yield each.commit.oid
+    async def histories(self, numbers: Sequence[int]) -> list[History]:
+        found = []
+        for number, pull in zip(
+            numbers, await read_pulls(self._api, self._repo.branch, numbers), strict=True
+        ):
+            if pull:
+                self._news.note_head(pull)
+                commits = [each.commit.oid for each in pull.commits.shown]
+                found.append(History(self._pull(pull, listed_events(pull)), commits))
+            else:
+                found.append(History(Pull(number=number, state="closed"), []))
+        return found
+
+    async def may_write(self, login: str) -> bool:
+        return bool(await permission_of(self._api, login))
 
     async def status(self, pull: Pull) -> CommitStatus | None:
-        if not (run := self._own_run(pull.reading)):
+        # What the gate wrote before it had a neighbour is not written again.
+        if not (run := self._own_run(pull.reading, self._context) or self._own_run(pull.reading, CONTEXT)):
             return None
         return CommitStatus((run.conclusion or "pending").lower(), run.title or "", run.details_url or "")
 
@@ -221,10 +242,8 @@ class GitHubForge:
                     if error.code not in (403, 404, 410):
                         raise
 
-    def _own_run(self, pull: wire.PullRequest) -> wire.Check | None:
-        own = [
-            each for each in pull.checks if (each.name, each.app) == (self._context, self._settings.app_id)
-        ]
+    def _own_run(self, pull: wire.PullRequest, name: str) -> wire.Check | None:
+        own = [each for each in pull.checks if (each.name, each.app) == (name, self._settings.app_id)]
         return max(own, key=lambda each: each.database_id or 0, default=None)
 
     async def _find_run(self, commit: str) -> wire.Run | None:

@@ -1,10 +1,12 @@
 """Picks the pull requests that are worth a call, from webhooks and from lists. Most events are only talk."""
 
+import time
+
 from tollgate.base.config import GitHub
 from tollgate.forge.github import queries, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.checks import PASSED, UNDECIDED
-from tollgate.forge.interface import ForgeError, Ruling
+from tollgate.forge.interface import ForgeError, Hint, Listing, Ruling
 from tollgate.forge.timeline import addresses_the_gate, is_the_label
 
 # GitHub's lists may lag behind its writes.
@@ -35,13 +37,15 @@ class News:
         self.required: set[str] = set()
         self.rulings: dict[int, Ruling] = {}
 
-    def in_webhook(self, news: wire.Delivery) -> list[int]:
+    def in_webhook(self, news: wire.Delivery) -> Hint:
         # An App hears of every repository that it is installed on.
         if not news.repository or not self._api.is_own(news.repository.full_name):
-            return []
+            return Hint()
+        moved = news.pull_request if news.action in ("opened", "synchronize") else None
+        return Hint(self._worth_a_look(news), [moved.number] if moved else [])
+
+    def _worth_a_look(self, news: wire.Delivery) -> list[int]:
         if pull := news.pull_request:
-            if pull.head and pull.base and pull.base.ref == self._branch and pull.state == "open":
-                self.heads[pull.number] = pull.head.sha
             review = news.review or wire.Subject()
             asks = self._is_request(review.state.upper(), review.body or "", news.label)
             return [pull.number] if asks or (pull.number in self._read and news.action in _ACTIONS) else []
@@ -63,31 +67,31 @@ class News:
             and (ruling.blocker if state in PASSED else not ruling.refusal)
         ]
 
-    async def since(self, since: float | None) -> tuple[list[int], float]:
-        found, began, after = [], None, None
+    async def since(self, since: float | None, most: int | None) -> Listing:
+        found, heads, began, after = [], {}, time.time(), None
         variables = {"size": PAGE, "states": ["OPEN"] if since is None else None}
         while True:
             page = await list_pulls(self._api, after=after, **variables)
-            began = began or self._api.limits.now
             recent = [each for each in page.shown if each.updated_at.timestamp() >= (since or 0)]
             for pull in recent:
-                self._note_head(pull)
+                self.note_head(pull)
+                heads[pull.number] = pull.head_ref_oid
                 if pull.number not in self._read:
                     found += [pull.number] * bool(self._requests(pull))
                 elif since is None or self._read[pull.number] != self._fingerprint(pull):
                     found.append(pull.number)
-            if len(recent) < len(page.shown) or not page.next.has_next_page:
-                return found[::-1], began - OVERLAP_SECONDS
+            if len(recent) < len(page.shown) or not page.next.has_next_page or (most and len(heads) >= most):
+                return Listing(found[::-1], heads, self._api.clock.earliest(began) - OVERLAP_SECONDS)
             after = page.next.end_cursor
 
     def note_reading(self, pull: wire.Summary, *, glance: bool) -> None:
-        self._note_head(pull)
+        self.note_head(pull)
         before = self._read.pop(pull.number, ())
         self._read[pull.number] = before if glance else self._fingerprint(pull)
         if len(self._read) > MOST_REMEMBERED:
             del self._read[next(iter(self._read))]
 
-    def _note_head(self, pull: wire.Summary) -> None:
+    def note_head(self, pull: wire.Summary) -> None:
         if pull.state == "OPEN" and pull.base_ref_name == self._branch:
             self.heads[pull.number] = pull.head_ref_oid
         else:

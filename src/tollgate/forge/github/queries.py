@@ -28,7 +28,7 @@ fragment Whole on PullRequest {{
     ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
     ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
     ... on ClosedEvent {{ createdAt }}
-    ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} }}
+    ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} beforeCommit {{ oid }} }}
     ... on BaseRefChangedEvent {{ createdAt currentRefName }}
     ... on ReviewDismissedEvent {{ previousReviewState review {{ id }} }}
   }} }}

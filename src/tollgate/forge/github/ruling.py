@@ -40,13 +40,18 @@ def _first_check(names: list[str]) -> str:
     return f"the required check {names[0]} has not passed" if names else ""
 
 
-async def _rights(api: GitHubApi, login: str, rules: Rules) -> tuple[bool, bool]:
-    """Whether they may write, and whether they may merge into the branch."""
+async def permission_of(api: GitHubApi, login: str) -> str:
+    """Empty unless they may write."""
     path = f"{api.repo}/collaborators/{quote(login)}/permission"
     access = await api.find(path, wire.Access) if login else None
-    if not access or access.permission not in WRITE:
+    return access.permission if access and access.permission in WRITE else ""
+
+
+async def _rights(api: GitHubApi, login: str, rules: Rules) -> tuple[bool, bool]:
+    """Whether they may write, and whether they may merge into the branch."""
+    if not (permission := await permission_of(api, login)):
         return False, False
-    if not rules.restricted or access.permission == "admin" or login in rules.merging_users:
+    if not rules.restricted or permission == "admin" or login in rules.merging_users:
         return True, True
     for team in rules.merging_teams:
         path = f"/orgs/{api.owner}/teams/{team}/memberships/{quote(login)}"

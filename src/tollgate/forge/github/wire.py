@@ -119,19 +119,12 @@ class Runs(Struct):
     check_runs: list[Run]
 
 
-class End(Struct):
-    ref: str
-    sha: str
-
-
 class Subject(Struct):
     """A webhook's pull request, issue, review, comment or check run."""
 
     number: int = 0
     state: str = ""
     body: str | None = None
-    head: End | None = None
-    base: End | None = None
     pull_request: Any = None
     name: str = ""
     head_sha: str = ""
@@ -226,6 +219,7 @@ class Entry(Node):
     state: str = ""
     body: str = ""
     commit: Commit | None = None
+    before_commit: Commit | None = None
     label: Label | None = None
     current_ref_name: str = ""
     previous_review_state: str = ""

@@ -44,6 +44,10 @@ class ForkLfs:
             except NoRepository:
                 # The origin has no LFS, so these only look like pointers.
                 return
+            if missing and self._mirror.repo.dry_run:
+                raise TollgateError(
+                    f"its LFS files are only in {fork}, and a dry run copies nothing to the origin"
+                )
             if missing:
                 source = self._server(addresses, addresses.repository((f"../../{fork}.git",)))
                 await self._move(sorted(missing), source, origin, fork)

@@ -1,0 +1,87 @@
+"""What the forge's bridge may use of the leader: its service, its mirror and its store."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from tollgate.base.errors import Conflict, TollgateError
+from tollgate.coordinator.landing.lander import Lander
+from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.service.gate_service import GateService
+from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.inspection import Inspected
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.mirror.path_check import survey_whole
+from tollgate.store.interface import Store, Term
+
+
+class ServiceForForge:
+    def __init__(self, service: GateService) -> None:
+        approvals, commands, queries = service
+        self.approve_pull_request = approvals.approve_pull_request
+        self.withdraw, self.hold = commands.withdraw, commands.hold
+        self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
+        self.latest, self.bringers = queries.latest, queries.bringers
+        self.story, self.status = queries.story, queries.status
+
+
+@dataclass
+class RowsForForge:
+    _store: Store
+    _term: Term
+
+    async def get(self, keys: Sequence[str]) -> list[bytes | None]:
+        return await self._store.get(keys)
+
+    async def put(self, rows: Mapping[str, bytes]) -> None:
+        await self._store.put(self._term, rows)
+
+
+@dataclass
+class CommitsForForge:
+    _mirror: Mirror
+    _merger: Merger
+    _assembler: Assembler
+    _lander: Lander
+
+    async def confirm_main(self) -> None:
+        await self._lander.confirm_main()
+
+    async def covers(self, commit: str) -> tuple[str, ...]:
+        span = (await self._mirror.spans([commit], self._assembler.require_main()))[commit]
+        if isinstance(span, Conflict):
+            return ()
+        if isinstance(span, TollgateError):
+            raise span
+        return span.covers
+
+    async def changed_paths(self, commit: str) -> list[str]:
+        main = self._assembler.require_main()
+        if not (found := await self._inspect(commit, main)):
+            return []
+        tree = await self._merged_tree(commit, main)
+        pairs = [(found.base, commit), *([(main.tree, tree)] if tree else [])]
+        lists = [await self._mirror.git("diff-tree", "-rz", "--name-only", *pair) for pair in pairs]
+        return [*dict.fromkeys(b"".join(lists).decode(errors="replace").split("\0")[:-1])]
+
+    async def adds_nothing(self, commit: str) -> bool:
+        main = self._assembler.require_main()
+        return not await self._inspect(commit, main) or await self._merged_tree(commit, main) == main.tree
+
+    async def _inspect(self, commit: str, main: Main) -> Inspected | None:
+        """Nobody may have approved it yet, so it gets an approval's checks. None if main has it."""
+        (found,) = await self._mirror.inspect([commit], main)
+        if isinstance(found, Conflict):
+            return None
+        if isinstance(found, TollgateError):
+            raise found
+        if found.paths is None:
+            await survey_whole(self._mirror.objects, found.base, commit)
+        return found
+
+    async def _merged_tree(self, commit: str, main: Main) -> str | None:
+        merged = await self._merger.merge(self._merger.start_from(main.history), commit, main.history)
+        if isinstance(merged, Conflicted):
+            return None
+        self._merger.save(merged)
+        return merged.tree

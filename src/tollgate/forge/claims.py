@@ -1,0 +1,112 @@
+"""Which pull requests have held which commit. It only grows, and only from reading the forge.
+
+No forge can be asked this: Gitea erases earlier pushes at a force push, and GitHub lists no plain push.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+from msgspec import Struct
+
+from tollgate.forge.batches import read_each
+from tollgate.forge.interface import Forge, History, Listing
+from tollgate.forge.memory import Memory
+
+AT_ONCE = 20
+# A gate that is new to a repository learns the open pull requests, and so many that changed last.
+FIRST_LEARNT = 300
+# A new leader lists again what changed in this time before the last one's end.
+SAVE_SECONDS = 600
+
+
+class Claim(Struct, frozen=True, omit_defaults=True):
+    """By number, the pull requests that have had a commit as their head, and all that have held it."""
+
+    heads: frozenset[int] = frozenset()
+    holders: frozenset[int] = frozenset()
+
+
+class _Progress(Struct, frozen=True):
+    # By the forge's clock: every head up to then is known.
+    since: float | None = None
+    # The heads of those whose past could not be read yet.
+    unread: dict[int, str] = {}
+
+
+class Claims:
+    def __init__(self, forge: Forge, memory: Memory, on_news: Callable[[list[int]], None]) -> None:
+        """`on_news` takes the pull requests that a listing shows to be worth a look."""
+        self._forge, self._memory, self._on_news = forge, memory, on_news
+        self._since: float | None = None
+        self._progress = _Progress()
+        self._listing, self._writing = asyncio.Lock(), asyncio.Lock()
+        self._listed_at = 0.0
+        # Those that the first listing showed to be worth a look, of which there may be hundreds.
+        self.first_news: list[int] = []
+
+    async def of(self, commits: Iterable[str]) -> dict[str, Claim]:
+        found = await self._memory.recall("commit", commits, Claim)
+        for number, head in self._progress.unread.items():
+            if head in found:
+                found[head] = Claim(found[head].heads | {number}, found[head].holders | {number})
+        return found
+
+    async def catch_up(self) -> None:
+        """Returns once every head that the forge had at the call is known. Callers share a listing."""
+        asked_at = time.monotonic()
+        async with self._listing:
+            if self._listed_at > asked_at:
+                return
+            began = time.monotonic()
+            listing = await (self._forge.updated(self._since) if self._since else self._first_listing())
+            self._on_news(listing.news)
+            unread = await self._learn(self._progress.unread | listing.heads)
+            if unread != self._progress.unread or listing.since > (self._progress.since or 0) + SAVE_SECONDS:
+                await self._memory.keep("progress", {"heads": (progress := _Progress(listing.since, unread))})
+                self._progress = progress
+            self._since, self._listed_at = listing.since, began
+
+    async def read(self, numbers: Sequence[int]) -> list[int]:
+        """Learns their heads, past and present. Returns those that can't be read."""
+        found = await read_each(self._forge.histories, numbers)
+        histories = {number: each for number, each in found.items() if isinstance(each, History)}
+        await self._add({number: each.pull.past_heads for number, each in histories.items()}, histories)
+        # Last, since a head that is known stands for all the rest.
+        await self._add({number: {each.pull.head} for number, each in histories.items()}, {})
+        return [number for number in numbers if number not in histories]
+
+    async def _first_listing(self) -> Listing:
+        (self._progress,) = (await self._memory.recall("progress", ["heads"], _Progress)).values()
+        since = self._progress.since
+        changed = await self._forge.updated(since or 0, None if since else FIRST_LEARNT)
+        self.first_news, heads, _ = await self._forge.updated(None)
+        return Listing([], changed.heads | heads, changed.since)
+
+    async def _learn(self, heads: Mapping[int, str]) -> dict[int, str]:
+        """Returns the heads of those that can't be read."""
+        known, unread = await self._memory.recall("commit", heads.values(), Claim), dict[int, str]()
+        new = [number for number, head in heads.items() if head and number not in known[head].heads]
+        for first in range(0, len(new), AT_ONCE):
+            batch = new[first : first + AT_ONCE]
+            unread |= {number: heads[number] for number in await self.read(batch)}
+            # It may have moved on since it was listed.
+            await self._add({number: {heads[number]} for number in batch if number not in unread}, {})
+        return unread
+
+    async def _add(self, heads: Mapping[int, Iterable[str]], histories: Mapping[int, History]) -> None:
+        headed, held = defaultdict[str, set[int]](set), defaultdict[str, set[int]](set)
+        for number, commits in heads.items():
+            for commit in filter(None, commits):
+                headed[commit].add(number)
+                held[commit].add(number)
+        for number, history in histories.items():
+            for commit in history.commits:
+                held[commit].add(number)
+        async with self._writing:
+            old = await self._memory.recall("commit", held, Claim)
+            new = {
+                each: Claim(old[each].heads | headed[each], old[each].holders | held[each]) for each in old
+            }
+            await self._memory.keep("commit", {each: new[each] for each in new if new[each] != old[each]})

@@ -1,0 +1,84 @@
+"""Keeps a request from counting again, once it was refused, taken back or overtaken by an ending.
+
+The timeline is not enough: comments are edited and deleted, rights change, and it shows no ending.
+"""
+
+import asyncio
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tollgate.api.schemas import ChangeView
+from tollgate.forge.interface import Event, Forge, Judged, Pull, Reset
+from tollgate.forge.memory import Memory
+from tollgate.forge.terms import Terms
+from tollgate.forge.timeline import is_command, may_ask
+
+
+class _Row(Struct, frozen=True, omit_defaults=True):
+    # By event id: why it is void, and the change that ended after it.
+    void: dict[str, str] = {}
+    ended: dict[str, int] = {}
+    last_reset: Reset | None = None
+    # A head whose push the forge has not recorded, and the time of the last event when it was first seen.
+    arrival: tuple[str, float] = ("", 0)
+    # The last ending that the requests were compared with.
+    ending: int = 0
+
+
+class Spent:
+    def __init__(self, forge: Forge, terms: Terms, memory: Memory) -> None:
+        self._forge, self._terms, self._memory = forge, terms, memory
+        self._lock = asyncio.Lock()
+
+    async def recall(self, judged: Judged) -> Judged:
+        """Adds what earlier readings showed, and keeps what this one shows."""
+        pull, mergers = judged.pull, judged.ruling.mergers
+        async with self._lock:
+            seen = row = await self._read(pull)
+            if self._terms.is_in_play(pull):
+                if pull.head not in (pull.recorded_head, row.arrival[0]):
+                    seen = replace(seen, arrival=(pull.head, pull.events[-1].at if pull.events else 0))
+                timeline = self._terms.timeline(_with(seen, pull))
+                last_reset = max(filter(None, (timeline.last_reset(mergers), row.last_reset)), default=None)
+                seen = replace(seen, void=timeline.lasting_voids(mergers) | row.void, last_reset=last_reset)
+            elif pull.state == "closed":
+                refused = {each.id: "the pull request was closed" for each in pull.events if is_command(each)}
+                seen = replace(row, void=refused | row.void)
+            if seen != row:
+                await self._write(pull, seen)
+        return Judged(_with(seen, pull), judged.ruling)
+
+    async def end(self, pull: Pull, change: ChangeView) -> Pull:
+        """Spends the requests that came before the change ended. Call it before that ending is told.
+
+        The clocks agree only to a second or so. Within that, a request that is there already counts as the
+        earlier, and one that answers the telling as the later.
+        """
+        if (row := await self._read(pull)).ending != change.id:
+            ended_at = self._forge.clock.latest(change.ended_at or 0)
+            (history,) = await self._forge.histories([pull.number])
+            # A request for a later head is not about this commit.
+            events = history.pull.events if history.pull.head == pull.head else pull.events
+            earlier = {each.id: change.id for each in events if may_ask(each) and each.at <= ended_at}
+            async with self._lock:
+                row = await self._read(pull)
+                await self._write(pull, row := replace(row, ended=earlier | row.ended, ending=change.id))
+        return _with(row, pull)
+
+    async def _read(self, pull: Pull) -> _Row:
+        (row,) = (await self._memory.recall("pull", [str(pull.number)], _Row)).values()
+        return row
+
+    async def _write(self, pull: Pull, row: _Row) -> None:
+        await self._memory.keep("pull", {str(pull.number): row})
+
+
+def _with(row: _Row, pull: Pull) -> Pull:
+    events = [
+        replace(each, void=row.void.get(each.id, ""), ended=row.ended.get(each.id, 0)) for each in pull.events
+    ]
+    head, at = row.arrival
+    if head == pull.head != pull.recorded_head:
+        events.insert(sum(each.at <= at for each in events), Event(id=head, kind="push", at=at, commit=head))
+    return replace(pull, events=tuple(events), last_reset=row.last_reset)

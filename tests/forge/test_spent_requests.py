@@ -1,0 +1,173 @@
+"""A request that was refused, taken back or overtaken by an ending never counts again."""
+
+import pytest
+
+from tests.cluster.harness import tollgate, until
+from tests.forge.github import model
+
+
+@pytest.fixture
+def team(team):
+    team.require(checks=("lint",))
+    yield team
+    team.grant(team.reader, "read")
+    team.grant(team.reviewer, "write")
+
+
+def linted(team, name, files=None):
+    pull = team.open(name, files)
+    team.report(pull.commit, "lint", "success")
+    return pull
+
+
+def stays_out(pull, states=()):
+    """A malformed command is answered only after a look that would have queued it."""
+
+    def answers():
+        return sum("on a line of its own" in each for each in pull.comments())
+
+    before = answers()
+    pull.say("/merge it?", pull._team.owner)
+    until(lambda: answers() > before)
+    assert [each["state"] for each in pull.changes()] == list(states)
+
+
+def test_a_review_from_before_a_withdrawal_does_not_undo_it(team):
+    pull = linted(team, "second-review")
+    pull.review()
+    change = pull.queued()
+    team.report(pull.commit, "lint", "pending")
+    pull.review(team.owner)
+    team.gate.cli("withdraw", change["id"])
+    pull.is_told("**Withdrawn.**")
+    team.restart()
+    team.report(pull.commit, "lint", "success")
+    stays_out(pull, ["withdrawn"])
+    pull.say("/merge")
+    pull.queued()
+
+
+def test_a_review_that_is_first_read_after_the_withdrawal_does_not_undo_it(team):
+    pull = linted(team, "read-late")
+    pull.review()
+    change = pull.queued()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        pull.review(team.owner)
+        team.gate.cli("withdraw", change["id"])
+    stays_out(pull, ["withdrawn"])
+
+
+def test_two_reviews_make_one_attempt(team):
+    winner, loser = linted(team, "winner", {"shared": "1"}), team.open("loser", {"shared": "2"})
+    team.gate.release()
+    winner.review()
+    winner.merged()
+    loser.review()
+    loser.review(team.owner)
+    team.report(loser.commit, "lint", "success")
+    loser.is_told("**Failed.**")
+    stays_out(loser, ["failed"])
+
+
+@pytest.mark.parametrize("how", ["edited", "deleted", "demoted"])
+def test_a_cancel_is_not_taken_back(team, how):
+    pull = team.open(f"cancel-{how}")
+    pull.review(team.owner)
+    comment = pull.say("/cancel")
+    pull.shows("rob cancelled it")
+    if how == "edited":
+        pull.reword(comment, "Wait for the migration.")
+    elif how == "deleted":
+        pull.delete(comment)
+    else:
+        team.grant(team.reviewer, "read")
+    team.report(pull.commit, "lint", "success")
+    stays_out(pull)
+
+
+def test_a_command_that_was_refused_does_not_come_alive(team):
+    early, closed = linted(team, "no-right"), linted(team, "was-closed")
+    early.say("/merge", team.reader)
+    early.is_told("eve may not merge")
+    team.grant(team.reader, "write")
+    closed.edit(state="closed")
+    closed.say("/merge")
+    closed.is_told("the pull request is closed")
+    closed.edit(state="open")
+    stays_out(early)
+    stays_out(closed)
+
+
+def test_closing_one_twin_leaves_the_other_queued_and_cancelling_either_does_not(team):
+    first = linted(team, "twin-1")
+    second, third = (team.open_at(f"twin-{number}", first.commit) for number in (2, 3))
+    first.review()
+    change = first.queued()
+    second.review()
+    third.review()
+    first.edit(state="closed")
+    stays_out(second)
+    first.say("/merge")
+    first.is_told("the pull request is closed")
+    assert team.api.change(change["id"])["state"] == "queued"
+    third.say("/cancel")
+    assert f"rob cancelled it on #{third.number}" in team.api.verdict(change["id"])["note"]
+    stays_out(second)
+    second.say("/merge")
+    second.queued()
+
+
+def test_a_closed_twin_does_not_write_over_its_successors_status(team):
+    old = linted(team, "superseded")
+    old.review()
+    old.queued()
+    old.edit(state="closed")
+    old.shows("Withdrawn")
+    new = team.propose("superseded", old.commit)
+    new.review()
+    team.gate.release()
+    new.merged()
+    for count in (1, 2):
+        old.say("/merge")
+        until(lambda count=count: sum("is closed" in each for each in old.comments()) == count)
+    assert new.status()["status"] == "success"
+
+
+def test_a_change_of_settings_withdraws_nothing_and_a_tokens_quick_verdict_is_told(new_team):
+    team = new_team
+    team.start(settings='label = "ship"', connected=True)
+    team.gate.hold()
+    reviewed, labelled = team.open("reviewed", {"shared": "1"}), team.open("labelled")
+    reviewed.review()
+    labelled.label("ship")
+    ids = [pull.queued()["id"] for pull in (reviewed, labelled)]
+    config = team.gate.folder / "tollgate.toml"
+    config.write_text(config.read_text().replace('label = "ship"', 'queue_on = "command"'))
+    team.gate.cli("up")
+    team.gate.release()
+    assert team.api.endings(*ids) == ["merged", "merged"]
+    for number in range(3):
+        conflicting = team.open(f"conflicting-{number}", {"shared": f"{number}!"})
+        assert conflicting.approve_by_token()[0] == 201
+        conflicting.is_told("**Failed.**")
+
+
+def test_a_cancel_of_a_tokens_approval_counts_by_the_forges_clock_and_after_a_restore(
+    github_team, monkeypatch
+):
+    team, now = github_team, model.Clock.now
+    monkeypatch.setattr(model.Clock, "now", lambda clock: now(clock) - 40)
+    team.start(connected=True)
+    config, backup = team.gate.folder / "tollgate.toml", team.gate.folder / "backup"
+    tollgate("store", "backup", backup, "--config", config)
+    team.gate.hold()
+    pulls = [team.open(name) for name in ("live", "restored")]
+    ids = [pull.approve_by_token()[1]["id"] for pull in pulls]
+    pulls[0].say("/cancel")
+    assert team.api.endings(ids[0]) == ["withdrawn"]
+    team.gate.down()
+    pulls[1].say("/cancel")
+    tollgate("store", "restore", backup, "--replace", "--config", config)
+    team.gate.cli("up")
+    assert team.api.endings(ids[1]) == ["withdrawn"]

@@ -1,0 +1,149 @@
+"""No pull request lands another's commit that was not cleared, whatever becomes of that other."""
+
+import pytest
+
+from tests.cluster.harness import until
+
+FATES = {
+    "pushed": lambda pull: pull.push({"fix": "1"}, on=pull.commit),
+    "amended": lambda pull: pull.push({"fix": "1"}),
+    "closed": lambda pull: pull.edit(state="closed"),
+    "retargeted": lambda pull: pull.edit(base="release"),
+}
+
+
+def waits(top, bottom):
+    """It is asked anew, so the answer is from after all that went before."""
+    status, reply = top.approve_by_token()
+    assert status == 409 and f"#{bottom.number}" in reply["error"]
+    top.shows(f"#{bottom.number}")
+    assert top.changes() == []
+
+
+@pytest.mark.parametrize("fate", FATES)
+def test_the_top_waits_whatever_becomes_of_the_bottom(team, fate):
+    bottom = team.open(f"{fate}-bottom")
+    top = team.open(f"{fate}-top", on=bottom.commit)
+    top.review()
+    top.shows(f"it is built on #{bottom.number}, which must be queued first")
+    FATES[fate](bottom)
+    waits(top, bottom)
+
+
+def test_a_new_leader_knows_heads_that_the_forge_has_forgotten(team):
+    bottom = team.open("forgotten")
+    top = team.open("on-forgotten", on=bottom.commit)
+    top.review()
+    top.shows(f"#{bottom.number}")
+    bottom.push({"forgotten": "plain"}, on=bottom.commit)
+    for attempt in "12":
+        bottom.push({"forgotten": attempt})
+    bottom.edit(state="closed")
+    team.restart()
+    waits(top, bottom)
+
+
+def test_a_bottom_that_came_and_moved_while_the_gate_was_down_is_found(team):
+    team.gate.kill("coordinator-1")
+    stacks = []
+    for fate in FATES:
+        bottom = team.open(f"unseen-{fate}")
+        stacks.append((team.open(f"on-unseen-{fate}", on=bottom.commit), bottom))
+        FATES[fate](bottom)
+    team.gate.cli("up")
+    for top, bottom in stacks:
+        top.review()
+        waits(top, bottom)
+
+
+def test_the_top_follows_a_corrected_bottom_and_falls_with_it(team):
+    bottom = team.open("corrected")
+    top = team.open("on-corrected", on=bottom.commit)
+    top.review()
+    bottom.review(event="REQUEST_CHANGES")
+    bottom.review(commit_id=bottom.push({"fix": "1"}, on=bottom.commit))
+    first, second = bottom.queued(), top.queued()
+    bottom.say("/cancel")
+    assert team.api.verdict(first["id"])["state"] == "withdrawn"
+    assert team.api.verdict(second["id"])["reason"] == "parent"
+
+
+def test_a_pull_request_on_two_others_waits_for_both(team):
+    unread, queued = team.open("left"), team.open("right")
+    team.project.git("merge", "--no-edit", unread.commit)
+    both = team.open_at("both", team.project.git("rev-parse", "HEAD"))
+    queued.review()
+    queued.queued()
+    both.review()
+    waits(both, unread)
+    unread.review()
+    both.queued()
+
+
+def test_work_is_taken_over_by_giving_its_commits_new_ids(team):
+    abandoned = team.open("abandoned")
+    heir = team.open("heir", on=abandoned.commit)
+    abandoned.edit(state="closed")
+    heir.review()
+    heir.shows("--force-rebase to take it over")
+    team.project.git("-c", "user.name=Heir", "rebase", "--force-rebase", "--signoff", team.project.root)
+    head = heir.push({"more": "1"}, on=team.project.git("rev-parse", "HEAD"))
+    heir.review(commit_id=head)
+    assert heir.queued()["commit"] == head
+
+
+def test_a_refused_head_does_not_land_through_a_twin(team):
+    refused = team.open("refused")
+    refused.review(team.owner, "REQUEST_CHANGES")
+    twin = team.open_at("refused-twin", refused.commit)
+    refused.push({"fix": "1"}, on=refused.commit)
+    twin.review()
+    waits(twin, refused)
+
+
+def test_a_part_that_is_split_off_goes_first(team):
+    whole = team.open("whole")
+    head = whole.push({"rest": "1"}, on=whole.commit)
+    part = team.open_at("part", whole.commit)
+    whole.review(commit_id=head)
+    whole.shows(f"it is built on #{part.number}", head)
+    part.review()
+    assert (part.queued()["position"], whole.queued()["position"]) == (1, 2)
+
+
+def test_a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it(team):
+    commit = team.project.branch("late-bottom")
+    top = team.open("early-top", on=commit)
+    top.review()
+    change = top.queued()
+    team.propose("late-bottom", commit).review(event="REQUEST_CHANGES")
+    team.gate.release()
+    assert "it is built on #" in team.api.verdict(change["id"])["note"]
+    assert "late-bottom" not in team.main()
+
+
+@pytest.mark.parametrize("squash", [False, True])
+def test_a_bottom_that_is_merged_by_hand_ends_as_merged_and_its_top_lands(team, squash):
+    bottom = team.open(f"by-hand-{squash}")
+    top = team.open(f"on-by-hand-{squash}", on=bottom.commit)
+    for pull in (bottom, top):
+        pull.review()
+    ids = [pull.queued()["id"] for pull in (bottom, top)]
+    bottom.merge_by_hand(squash=squash)
+    bottom.say("/merge")
+    until(lambda: any("request is merged" in each or "**Merged.**" in each for each in bottom.texts()))
+    team.gate.release()
+    assert team.api.endings(*ids) == ["merged", "merged"]
+
+
+def test_a_repeated_webhook_does_not_move_a_head_back(github_team):
+    team, sent = github_team, []
+    team.start(sync_seconds=3600, connected=True)
+    announce = team.repo._announce
+    team.repo._announce = lambda *news: (sent.append(news), announce(*news))
+    bottom = team.open("bottom")
+    top = team.open("top", on=bottom.push({"unreviewed": "1"}, on=bottom.commit))
+    announce(*sent[0])
+    top.review()
+    until(lambda: top.status()["description"])
+    waits(top, bottom)
