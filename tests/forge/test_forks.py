@@ -40,3 +40,12 @@ def test_its_lfs_files_reach_the_origin_before_it_lands(new_team, tmp_path):
     assert {name: (clone / name).read_text() for name in files} == files
     run(["git", "checkout", "--quiet", draft], clone)
     assert (clone / "0.bin").read_text() == "draft"
+
+
+def test_a_dry_run_copies_nothing(github_team):
+    team = github_team
+    team.start(repo="dry_run = true", connected=True)
+    pull, _ = open_with_lfs(team, {"0.bin": "picture"})
+    team.share_fork()
+    status, reply = pull.approve_by_token()
+    assert status == 409 and "a dry run copies nothing" in reply["error"]

@@ -43,6 +43,27 @@ def test_an_approved_pull_request_waits_for_its_dependency(gitea_team):
     needed.edit(state="closed")
     assert pull.queued()["commit"] == pull.commit
 
+    hidden = team.owner.call("POST", "/user/repos", {"name": f"{repo}-backend", "private": True})
+    issue = team.owner.call("POST", f"/repos/{hidden['full_name']}/issues", {"title": "Migrate first"})
+    link = {"owner": owner, "repo": hidden["name"], "index": issue["number"]}
+    team.call(team.owner, "POST", f"/issues/{pull.number}/dependencies", link)
+    team.gate.release()
+    assert "an issue that the gate can't see" in pull.is_told("**Withdrawn.**")
+
+
+def test_switching_pull_requests_off_for_a_while_withdraws_none(gitea_team):
+    team = gitea_team
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("patient")
+    pull.review()
+    id = pull.queued()["id"]
+    team.call(team.owner, "PATCH", "", {"has_pull_requests": False})
+    team.gate.release()
+    until(lambda: team.api.status()["paused"] or team.api.change(id)["state"] != "queued")
+    team.call(team.owner, "PATCH", "", {"has_pull_requests": True})
+    assert team.api.endings(id) == ["merged"]
+
 
 def test_setting_up_names_what_is_missing_and_leaves_older_approvals_alone(gitea_team):
     team = gitea_team
@@ -220,6 +241,22 @@ def test_a_request_counts_where_gitea_records_no_push_before_it(gitea_team):
     # The first may come before the gate has seen the head.
     until(lambda: pull.changes() or not pull.say("/merge"))
     assert pull.queued()["commit"] == head
+
+
+def test_a_deleted_mention_withdraws_nothing(gitea_team):
+    team = gitea_team
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("mentioned")
+    pull.review()
+    change = pull.queued()
+    mention = team.call(
+        team.reader, "POST", f"/issues/{team.new_issue()}/comments", {"body": f"See #{pull.number}"}
+    )
+    team.call(team.reader, "DELETE", f"/issues/comments/{mention['id']}")
+    assert None in team.call(team.owner, "GET", f"/issues/{pull.number}/timeline")
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["merged"]
 
 
 def test_connect_refuses_a_token_that_lacks_a_scope(gitea_team):

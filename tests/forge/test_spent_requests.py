@@ -1,5 +1,7 @@
 """A request that was refused, taken back or overtaken by an ending never counts again."""
 
+import time
+
 import pytest
 
 from tests.cluster.harness import tollgate, until
@@ -151,6 +153,60 @@ def test_a_change_of_settings_withdraws_nothing_and_a_tokens_quick_verdict_is_to
         conflicting = team.open(f"conflicting-{number}", {"shared": f"{number}!"})
         assert conflicting.approve_by_token()[0] == 201
         conflicting.is_told("**Failed.**")
+
+    (nits := team.open("nits")).review()
+    nits.shows("when it is ready")
+    second = int(time.time()) + 2
+    until(lambda: time.time() > second)
+    config.write_text(config.read_text().replace('queue_on = "command"', ""))
+    team.gate.cli("up")
+    stays_out(nits)
+    nits.review()
+    nits.merged()
+
+
+def test_a_retry_takes_no_child_along_that_was_cancelled_since(team):
+    team.require()
+    bottom = team.open("retried", {"broken": "yes"})
+    top = team.open("on-retried", on=bottom.commit)
+    for pull in (bottom, top):
+        pull.review()
+    first, second = bottom.queued()["id"], top.queued()["id"]
+    team.gate.release()
+    assert team.api.endings(first, second) == ["failed", "failed"]
+    top.say("/cancel", team.author)
+    second = int(time.time()) + 2
+    until(lambda: time.time() > second)
+    team.gate.hold()
+    team.gate.cli("retry", first)
+    until(lambda: [each["state"] for each in top.changes()] == ["failed", "withdrawn"])
+
+
+def test_an_admins_approval_and_a_pull_requests_are_not_confused_in_silence(team):
+    held, free = linted(team, "held"), linted(team, "free")
+    held.review()
+    change = held.queued()
+    assert team.api.approve(held.commit) == change["id"]
+    team.report(held.commit, "lint", "pending")
+    status, reply = team.api.ask("POST", "/v1/changes", {"commit": held.commit, "key": "past"})
+    assert status == 409 and "withdraw that change" in reply["error"]
+    id = team.api.approve(free.commit)
+    free.say("/cancel")
+    free.is_told(f"only `tollgate withdraw {id}` ends")
+
+
+def test_a_squash_that_was_reverted_is_not_shown_as_merged_when_it_is_proposed_again(new_team):
+    team = new_team
+    team.start(method="squash", connected=True)
+    old = team.open("undone")
+    old.review()
+    team.gate.cli("revert", old.merged()["id"], "--wait")
+    again = team.propose("undone", old.commit)
+    assert again.shows("Not queued")["status"] == "pending"
+    for count in (1, 2):
+        old.say("/merge")
+        until(lambda count=count: sum("the pull request is" in each for each in old.comments()) == count)
+    assert again.status()["status"] == "pending"
 
 
 def test_a_cancel_of_a_tokens_approval_counts_by_the_forges_clock_and_after_a_restore(

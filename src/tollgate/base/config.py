@@ -173,7 +173,7 @@ class ForgeSettings(Section, frozen=True, kw_only=True):
     # Where people reach the dashboard, for links from pull requests. Unset: the first coordinator.
     dashboard_url: Link | None = None
     sync_seconds: Seconds = 5.0
-    # A pull request that is pending or unreadable holds its landing this long, and is then withdrawn.
+    # A pull request with a pending check holds its landing this long, and is then withdrawn.
     hold_seconds: Seconds = 600.0
     # With "command", an approving review alone queues nothing.
     queue_on: Literal["review", "command"] = "review"

@@ -6,6 +6,7 @@ of what a lost one would have said. Whether a pull request lands rests on neithe
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
@@ -15,7 +16,7 @@ from aiohttp import web
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.config import Config
-from tollgate.base.errors import NotFound, TollgateError, Unavailable
+from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
 from tollgate.forge.entry import Entry
@@ -71,6 +72,7 @@ class Bridge:
         terms = Terms(forge.name, settings, branch, forge.clock)
         self._claims = claims = Claims(forge, memory, lambda numbers: self._add(self._due, numbers))
         spent, stacks = Spent(forge, terms, memory), Stacks(forge, service, commits, claims, branch)
+        self._note_settings = functools.partial(spent.note_settings, settings)
         grounds = Grounds(forge, terms, spent, commits)
         self.clearance = Clearance(service, terms, grounds, claims, stacks, settings)
         self._entry = Entry(forge, terms, grounds, claims, stacks, copy_lfs)
@@ -79,7 +81,7 @@ class Bridge:
         self._silent = config.repo.dry_run
         reporter = Reporter(forge, service, messages, silent=self._silent)
         self._reconciler = Reconciler(
-            forge, service, terms, self._watched, spent, grounds, self._entry, reporter
+            forge, service, commits, terms, self._watched, spent, grounds, self._entry, reporter
         )
         self._ticker = Ticker(forge, service, messages, self._watched)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
@@ -138,6 +140,20 @@ class Bridge:
                 await self._claims.catch_up()
         return await self._entry.vet(request.commit)
 
+    async def require_unheld(self, commit: str) -> None:
+        """For an admin. Approving a queued commit again would not free its change of the forge's rules."""
+        change = await self._service.latest(commit)
+        if (
+            change
+            and change.state == "queued"
+            and change.pull
+            and (why := await self.clearance.hindrance(change))
+        ):
+            raise Conflict(
+                f"that commit is queued as change {change.id}, which is held to pull request #{change.pull}, and {why}:"
+                " to land it past the forge's rules, withdraw that change and approve the commit again"
+            )
+
     async def run(self) -> None:
         await race(self._follow_forge(), self._recheck_holds())
 
@@ -162,6 +178,7 @@ class Bridge:
 
     async def _start(self) -> None:
         self._problems = (await self._forge.check()).problems
+        await self._note_settings()
         queue = await self._ticker.read_queue()
         ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
         await self._claims.catch_up()

@@ -75,6 +75,15 @@ class Claims:
         await self._add({number: each.pull.past_heads for number, each in histories.items()}, histories)
         # Last, since a head that is known stands for all the rest.
         await self._add({number: {each.pull.head} for number, each in histories.items()}, {})
+        # One whose head was another's may show that one's status.
+        claims = await self.of(each.pull.head for each in histories.values())
+        self._on_news(
+            [
+                number
+                for number, each in histories.items()
+                if each.pull.state == "open" and len(claims[each.pull.head].heads) > 1
+            ]
+        )
         return [number for number in numbers if number not in histories]
 
     async def _first_listing(self) -> Listing:

@@ -93,6 +93,11 @@ class Clearance:
             self._has_refusal.set()
         return not (self._holds.keys() & {change.id for change in tied} or (self._outage and not is_urgent))
 
+    async def hindrance(self, change: Approved) -> str:
+        """Why it could not land now. Nothing is held for that."""
+        answer = await self._ask([change], reads_main=False)
+        return (answer.refused | answer.waiting | answer.unread).get(change.id, answer.outage)
+
     async def recheck(self) -> None:
         """Waits a while. Then it lets go of each change that is held, keeps it, or withdraws it."""
         with contextlib.suppress(TimeoutError):

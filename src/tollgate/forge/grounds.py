@@ -44,6 +44,6 @@ class Grounds:
         ):
             return Finding()
         for twin in twins:
-            if terms.is_asked_for(twin, self._forge.standing.connected_at) and not twin.ruling.refusal:
+            if any(not each.void for each in self._spent.current_signals(twin)) and not twin.ruling.refusal:
                 return Finding(pending=twin.ruling.pending, pull=twin.pull)
         return Finding(departure)

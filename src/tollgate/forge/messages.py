@@ -11,6 +11,7 @@ from tollgate.forge.interface import CommitStatus, Event
 MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40
 MOST_BLOCK_CHARACTERS = 6000
+NOT_QUEUED = "Not queued: "
 PHASES = {
     "waiting": "Queued",
     "scouting": "Queued",
@@ -42,7 +43,7 @@ class Messages:
         self._ways = " or ".join([*(way for way, works in ways.items() if works), "comment `/merge`"])
 
     def not_queued(self, why: str, *, minor: bool = True) -> CommitStatus:
-        return CommitStatus("pending", _line(f"Not queued: {why}"), f"{self._dashboard}/", minor=minor)
+        return CommitStatus("pending", _line(f"{NOT_QUEUED}{why}"), f"{self._dashboard}/", minor=minor)
 
     def not_asked(self) -> CommitStatus:
         return self.not_queued(f"when it is ready, {self._ways.replace('`', '')}")
@@ -83,6 +84,10 @@ class Messages:
 
     def refusal(self, command: Event, why: str) -> str:
         return f"{answer_marker(command)}\n\n**Not queued.**\n\n{_block(why)}"
+
+    def not_withdrawn(self, command: Event, change: ChangeView) -> str:
+        how = f"An admin queued it as {self.name(change)}, which only `tollgate withdraw {change.id}` ends."
+        return f"{answer_marker(command)}\n\n**Not withdrawn.** {how}"
 
     def name(self, change: ChangeView) -> str:
         return f"[change {change.id}]({self._link(change)})"

@@ -5,12 +5,13 @@ A signal's id is part of its approval's key, and a marker in each comment tells 
 
 import asyncio
 import weakref
+from collections.abc import Container
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.forge.entry import Entry
 from tollgate.forge.grounds import Grounds
-from tollgate.forge.interface import Forge, GateService, Judged, Pull, Ruling
+from tollgate.forge.interface import Commits, Forge, GateService, Judged, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.spent import Spent
 from tollgate.forge.terms import Terms
@@ -23,6 +24,7 @@ class Reconciler:
         self,
         forge: Forge,
         service: GateService,
+        commits: Commits,
         terms: Terms,
         watched: Watched,
         spent: Spent,
@@ -32,6 +34,7 @@ class Reconciler:
     ) -> None:
         self._forge, self._service, self._terms, self._watched = forge, service, terms, watched
         self._spent, self._grounds, self._entry, self._reporter = spent, grounds, entry, reporter
+        self._commits = commits
         # By commit. A twin's approval that was on its way must not follow the other's ending.
         self._queuing: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         # Approved pull requests, each with the one beneath it that must be queued first.
@@ -50,7 +53,7 @@ class Reconciler:
                 else Ruling()
             )
             judged = await self._spent.recall(Judged(pull, ruling))
-            if not matters:
+            if not (matters or await self._is_proposed_again(pull, await self._latest(pull), {})):
                 return True
             changes = await self._changes_of(judged, watched)
             settled = await self._withdraw_outdated(judged, changes)
@@ -60,6 +63,7 @@ class Reconciler:
             if made:
                 changes[made.id] = made
                 judged, latest = await self._spend(judged, changes)
+            is_again = await self._is_proposed_again(pull, latest, changes)
             signals = self._signals(judged, latest, changes, joins=not obstacle)
             changes |= {change.id: change for change in signals.values() if change}
             outcome = Outcome(
@@ -68,6 +72,7 @@ class Reconciler:
                 signals=signals,
                 changes=[changes[id] for id in sorted(changes)],
                 latest=latest,
+                is_proposed_again=is_again,
                 watched=watched,
                 obstacle=obstacle,
                 elsewhere=self._elsewhere(pull),
@@ -101,7 +106,13 @@ class Reconciler:
                     await self._service.withdraw(change.id, refusal)
                 except Conflict:
                     settled = False
-                changes[change.id] = await self._service.change(change.id)
+                changes[change.id] = ended = await self._service.change(change.id)
+                if (
+                    own is judged
+                    and (ended.commit, ended.note) == (own.pull.head, refusal)
+                    and own.pull.state == "open"
+                ):
+                    await self._spent.end(own.pull, ended, is_its_cause=True)
         return settled
 
     async def _spend(
@@ -109,7 +120,7 @@ class Reconciler:
     ) -> tuple[Judged, ChangeView | None]:
         """Also gives the head's latest change, whoever queued it."""
         pull = judged.pull
-        if not (latest := await self._service.latest(pull.head) if pull.head else None):
+        if not (latest := await self._latest(pull)):
             # The index of endings may lack the oldest.
             own = (each for each in changes.values() if each.commit == pull.head)
             if not (latest := max(own, key=lambda each: each.id, default=None)):
@@ -124,10 +135,21 @@ class Reconciler:
             pull = await self._spent.end(pull, latest)
         return Judged(pull, judged.ruling), latest
 
+    async def _latest(self, pull: Pull) -> ChangeView | None:
+        return await self._service.latest(pull.head) if pull.head else None
+
+    async def _is_proposed_again(self, pull: Pull, latest: ChangeView | None, own: Container[int]) -> bool:
+        """Whether its head was squashed and has been undone. The commit's green status then no longer holds."""
+        if not (latest and latest.state == "merged" and self._terms.is_in_play(pull)):
+            return False
+        landed_at = int(self._forge.clock.earliest(latest.ended_at or 0))
+        is_reopened = any(each.kind == "close" and each.at >= landed_at for each in pull.events)
+        return (is_reopened or latest.id not in own) and not await self._commits.adds_nothing(pull.head)
+
     async def _enqueue(self, judged: Judged, latest: ChangeView | None) -> tuple[str, ChangeView | None]:
         """Sends one approval, however many signals stand. Gives what is in the way, or the change."""
         pull, fresh = judged.pull, None
-        for signal in self._current_signals(judged):
+        for signal in self._spent.current_signals(judged):
             if not (fresh or signal.void or self._has_landed(signal, latest)):
                 fresh = None if await self._service.by_key(self._terms.key(pull, signal.event)) else signal
         if not fresh:
@@ -158,10 +180,6 @@ class Reconciler:
         self._watched.add(change.id, pull.number)
         return "", change
 
-    def _current_signals(self, judged: Judged) -> list[Signal]:
-        signals = self._terms.timeline(judged.pull).signals(judged.ruling.mergers)
-        return [each for each in signals if each.event.at >= self._forge.standing.connected_at]
-
     def _has_landed(self, signal: Signal, latest: ChangeView | None) -> bool:
         if not latest or latest.state != "merged":
             return False
@@ -183,12 +201,14 @@ class Reconciler:
                 return latest if joins and not signal.void else None
             is_earlier = signal.event.at + 1 <= self._forge.clock.earliest(latest.ended_at or 0)
             if not self._terms.is_in_play(pull):
-                return latest if is_earlier and latest.id in changes else None
+                before = pull.events[: pull.events.index(signal.event)]
+                had_left = any(each.kind in ("close", "retarget") for each in before)
+                return latest if is_earlier and not had_left and latest.id in changes else None
             if self._has_landed(signal, latest):
                 return None if signal.void else latest
             return latest if is_earlier and signal.is_only_ended else None
 
-        return {signal: answer(signal) for signal in self._current_signals(judged)}
+        return {signal: answer(signal) for signal in self._spent.current_signals(judged)}
 
     def _elsewhere(self, pull: Pull) -> str:
         if pull.state != "open":

@@ -4,11 +4,12 @@ import time
 from collections.abc import Awaitable, Set
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import CommitStatus, Deferred, Event, Forge, GateService, Pull
-from tollgate.forge.messages import Messages, answer_marker, marker
-from tollgate.forge.timeline import Signal, is_command
+from tollgate.forge.messages import NOT_QUEUED, Messages, answer_marker, marker
+from tollgate.forge.timeline import Signal, is_cancel, is_command
 
 # An answer to an older `/merge` would only puzzle.
 ANSWER_SECONDS = 86_400
@@ -25,6 +26,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     changes: list[ChangeView]
     # The head's latest change, whoever queued it.
     latest: ChangeView | None
+    # That change merged, and main has undone it.
+    is_proposed_again: bool
     # The ids of those that were still queued at the last look.
     watched: list[int]
     # What keeps a signal that stands from queuing it.
@@ -46,6 +49,7 @@ class Reporter:
             return True
         done = [await _unless_deferred(self._tell(outcome, change)) for change in outcome.changes]
         done += [await _unless_deferred(self._answer(outcome, signal)) for signal in outcome.signals]
+        done.append(await _unless_deferred(self._answer_cancel(outcome)))
         return await _unless_deferred(self._show(outcome)) and all(done)
 
     async def _tell(self, outcome: Outcome, change: ChangeView) -> None:
@@ -87,15 +91,32 @@ class Reporter:
         elif not self._forge.terse:
             await self._forge.comment(pull.number, self._messages.acceptance(event, change, outcome.obstacle))
 
+    async def _answer_cancel(self, outcome: Outcome) -> None:
+        """The forge has no say over what an admin queued."""
+        pull, change = outcome.pull, outcome.latest
+        if not change or change.state != "queued" or change.pull or outcome.elsewhere:
+            return
+        since = int(self._forge.clock.earliest(change.approved_at))
+        cancels = [each for each in pull.events if is_cancel(each) and each.at >= since]
+        for event in cancels[:1]:
+            if not self._said(pull, answer_marker(event)):
+                await self._forge.comment(pull.number, self._messages.not_withdrawn(event, change))
+
     async def _show(self, outcome: Outcome) -> None:
         """The status of a queued change is the ticker's to keep."""
         pull = outcome.pull
         latest = next((each for each in reversed(outcome.changes) if each.commit == pull.head), None)
-        if (latest and latest.state == "queued") or self._is_anothers(outcome, latest):
+        if outcome.is_proposed_again:
+            latest = None
+        elif (latest and latest.state == "queued") or self._is_anothers(outcome, latest):
             return
         if not (status := await self._status(outcome, latest)):
             return
         shown = await self._forge.status(pull)
+        # A pull request that proposes the commit again has put that there, and needs its button shut.
+        is_reused = pull.state != "open" and pull.head in self._forge.heads.values()
+        if is_reused and shown and shown.text.startswith(NOT_QUEUED):
+            return
         # Before the status turns green. That would set off a merge that was scheduled on the forge. It also
         # shows that the issues were seen to, so that one which is reopened stays open.
         if latest and latest.state == "merged":
@@ -121,8 +142,10 @@ class Reporter:
             return await self._ending(latest)
         if outcome.elsewhere:
             return None
-        if outcome.signals:
-            return self._messages.not_queued([*outcome.signals][-1].void)
+        if outcome.signals and (void := [*outcome.signals][-1].void):
+            return self._messages.not_queued(void, minor=not outcome.is_proposed_again)
+        if outcome.is_proposed_again:
+            return replace(self._messages.not_asked(), minor=False)
         since = self._forge.standing.connected_at
         reviewed = any(each.kind == "approval" and each.at >= since for each in outcome.pull.events)
         return self._messages.not_asked() if reviewed else None

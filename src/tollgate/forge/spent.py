@@ -4,15 +4,17 @@ The timeline is not enough: comments are edited and deleted, rights change, and 
 """
 
 import asyncio
+import time
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.interface import Event, Forge, Judged, Pull, Reset
 from tollgate.forge.memory import Memory
 from tollgate.forge.terms import Terms
-from tollgate.forge.timeline import is_command, may_ask
+from tollgate.forge.timeline import Signal, is_command, may_ask
 
 
 class _Row(Struct, frozen=True, omit_defaults=True):
@@ -26,10 +28,35 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     ending: int = 0
 
 
+class _Ways(Struct):
+    # By the forge's clock, since when reviews and the label have queued. None at a gate's first start.
+    since: dict[str, float] | None = None
+
+
 class Spent:
     def __init__(self, forge: Forge, terms: Terms, memory: Memory) -> None:
         self._forge, self._terms, self._memory = forge, terms, memory
         self._lock = asyncio.Lock()
+        self._since: dict[str, float] = {}
+
+    async def note_settings(self, settings: ForgeSettings) -> None:
+        """What was no request when it was made does not become one."""
+        ways = ["approval"] * (settings.queue_on == "review") + [f"label {settings.label or ''}".casefold()]
+        known = (await self._memory.recall("progress", ["ways"], _Ways))["ways"].since
+        now = int(self._forge.clock.earliest(time.time()))
+        self._since = {way: 0 if known is None else known.get(way, now) for way in ways}
+        if self._since != known:
+            await self._memory.keep("progress", {"ways": _Ways(self._since)})
+
+    def current_signals(self, judged: Judged) -> list[Signal]:
+        """Those that were made with a gate in mind."""
+
+        def since(event: Event) -> float:
+            way = f"label {event.text}".casefold() if event.kind == "label" else event.kind
+            return max(self._forge.standing.connected_at, self._since.get(way, 0))
+
+        signals = self._terms.timeline(judged.pull).signals(judged.ruling.mergers)
+        return [each for each in signals if each.event.at >= since(each.event)]
 
     async def recall(self, judged: Judged) -> Judged:
         """Adds what earlier readings showed, and keeps what this one shows."""
@@ -49,17 +76,17 @@ class Spent:
                 await self._write(pull, seen)
         return Judged(_with(seen, pull), judged.ruling)
 
-    async def end(self, pull: Pull, change: ChangeView) -> Pull:
+    async def end(self, pull: Pull, change: ChangeView, *, is_its_cause: bool = False) -> Pull:
         """Spends the requests that came before the change ended. Call it before that ending is told.
 
         The clocks agree only to a second or so. Within that, a request that is there already counts as the
-        earlier, and one that answers the telling as the later.
+        earlier, and one that answers the telling as the later. So does any that follows the ending's cause.
         """
         if (row := await self._read(pull)).ending != change.id:
             ended_at = self._forge.clock.latest(change.ended_at or 0)
-            (history,) = await self._forge.histories([pull.number])
+            now = pull if is_its_cause else (await self._forge.histories([pull.number]))[0].pull
             # A request for a later head is not about this commit.
-            events = history.pull.events if history.pull.head == pull.head else pull.events
+            events = now.events if now.head == pull.head else pull.events
             earlier = {each.id: change.id for each in events if may_ask(each) and each.at <= ended_at}
             async with self._lock:
                 row = await self._read(pull)

@@ -89,10 +89,6 @@ class Terms:
         reset = timeline.reset_since(self._asked_at(change), mergers, by_a_person=True)
         return reset and f"{reset} on #{twin.pull.number}, which has the same head"
 
-    def is_asked_for(self, judged: Judged, since: float) -> bool:
-        signals = self.timeline(judged.pull).signals(judged.ruling.mergers)
-        return any(not each.void and each.event.at >= since for each in signals)
-
     def lacks_merger(self, judged: Judged) -> str:
         """For an approval by a token, which is nobody on the forge."""
         if judged.ruling.restricted and not self.timeline(judged.pull).is_vouched_for(judged.ruling.mergers):

@@ -30,6 +30,10 @@ def is_command(event: Event) -> bool:
     return event.kind == "comment" and bool(_MERGE_ATTEMPT.match(event.text))
 
 
+def is_cancel(event: Event) -> bool:
+    return event.kind == "comment" and bool(_CANCEL.match(event.text))
+
+
 def may_ask(event: Event) -> bool:
     """Whether it is a request to merge under some settings."""
     return event.kind in ("approval", "label") or is_command(event)
@@ -183,4 +187,4 @@ class Timeline:
 
 def _objects(event: Event) -> bool:
     """A request for changes that is dismissed no longer blocks, but what it took back stays so."""
-    return event.kind == "rejection" or (event.kind == "comment" and bool(_CANCEL.match(event.text)))
+    return event.kind == "rejection" or is_cancel(event)

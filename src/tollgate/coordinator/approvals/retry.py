@@ -22,6 +22,8 @@ class Renewal(NamedTuple):
     pull: int | None
     needs: tuple[int, ...]
     within: frozenset[str]
+    # One that was not named rests on its old request, so a /cancel since then still counts.
+    asked_at: float | None
 
 
 Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
@@ -88,7 +90,10 @@ class Retry:
             try:
                 request, within = await self._approval(change, *parents), frozenset(change.covers) - landed
                 needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
-                wave[change.commit] = Renewal(request, change.pull, needs, within)
+                asked_at = (
+                    None if change.id in self._request.changes else change.asked_at or change.approved_at
+                )
+                wave[change.commit] = Renewal(request, change.pull, needs, within, asked_at)
             except Conflict as error:
                 self._refusals.append(error)
         await self._send(wave, approve)

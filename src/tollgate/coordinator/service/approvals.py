@@ -34,13 +34,17 @@ class Approvals:
         *,
         needs: Sequence[int] = (),
         within: Set[str] | None = None,
+        asked_at: float | None = None,
     ) -> tuple[ChangeView, bool]:
         """An admin's approval is not vetted. It is held to a pull request only if it names one."""
-        # The forge is asked later, so whatever it does not show yet comes after this.
-        asked_at = self.bridge.now() if self.bridge else None
-        if self.bridge and by.right != "admin" and not await self._queries.by_key(request.key):
-            pull, beneath = await self.bridge.vet(request)
-            needs = (*needs, *beneath)
+        if self.bridge and not await self._queries.by_key(request.key):
+            # The forge is asked later, so whatever it does not show yet comes after this.
+            asked_at = asked_at or self.bridge.now()
+            if by.right != "admin":
+                pull, beneath = await self.bridge.vet(request)
+                needs = (*needs, *beneath)
+            elif not pull:
+                await self.bridge.require_unheld(request.commit)
         change, created = await self._admit(request, by.name, pull, needs, asked_at if pull else None, within)
         if self.bridge and created:
             self.bridge.adopt(change)
@@ -71,7 +75,9 @@ class Approvals:
 
     async def retry(self, request: RetryRequest, by: Caller) -> Retried:
         def renew(each: Renewal) -> Awaitable[tuple[ChangeView, bool]]:
-            return self.approve(each.request, by, each.pull, needs=each.needs, within=each.within)
+            return self.approve(
+                each.request, by, each.pull, needs=each.needs, within=each.within, asked_at=each.asked_at
+            )
 
         retry = self._make_retry(request)
         async with self._guard.changing():

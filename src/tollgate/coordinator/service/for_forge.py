@@ -61,7 +61,7 @@ class CommitsForForge:
             return []
         tree = await self._merged_tree(commit, main)
         pairs = [(found.base, commit), *([(main.tree, tree)] if tree else [])]
-        lists = [await self._mirror.git("diff-tree", "-rz", "--name-only", *pair) for pair in pairs]
+        lists = [await self._mirror.git("diff-tree", "-r", "-z", "--name-only", *pair) for pair in pairs]
         return [*dict.fromkeys(b"".join(lists).decode(errors="replace").split("\0")[:-1])]
 
     async def adds_nothing(self, commit: str) -> bool:

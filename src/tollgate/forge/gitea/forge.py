@@ -219,6 +219,9 @@ class GiteaForge:
 
     async def _read(self, number: int) -> wire.PullRequest | None:
         pull = await self._api.find(f"{self._repo}/pulls/{number}", wire.PullRequest)
+        if pull is None:
+            # With pull requests switched off, every one of them answers 404.
+            await self._api.send("GET", f"{self._repo}/pulls?limit=1")
         self._note_head(number, pull)
         return pull
 
@@ -256,6 +259,8 @@ class GiteaForge:
             async for issue in self._api.paged(path, list[wire.Issue], list):
                 if issue.state == "open":
                     return f"it depends on #{issue.number}, which is open"
+                if issue.state != "closed":
+                    return f"it depends on an issue that the gate can't see: let {self.standing.account} read that repository"
         except ForgeRefused as error:
             # The repository has dependencies switched off.
             if error.code != 404:

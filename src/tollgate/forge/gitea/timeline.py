@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections.abc import Iterator, Mapping, Sequence
 from urllib.parse import quote
 
@@ -30,8 +31,27 @@ async def read(api: GiteaApi, pull: wire.PullRequest) -> tuple[Entries, list[wir
         unseen = sum(each.comments_count for each in reviews if each.id not in seen)
         is_whole = unseen < empty_pages and known <= max((each.id for each in shown), default=0)
         if is_whole or not api.pages_every_list:
-            return entries, reviews
+            return await _without_harmless_nulls(api, pull, entries), reviews
     raise ForgeError(f"the gate can't find the end of the timeline of #{pull.number}")
+
+
+async def _without_harmless_nulls(api: GiteaApi, pull: wire.PullRequest, entries: Entries) -> Entries:
+    """A mention in a comment that was deleted leaves a null, and anyone can cause one."""
+    if None not in entries:
+        return entries
+    shown: Entries = [each for each in entries if each]
+    comments = await api.all(f"{api.repo}/issues/{pull.number}/comments", list[wire.Comment])
+    reviews = await api.filtered(f"{api.repo}/pulls/{pull.number}/reviews", list[wire.Review])
+    ids, last = {each.id for each in shown if each}, entries[-1].id if entries[-1] else math.inf
+    hidden_reviews = {each.id for each in reviews if each.state in ("APPROVED", "REQUEST_CHANGES")} - {
+        each.review_id for each in shown if each
+    }
+    # One that was written since the timeline was read is not hidden.
+    return (
+        entries
+        if hidden_reviews or any(each.id not in ids and each.id < last for each in comments)
+        else shown
+    )
 
 
 async def _latest_id(api: GiteaApi, issue: str, pull: wire.PullRequest) -> int:

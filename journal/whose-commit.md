@@ -1,0 +1,35 @@
+# What the bridge remembers
+
+The bridge was [built to keep no facts](forge.md): each look judged a pull request from what the forge showed then. Independent, model-run testers broke that in
+two ways. A stack's top landed a refused commit once the bottom had moved on, and a request that had been overtaken or taken back counted again. In both, the forge no longer
+showed what mattered. The options below were weighed by reading the forges' source and schemas. Only the chosen ones were built.
+
+## Whose commit is it?
+
+| Option | Outcome |
+| --- | --- |
+| Read past heads from each timeline, at every leader's start | Rejected. Gitea erases earlier pushes at a force push, GitHub lists no plain push, and closed pull requests are too many to read. |
+| List `refs/pull/*/head` with git | Rejected. It has only the last head of each. |
+| Ask the forge which pull requests hold a commit | Rejected. Gitea answers only for merged ones, and GitHub forgets a commit that was forced away. |
+| Rows in the store, by commit, that only grow | Chosen. A row only says where to look. The other pull request is read anew for each decision. |
+
+The rows name both the pull requests that had a commit as their head and all that held it. The second list covers a head that came and went unseen, and a top on
+a middle commit. It is weaker evidence, so it counts only for an older pull request that is open for main or was refused. Otherwise one that was opened against the wrong branch and closed
+would hold up every commit that it listed.
+
+A stored date says up to when every head is known. A new leader, or a restored store, lists what has changed since. Each approval and each landing waits for a listing that began after it.
+
+**The way out.** A command such as `/merge including #12` was rejected. It is a new feature, and an author who may write could use it to land what a reviewer had refused. A rebase gives
+the commits new ids and needs a new approval, and an admin can approve any commit.
+
+## Which requests are spent?
+
+| Option | Outcome |
+| --- | --- |
+| Send every request as an approval, as before | It missed those that met an obstacle or were read late. |
+| Compare each request's time with the ending's | Not enough alone. A forge's times are whole seconds, and people and scripts answer an ending at once. |
+| Take the gate's own comment on an ending as the mark | Rejected. It costs a created item for each withdrawal on GitHub, can be deleted, and does not exist in a dry run. |
+| Store the spent requests before the ending is told | Chosen. The clocks only decide which of the requests that are there by then came clearly later. |
+
+Each reply's `Date` bounds the difference between the two clocks, and the bounds of many replies are intersected. A restore may lose the rows. The ending is on the origin, so the
+requests before it are found again by their times.
