@@ -150,8 +150,8 @@ class Bridge:
             and (why := await self.clearance.hindrance(change))
         ):
             raise Conflict(
-                f"that commit is queued as change {change.id}, which is held to pull request #{change.pull}, and {why}:"
-                " to land it past the forge's rules, withdraw that change and approve the commit again"
+                f"that commit is queued as change {change.id}, which is held to pull request #{change.pull},"
+                f" and {why}: to land it past the forge's rules, withdraw that change and approve it again"
             )
 
     async def run(self) -> None:

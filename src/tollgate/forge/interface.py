@@ -252,6 +252,9 @@ class Commits(Protocol):
 
     async def adds_nothing(self, commit: str, /) -> bool: ...
 
+    async def is_undone(self, commit: str, /) -> bool:
+        """Of one that has landed: whether a plain merge of it would change main again."""
+
 
 class GateService(Protocol):
     async def approve_pull_request(

@@ -66,6 +66,7 @@ class Messages:
             return CommitStatus("pending", _line(f"Withdrawn: {change.note}"), link, detail)
         test = next((build.test for build in story.builds if build.id == change.build), None)
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
+        cause = change.note if change.note and change.reason == "conflict" else cause
         why = _line(f"Failed: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
         return CommitStatus("failure", why, link, detail)
 
@@ -116,7 +117,9 @@ class Messages:
             named_changes([each.id]): self.name(each) + (f" (#{each.pull})" if each.pull else "")
             for each in story.causes
         }
-        change = story.change
+        # A note may quote paths, so it follows in a block.
+        if (change := story.change).note and change.reason == "conflict":
+            return "did not land."
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         linked = re.sub(r"change \d+", lambda name: links.get(name[0], name[0]), cause)
         return f"did not land: {linked}."

@@ -139,12 +139,12 @@ class Reconciler:
         return await self._service.latest(pull.head) if pull.head else None
 
     async def _is_proposed_again(self, pull: Pull, latest: ChangeView | None, own: Container[int]) -> bool:
-        """Whether its head was squashed and has been undone. The commit's green status then no longer holds."""
+        """Whether its head was squashed and has been undone, so that its green status no longer holds."""
         if not (latest and latest.state == "merged" and self._terms.is_in_play(pull)):
             return False
         landed_at = int(self._forge.clock.earliest(latest.ended_at or 0))
         is_reopened = any(each.kind == "close" and each.at >= landed_at for each in pull.events)
-        return (is_reopened or latest.id not in own) and not await self._commits.adds_nothing(pull.head)
+        return (is_reopened or latest.id not in own) and await self._commits.is_undone(pull.head)
 
     async def _enqueue(self, judged: Judged, latest: ChangeView | None) -> tuple[str, ChangeView | None]:
         """Sends one approval, however many signals stand. Gives what is in the way, or the change."""

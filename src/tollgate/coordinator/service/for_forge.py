@@ -68,6 +68,13 @@ class CommitsForForge:
         main = self._assembler.require_main()
         return not await self._inspect(commit, main) or await self._merged_tree(commit, main) == main.tree
 
+    async def is_undone(self, commit: str) -> bool:
+        main = self._assembler.require_main()
+        await self._mirror.require([commit])
+        # As a forge's button would merge it, which knows of no squashes.
+        tree = await self._merger.by_attributes_of(self._merger.start_from(main.history), main.commit, commit)
+        return not isinstance(tree, Conflicted) and tree != main.tree
+
     async def _inspect(self, commit: str, main: Main) -> Inspected | None:
         """Nobody may have approved it yet, so it gets an approval's checks. None if main has it."""
         (found,) = await self._mirror.inspect([commit], main)

@@ -260,7 +260,7 @@ class GiteaForge:
                 if issue.state == "open":
                     return f"it depends on #{issue.number}, which is open"
                 if issue.state != "closed":
-                    return f"it depends on an issue that the gate can't see: let {self.standing.account} read that repository"
+                    return "it depends on an issue that the gate can't see: let its account read that issue"
         except ForgeRefused as error:
             # The repository has dependencies switched off.
             if error.code != 404:
