@@ -19,7 +19,7 @@ from tollgate.worker.checkout.leftovers import clear
 
 BRANCHES, LEVELS = 4, 6
 SLOTS = BRANCHES**LEVELS
-# Beside the checkout's usual place. It holds what a job writes to its own copies of the machine's folders.
+# Beside the checkout's usual place. It holds what a job writes to its own copy of the home.
 SCRATCH = "scratch"
 
 

@@ -86,6 +86,7 @@ class _Mounter:
         self._made = 0
         self._sealed: list[str] = []
         self._disk: Path | None = None
+        self._own: list[str] = []
         # A home may have more entries than a process may usually open.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         # The paths as they are on the machine, before any mount covers them.
@@ -116,7 +117,7 @@ class _Mounter:
         _make_read_only("empty")
 
     def use_disk(self, folder: str) -> None:
-        """Keeps what the job writes to its copies there, and not in memory."""
+        """Keeps what the job writes in its `own` folders there. Its other copies are in memory."""
         self._disk = self._original(folder)
 
     def expose(self, top: str) -> None:
@@ -152,6 +153,7 @@ class _Mounter:
         (made := self._new_name(self._disk)).mkdir()
         made.chmod(self._original(folder).stat().st_mode)
         _bind(str(made), folder)
+        self._own.append(f"{folder}/")
 
     def put(self, file: str, text: str = "") -> None:
         """In a folder of the job's own."""
@@ -179,9 +181,10 @@ class _Mounter:
 
     def copy(self, path: str) -> None:
         original = self._original(path)
+        places = [self._disk, None] if path.startswith(tuple(self._own)) else [None]
         if _is_easy_to_copy(original):
             self._cover(path, original.read_bytes()).chmod(original.stat().st_mode)
-        elif not (original.is_dir() and any(self._overlay(path, disk) for disk in (self._disk, None))):
+        elif not (original.is_dir() and any(self._overlay(path, disk) for disk in places)):
             # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
             self.read(path)
 
