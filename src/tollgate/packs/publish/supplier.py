@@ -100,6 +100,9 @@ class Supplier:
         try:
             async with contextlib.aclosing(self._main.walk()) as sources:
                 async for source in sources:
+                    # Spelt as main spells it, which spares resolving a thousand addresses for each of them.
+                    if not url and any(via == (*source.via, each) for each, _ in source.declared.submodules):
+                        return addresses
                     named = list(_named_in(source, addresses))
                     if address.repository and address.repository in {each.repository for each in named}:
                         return addresses

@@ -34,7 +34,7 @@ UNMOVABLE = ("/sys/", "/proc/")
 class Mounts:
     """The deepest path decides. For one path, the last call of `allow` does.
 
-    `stage` is a folder that no job may see. What the job writes in its own folders goes into `disk`, if given.
+    `stage` is a folder that no job may see. What it writes in its own folders goes into `disk`, if given.
     """
 
     def __init__(self, stage: Path, mount_points: set[str], disk: Path | None = None) -> None:
