@@ -5,9 +5,14 @@ import asyncio
 import pytest
 
 from tests.coordinator.rig import PATIENCE_SECONDS, until
+from tollgate.api.schemas import ApprovalRequest
+from tollgate.coordinator.faults import Fault
+from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.storage import snapshots
 from tollgate.core.gate import Gate
 from tollgate.core.ledger import BrokenInvariant
+from tollgate.git.merge.merger import Merger
+from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin
 
 
@@ -33,6 +38,37 @@ async def goes_on_without(site, leader, poisoned: int, other: int) -> None:
     assert (await site.ask(lambda service: service.withdraw(poisoned))).state == "withdrawn"
     assert (await site.verdict(other)).state == "merged"
     assert not leader.task.done()
+
+
+async def test_an_error_in_one_approval_spares_the_rest_of_its_batch(site, monkeypatch):
+    commits = [site.host.change(name) for name in "ABCDE"]
+    monkeypatch.setattr(Mirror, "inspect", raising_if(lambda batch, _: commits[2] in batch, Mirror.inspect))
+    leader = await site.elect()
+    await site.ask(lambda service: service.changes())
+    approvals = (leader.service.approve(ApprovalRequest(commit=each, key=each)) for each in commits)
+    answers = await asyncio.gather(*approvals, return_exceptions=True)
+    assert [isinstance(answer, Fault) for answer in answers] == [False, False, True, False, False]
+    await notice(site, f"the approval of commit {commits[2]}")
+    assert [(await site.verdict(id)).state for id in range(1, 5)] == ["merged"] * 4
+
+
+@pytest.mark.parametrize("stage", ["merge", "base"])
+async def test_an_error_in_making_a_build_holds_up_only_that_change(site, monkeypatch, stage):
+    commits = [site.host.change(name) for name in "ABC"]
+    if stage == "merge":
+        poisoned = raising_if(lambda _, commit, *__: commit == commits[1], Merger.merge)
+        monkeypatch.setattr(Merger, "merge", poisoned)
+    else:
+        monkeypatch.setattr(
+            JobBases, "base_of", raising_if(lambda build, *_: build.change == 2, JobBases.base_of)
+        )
+    site.configure("queue", max_carry=1)
+    leader = await site.elect()
+    for commit in commits:
+        await site.approve(commit)
+    assert (await site.verdict(1)).state == "merged"
+    await notice(site, "change 2")
+    await goes_on_without(site, leader, 2, 3)
 
 
 async def test_an_error_in_a_landing_leaves_the_change_free_to_be_withdrawn(site, monkeypatch):

@@ -10,7 +10,13 @@ import pytest
 from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import until
 from tollgate.base.errors import TollgateError
+from tollgate.coordinator.approvals import admission
+from tollgate.coordinator.landing import lander
+from tollgate.core import records as r
+from tollgate.core.apply import apply
+from tollgate.core.model import Approval
 from tollgate.core.requests import Requests
+from tollgate.core.state import State
 from tollgate.git.mirror import inspection
 
 DEEP = "d/" * 1100
@@ -95,6 +101,46 @@ async def test_a_huge_message_that_an_older_release_took_is_squashed_in_short_tu
     async with short_turns():
         assert await states(site, commit) == ["merged"]
     assert site.host.git("log", "-1", "--format=%s", "main") == "Add a"
+
+
+async def test_a_change_takes_only_so_many_keys(site, monkeypatch):
+    monkeypatch.setattr(admission, "MOST_KEYS", 3)
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(commit := site.host.change("A"))
+    answers = await asyncio.gather(*(site.approve(commit, key) for key in "abcd"), return_exceptions=True)
+    assert sorted(getattr(answer, "status", 200) for answer in answers) == [200, 200, 400, 400]
+    assert (await site.approve(commit)).id == change.id
+
+
+def test_an_ending_costs_nothing_for_the_changes_that_do_not_need_it():
+    state = State()
+    apply(state, r.MainMoved(0, "main", "tree", 1))
+    for id in range(1, 50_001):
+        needs = (id - 1,) if id > 1 else ()
+        apply(state, r.Approved(0, Approval(id=id, commit=str(id), key=str(id), needs=needs)))
+    began = time.thread_time()
+    for id in range(1, 1001):
+        apply(state, r.Arrived(0, id, "later", ""))
+    assert time.thread_time() - began < LONGEST_TURN_SECONDS
+    assert [state.changes[id].needs for id in state.queue[:2]] == [(), (1001,)]
+
+
+async def test_many_arrivals_are_recorded_in_turns(site, monkeypatch):
+    monkeypatch.setattr(lander, "ARRIVALS_SECONDS", -1)
+    leader = await site.elect()
+    site.farm.held = True
+    commits = [site.host.first]
+    for name in "ABCD":
+        commits.append(site.host.change(name, commits[-1]))
+        await site.approve(commits[-1])
+    leader.checkpoints.done.clear()
+    site.host.set_main(commits[3])
+    await until(lambda: leader.checkpoints.done["store main_moved"])
+    assert leader.checkpoints.done["store arrived"] == 3
+    site.farm.held = False
+    assert [(await site.verdict(id)).state for id in range(1, 5)] == ["merged"] * 4
+    await site.check()
 
 
 async def test_more_keys_than_a_row_holds_from_an_older_release_are_all_kept(site, request):

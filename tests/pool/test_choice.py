@@ -54,6 +54,16 @@ def test_a_retry_on_the_same_machines_moves_each_shard():
     assert world.worker(2) != world.worker(1)
 
 
+def test_in_a_pool_of_one_build_the_shard_that_failed_moves_to_another_machine():
+    world = World(machines=4, each=4, shards=16)
+    world.dispatch(1)
+    hung_on = world.heard.seat(1, 0).machine
+    world.release(1)
+    world.scheduler.dispatch(Dispatch(2, TREE, 16, 2, 0, avoid=(hung_on,), failed_shard=0), None)
+    world.settle()
+    assert world.heard.seat(2, 0).machine != hung_on
+
+
 def test_a_retry_does_not_go_to_the_only_free_machine_if_that_one_fails_everything():
     world = World(machines=2, each=2)
     world.dispatch(1)

@@ -1,6 +1,7 @@
 """Every transition of the state. It decides nothing: replaying the record gives the same state."""
 
 from collections.abc import Iterable, Sequence
+from itertools import filterfalse
 from typing import assert_never
 
 import msgspec
@@ -164,6 +165,19 @@ def _approve(state: State, record: r.Approved) -> None:
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
+    note_needs(state, change)
+
+
+def note_needs(state: State, change: Change) -> None:
+    for need in change.needs:
+        state.needed_by.setdefault(need, set()).add(change.id)
+
+
+def _forget_needs(state: State, change: Change) -> None:
+    for need in change.needs:
+        state.needed_by[need].discard(change.id)
+    for need in {need for need in change.needs if not state.needed_by[need]}:
+        del state.needed_by[need]
 
 
 def _lengthen_timeout(state: State, commit: str) -> None:
@@ -236,6 +250,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     change.state, change.ended_at = ending, at
     _uncover(state, change)
+    _forget_needs(state, change)
     if ending != "failed":
         change.because_of, change.evidence = (), ()
     state.trend.add_ending(change, at, len(state.queue))
@@ -297,9 +312,9 @@ def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
 
 
 def _meet_needs(state: State, merged: set[int]) -> None:
-    for change in map(state.changes.__getitem__, state.queue):
-        if change.needs:
-            change.needs = tuple(need for need in change.needs if need not in merged)
+    for id in {id for need in merged for id in state.needed_by.pop(need, ())}:
+        change = state.changes[id]
+        change.needs = tuple(filterfalse(merged.__contains__, change.needs))
 
 
 def _land(state: State, record: r.Landed) -> None:

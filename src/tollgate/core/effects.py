@@ -29,6 +29,8 @@ class Dispatch(Struct, frozen=True):
     prefer: tuple[str, ...] = ()
     # It is a scout, so it decides nothing.
     is_hint: bool = False
+    # The shard that failed the last try, which should not run on a machine to `avoid`.
+    failed_shard: int | None = None
 
 
 class Release(Struct, frozen=True):

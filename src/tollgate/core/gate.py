@@ -142,10 +142,9 @@ class Gate:
             # The intent came while main was being read. The push's own lease will tell.
             return
         if commit != state.main:
-            queued = set(state.queue)
             # Arrivals go first: if only some of these records are stored, the move is found again.
-            for id in filter(queued.__contains__, arrived):
-                ledger.write(r.Arrived(now, id, commit, "it reached main by a push from outside the gate"))
+            for id in arrived:
+                self.arrived(now, commit, id)
             for first in range(0, len(reached), REACHED_AT_ONCE):
                 ledger.write(r.Reached(now, tuple(reached[first : first + REACHED_AT_ONCE])))
             ledger.write(r.MainMoved(now, commit, tree, state.next_candidate))
@@ -155,6 +154,11 @@ class Gate:
             ledger.write(r.Configured(now, job, self._config.shards, method, state.next_candidate))
         self.pauses.end(*MAIN_IN_DOUBT)
         self._main_is_fresh = True
+
+    def arrived(self, now: float, commit: str, id: int) -> None:
+        """To tell of many in turns: after `doubt_main`, and before the `main_read` of that commit."""
+        if not self.state.landing and (change := self.state.changes.get(id)) and change.state == "queued":
+            self._at(now).write(r.Arrived(now, id, commit, "it reached main by a push from outside the gate"))
 
     def origin_failed(self, message: str) -> None:
         """Pauses until the next `main_read`."""
@@ -459,12 +463,11 @@ class Gate:
         state = self.state
         self._explained.clear()
         # A failed parent stays until its children end, so that they can say where their stack broke.
-        needed = {need for id in state.queue for need in state.changes[id].needs}
         changes = [
             change
             for change in state.changes.values()
             if change.state != "queued"
-            and change.id not in needed
+            and change.id not in state.needed_by
             and not self.seeks_partner(change.id)
             and not any(build.live for build in state.builds_of(change))
         ][:limit]

@@ -189,6 +189,7 @@ class Ledger:
         )
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
+        failures = [each.failure for each in self.state.builds_of(candidate) if each.failure]
         prefer = tuple[str, ...]()
         if build.kind == "main":
             prefer = tuple(
@@ -206,6 +207,7 @@ class Ledger:
                 self._timeout_factor(build),
                 prefer,
                 is_hint=build.kind == "scout",
+                failed_shard=failures[-1].shard if failures else None,
             )
         )
 

@@ -75,6 +75,8 @@ class State(Struct, kw_only=True):
     keys: dict[str, int] = field(default_factory=dict)
     # For a commit, the queued changes that may bring it: they cover it, and it has not been in main since.
     holders: dict[str, list[int]] = field(default_factory=dict)
+    # For a change, the queued changes that have it in their `needs`.
+    needed_by: dict[int, set[int]] = field(default_factory=dict)
     # For a tree, how many builds have tried it.
     attempts: dict[str, int] = field(default_factory=dict)
     # By shard, under the present job definitions.

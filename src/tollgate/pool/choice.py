@@ -78,9 +78,11 @@ def _arrange(request: Request, workers: list[Worker], copies: Sequence[Placement
     workers = sorted(workers, key=lambda worker: (worker.machine.name, worker.name))
     first = (request.dispatch.attempt - 1) % len(workers)
     workers = workers[first:] + workers[:first]
-    if not copies:
-        return workers
     used = {(shard, seat.machine) for copy in copies for shard, seat in copy.seats.items()}
+    if (failed := request.dispatch.failed_shard) is not None:
+        used |= {(failed, machine) for machine in request.dispatch.avoid}
+    if not used:
+        return workers
     return min(
         (workers[step:] + workers[:step] for step in range(len(workers))),
         key=lambda order: sum(

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Sequence, Set
 from dataclasses import dataclass, field
 
@@ -14,6 +15,7 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
@@ -64,6 +66,7 @@ class _Applicant:
     obstacle: TollgateError | None = None
     # Of a large change, once it has been checked.
     paths: tuple[str, ...] | None = None
+    is_aside: bool = False
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -170,7 +173,8 @@ class Admission:
             self._require_known_main()
             unpinned = {each.request.commit for each in batch}.difference(self._state.holders)
             fetches = {each: self._aside.start(self._fetch_one(each)) for each in batch}
-            purged, _ = await both(self._mirror.purged(unpinned), self._lander.confirm_main())
+            with self._engine.faults.contained("approvals"):
+                purged, _ = await both(self._mirror.purged(unpinned), self._lander.confirm_main())
         except TollgateError as error:
             for applicant in batch:
                 applicant.obstacle = error
@@ -197,44 +201,46 @@ class Admission:
 
     async def _fetch_one(self, applicant: _Applicant) -> None:
         try:
-            for problem in (await self._mirror.fetch([applicant.request.commit])).values():
-                raise problem
+            with self._engine.faults.contained(_work_of(applicant)):
+                for problem in (await self._mirror.fetch([applicant.request.commit])).values():
+                    raise problem
         except TollgateError as error:
             applicant.obstacle = applicant.obstacle or error
 
     async def _survey(self, applicant: _Applicant, base: str) -> None:
         """A change to very many files is checked outside its batch, and then joins another."""
         try:
-            applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
+            with self._engine.faults.contained(_work_of(applicant)):
+                applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
         except TollgateError as error:
             applicant.obstacle = error
+        applicant.is_aside = False
         self._to_admit.join([applicant])
 
     async def _keep_admitting(self) -> None:
         while True:
             batch = await self._to_admit.take()
-            while batch := [each for each in batch if not each.answer.done()]:
+            while batch := _pending(batch):
                 try:
                     async with self._mirror.pace.turn(), self._lander.main_lock:
                         # Those that came while it waited for its turn share the push.
                         batch += self._to_admit.take_ready(BATCH - len(batch))
-                        await self._admit(batch)
+                        faults = await self._engine.faults.serve_batch(batch, self._admit, _work_of)
+                    for applicant, fault in faults:
+                        applicant.refuse(fault)
                 except TollgateError as error:
-                    for applicant in batch:
+                    for applicant in _pending(batch):
                         applicant.refuse(error)
 
     async def _admit(self, batch: list[_Applicant]) -> None:
-        """Those left without an answer overlap with another of the batch, and go in the next.
-
-        A change that needs a longer check is taken out of `batch`.
-        """
-        await self._answer_from_record(batch)
-        if not (unanswered := [each for each in batch if not each.answer.done()]):
+        """Those left without an answer overlap with another of the batch, and go in the next."""
+        await self._answer_from_record(_pending(batch))
+        if not (unanswered := _pending(batch)):
             return
         if not (main := self._assembler.main):
             self._require_known_main()
             raise Unavailable("main is being read: try again")
-        repeats = {each.request.key: each for each in reversed(unanswered) if each.queued_as}
+        repeats = _with_room_for_keys(unanswered)
         unanswered = [each for each in unanswered if not each.queued_as]
         if unanswered and len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
@@ -253,7 +259,7 @@ class Admission:
             elif objection := _objection(applicant, result):
                 applicant.refuse(objection)
             elif result.paths is None and applicant.paths is None:
-                batch.remove(applicant)
+                applicant.is_aside = True
                 self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
                 keys.add(key)
@@ -391,3 +397,26 @@ def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
             " anew if that commit is to land"
         )
     return None
+
+
+def _pending(batch: list[_Applicant]) -> list[_Applicant]:
+    """Each once: one that was set aside may have joined the same batch again."""
+    return [each for each in dict.fromkeys(batch) if not (each.answer.done() or each.is_aside)]
+
+
+def _work_of(applicant: _Applicant) -> str:
+    return f"the approval of commit {applicant.request.commit}"
+
+
+def _with_room_for_keys(batch: list[_Applicant]) -> dict[str, _Applicant]:
+    """By key, those that approve a queued commit again. It refuses any for which that has no room."""
+    repeats, added = dict[str, _Applicant](), Counter[int]()
+    for each in batch:
+        if (change := each.queued_as) and each.request.key not in repeats:
+            added[change.id] += 1
+            if len(change.other_keys) + added[change.id] < MOST_KEYS:
+                repeats[each.request.key] = each
+            else:
+                why = f"this commit is queued as change {change.id}, which has {MOST_KEYS:,} keys"
+                each.refuse(TollgateError(f"{why} and takes no more: repeat the request with one of those"))
+    return repeats

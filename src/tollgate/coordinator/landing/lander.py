@@ -31,6 +31,7 @@ RETRY_SECONDS = 0.5
 REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
+ARRIVALS_SECONDS = 0.2
 
 # Asked just before each push to main. After a no, it holds the changes back until it would say yes.
 LandingCheck = Callable[[Sequence[Change]], Awaitable[bool]]
@@ -188,7 +189,18 @@ class Lander:
             covered = set[str]().union(*(change.covers for change in known if change.commit in outside))
             if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
+            await self._report_in_turns(main, arrived)
             self._report(main, arrived, sorted(covered.difference(outside)))
+
+    async def _report_in_turns(self, main: Main, arrived: list[int]) -> None:
+        """Thousands at once would outlast the lease. Nothing is decided meanwhile."""
+        began = time.monotonic()
+        for id in arrived:
+            self._engine.submit(Gate.arrived, main.commit, id)
+            if time.monotonic() - began > ARRIVALS_SECONDS:
+                self._engine.submit(lambda gate, _: gate.doubt_main())
+                await self._engine.stored()
+                began = time.monotonic()
 
     def _report(self, main: Main, arrived: list[int], reached: list[str]) -> None:
         self._engine.submit(Gate.main_read, main.commit, main.tree, arrived, reached)

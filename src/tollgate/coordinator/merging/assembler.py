@@ -9,9 +9,10 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.coverage import Coverage
 from tollgate.coordinator.merging.job_bases import JobBases
-from tollgate.coordinator.merging.lanes import Lanes, Turns
+from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.merging.probes import Probes
 from tollgate.coordinator.merging.trailers import on_record
 from tollgate.coordinator.storage.archive import Archive
@@ -27,6 +28,7 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.pool import Pool
 from tollgate.runtime.tasks import all_of, race
+from tollgate.runtime.turns import Turns
 
 log = structlog.get_logger()
 
@@ -142,8 +144,9 @@ class Assembler:
                 if self._abandoned(candidate):
                     return None
                 if not waits:
-                    if not (merged := self._known(step) or await self._merge(merged, step)):
-                        return None
+                    with self._engine.faults.contained(f"the merge of change {step.change}"):
+                        if not (merged := self._known(step) or await self._merge(merged, step)):
+                            return None
                     self._in_hand[step.id] = merged
                     if step.depth % SAVED_EVERY == 0 or step.branches > 1 or self._is_awaited(step):
                         self._save(step, merged)
@@ -227,9 +230,12 @@ class Assembler:
 
     async def _serve(self, candidate_id: int, *, in_background: bool = False) -> None:
         try:
-            if not await self.tree_of(candidate_id, in_background=in_background):
-                self._give_up(candidate_id)
+            with self._engine.faults.contained("the making of a tree"):
+                if not await self.tree_of(candidate_id, in_background=in_background):
+                    self._give_up(candidate_id)
             self.trouble = None
+        except Fault:
+            asyncio.get_running_loop().call_later(RETRY_SECONDS, self.assemble, candidate_id)
         except Unavailable as error:
             await self._back_off(error)
             self.assemble(candidate_id)
@@ -250,12 +256,19 @@ class Assembler:
             if self._to_dispatch:
                 self._dispatches_due.set()
             try:
-                await self._dispatch(batch)
+                at_fault = await self._engine.faults.serve_batch(batch, self._dispatch, self._work_of)
+                for dispatch, _ in at_fault:
+                    asyncio.get_running_loop().call_later(RETRY_SECONDS, self.dispatch, dispatch)
                 self.trouble = None
             except Unavailable as error:
                 self._to_dispatch[:0] = batch
                 self._dispatches_due.set()
                 await self._back_off(error)
+
+    def _work_of(self, dispatch: Dispatch) -> str:
+        build = self._state.builds.get(dispatch.build)
+        change = build and (build.subject or build.change)
+        return f"the builds for change {change}" if change else "the builds of main"
 
     async def _dispatch(self, batch: list[Dispatch]) -> None:
         """The whole batch is packed at once, since each pack costs two runs of git."""

@@ -5,7 +5,6 @@ from collections.abc import Awaitable, Callable
 
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
-from tollgate.runtime.turns import Turns as Turns
 
 
 class Lanes:

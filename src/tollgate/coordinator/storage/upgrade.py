@@ -3,6 +3,7 @@
 import msgspec
 from msgspec import Struct
 
+from tollgate.core.apply import note_needs
 from tollgate.core.apply_bases import bind, note_base
 from tollgate.core.model import Pause, Span
 from tollgate.core.state import State
@@ -55,3 +56,6 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
         for build in state.builds.values():
             if build.binds:
                 bind(state, build)
+    if state.format < 4:
+        for id in state.queue:
+            note_needs(state, state.changes[id])
