@@ -207,5 +207,10 @@ async def test_every_diff_of_a_random_queue_shows_what_it_must(site, jobs, seed,
         for step in event["landing"]["steps"] if event["type"] == "landing_intended" else ():
             landed += 1
             for build in (each for each in failed if jobs.changes[each][-1] in step["changes"]):
-                assert jobs.diffs[build] & jobs.files[step["build"]] <= jobs.diffs[step["build"]], build
+                shown = jobs.diffs[step["build"]]
+                # A neighbour stands in for a file only while the tree lacks that.
+                stood_in = {path[0] for path in shown & traffic.deleted - jobs.files[build]}
+                assert {
+                    path[0] for path in jobs.diffs[build] & jobs.files[step["build"]] - shown
+                } <= stood_in, build
     assert failed and landed

@@ -35,7 +35,8 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     otherwise the next build could hardly ever carry a flake.
     """
     carried = _carried(state, candidate, max_carry)
-    base = min([required(state, candidate, max_carry), *_that_may_bind(state, candidate, max_carry)])
+    may_bind = (each for each in _that_may_bind(state, candidate, max_carry) if not state.is_slow(each))
+    base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base, *may_bind]))
     nearest = next((build for each in carried for build in state.chain_builds(each) if build.live), None)
     # Near the front of a long chain, a flake that nothing can carry holds up all the rest.
     others = max(candidate.depth - state.root.depth, min(len(state.queue), len(state.live_builds))) - 1
@@ -53,7 +54,7 @@ def _that_may_bind(state: State, candidate: Candidate, max_carry: int) -> Iterat
     """The bases of builds, in any future, whose failure would bar a pass on a newer one."""
     for carried in _carried(state, candidate, max_carry):
         for each in filter(None, map(state.candidates.get, state.changes[carried.change or 0].candidates)):
-            if each.oldest_base and not each.void and (carried is candidate or each is not carried):
+            if each.oldest_base and not each.void and each is not carried:
                 yield each.oldest_base
     # Those behind it will be built on top of it.
     place = state.changes[candidate.change or 0].place
