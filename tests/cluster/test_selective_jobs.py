@@ -116,15 +116,30 @@ def test_a_broken_new_package_fails_and_a_good_one_lands(gate, project):
     gate.check_promises()
 
 
-def test_broken_new_packages_fail_though_the_package_that_stands_in_for_them_is_red(gate, project):
+def test_a_red_package_elsewhere_does_not_keep_a_broken_change_from_failing(gate, project):
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")
-    commits = [project.branch(name, {f"{name}/test.sh": "false\n"}) for name in ("new", "newer")]
+    bad = project.branch("bad", {"b/test.sh": "false\n", "b/new.sh": ""})
     api = gate.up()
-    gate.hold()
-    changes = list(map(api.approve, (*commits, project.branch("good", {"b/more": ""}))))
-    gate.release()
-    assert api.endings(*changes) == ["failed", "failed", "merged"]
+    assert api.endings(api.approve(bad), api.approve(project.branch("good", {"b/more": ""}))) == [
+        "failed",
+        "merged",
+    ]
+    gate.check_promises()
+
+
+def test_a_new_package_waits_while_one_that_stands_in_for_it_fails(gate, project):
+    """Nothing tells that from an outage of a service which only those two need."""
+    project.branch("red", {"a/test.sh": "false\n"})
+    project.git("push", "origin", "red:main")
+    api = gate.up()
+    new = api.approve(project.branch("new", {"new/test.sh": "false\n"}))
+    good = api.approve(project.branch("good", {"b/more": ""}))
+    assert f"change {new} selects, with neighbours" in until(
+        lambda: api.status()["main_health"] == "red" and api.status()["paused"]
+    )
+    gate.cli("withdraw", new)
+    assert api.endings(new, good) == ["withdrawn", "merged"]
     gate.check_promises()
 
 
@@ -136,7 +151,7 @@ def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
 
     number = api.approve(alone)
     assert api.endings(number) == ["failed"]
-    assert "fail without it too" in gate.cli("show", number).stdout
+    assert "same tests" not in gate.cli("show", number).stdout
     gate.hold()
     changes = list(map(api.approve, together))
     gate.release()

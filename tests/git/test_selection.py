@@ -3,24 +3,18 @@
 import pytest
 
 from tests.git.rig import LINES, run_git
-from tollgate.git.merge.selection import (
-    NEAREST,
-    StandIn,
-    before_recent_landings,
-    touched_between,
-    write_base,
-    write_showing,
-)
+from tollgate.git.merge import stand_ins
+from tollgate.git.merge.selection import before_recent_landings, touched_between, write_base, write_showing
 
 FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/deep/lib.py": "1"}
 
 
-async def selected(leader, host, change, base=None, stand_in=NEAREST):
+async def selected(leader, host, change, base=None, **options):
     """What the job sees, as git's letters and paths."""
     main = await leader.origin.read_main()
     fork = await leader.merger.fork_of(change, main.history)
     made = await write_base(
-        leader.mirror.objects, base or main.commit, main.tree, change, fork, 10**9, stand_in
+        leader.mirror.objects, base or main.commit, main.tree, change, fork, 10**9, **options
     )
     assert run_git(leader.mirror.git_dir, "rev-parse", f"{made}^") == (base or main.commit)
     return shown(leader, made, main.tree)
@@ -40,6 +34,7 @@ def shown(leader, base, tree):
         ({"a/new.py": ""}, ["A a/main.py"]),
         ({"a/data/new.py": ""}, ["A a/data/x.json", "A a/main.py"]),
         ({"b/new/package/x.py": ""}, ["A b/deep/lib.py"]),
+        ({"c/x.py": ""}, ["A a/main.py", "A b/deep/lib.py"]),
         ({"b/first.rs": ""}, ["D b/first.rs", "A b/notes.md"]),
         ({"a.b": None, "a.b/now-a-folder.md": ""}, ["A a.b", "A b/notes.md"]),
         ({"b/deep": "now a file"}, ["A README", "A b/deep/lib.py", "A b/notes.md"]),
@@ -51,16 +46,52 @@ async def test_the_diff_holds_the_paths_of_the_change_or_their_nearest_neighbour
     assert await selected(leader, host, host.commit(host.main, edits)) == seen
 
 
-async def test_each_stand_in_for_a_new_folder_comes_from_another(leader, host):
+TESTS = {
+    "tests/__init__.py": "",
+    "tests/conftest.py": "1",
+    "tests/test_a.py": "1",
+    "tests/db/test_b.py": "1",
+    "tests/bare/__init__.py": "",
+    "tests/bare/test_empty.py": "",
+    "lib/code.py": "1",
+}
+
+
+@pytest.mark.parametrize(
+    ("path", "seen"),
+    [
+        ("tests/test_new.py", "tests/db/test_b.py tests/test_a.py"),
+        ("tests/db/test_new.py", "tests/db/test_b.py"),
+        ("tests/new/test_new.py", "tests/db/test_b.py tests/test_a.py"),
+        ("tests/bare/test_new.py", "tests/bare/__init__.py tests/db/test_b.py tests/test_a.py"),
+        (
+            "tests/bare/test_empty.py",
+            "tests/bare/__init__.py tests/bare/test_empty.py tests/db/test_b.py tests/test_a.py",
+        ),
+        ("lib/code_test.py", "lib/code.py tests/db/test_b.py tests/test_a.py"),
+        ("lib/FirstTest.java", " ".join(sorted(["README", "src/lines.txt", *TESTS]))),
+        ("lib/latest.py", "lib/code.py"),
+    ],
+)
+async def test_every_test_of_the_nearest_folder_that_has_any_stands_in_for_a_new_one(
+    leader, host, path, seen
+):
+    host.set_main(host.commit(host.first, TESTS))
+    diff = await selected(leader, host, host.commit(host.main, {path: "new"}))
+    assert [each[2:] for each in diff] == seen.split()
+
+
+async def test_a_large_folder_stands_in_whole(leader, host, monkeypatch):
+    monkeypatch.setattr(stand_ins, "MOST_FILES", 3)
+    host.set_main(host.commit(host.first, TESTS))
+    change = host.commit(host.main, {"tests/test_new.py": "", "tests/db/test_b.py": "2"})
+    assert await selected(leader, host, change) == [f"A {path}" for path in sorted(TESTS) if "/" in path[4:]]
+
+
+async def test_a_narrow_base_takes_no_stand_in_from_another_package(leader, host):
     host.set_main(host.commit(host.first, FILES))
     change = host.commit(host.main, {"c/x.py": "", "b/deep/own.py": ""})
-    stand_ins = StandIn(0), StandIn(1), StandIn(2), StandIn(2, failed=2)
-    assert [await selected(leader, host, change, stand_in=each) for each in stand_ins] == [
-        ["A a/main.py", "A b/deep/lib.py"],
-        ["A b/deep/lib.py"],
-        ["A a/main.py", "A b/deep/lib.py"],
-        ["A b/deep/lib.py", "D c/x.py"],
-    ]
+    assert await selected(leader, host, change, widely=False) == ["A b/deep/lib.py"]
 
 
 async def test_an_older_base_keeps_what_has_landed_in_the_diff(leader, host):

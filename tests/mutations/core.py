@@ -45,26 +45,18 @@ LISTED = {
             "losses.is_confirmed(state, build, machines)",
             "True",
         ),
-        (
-            "three runs without a passing control",
-            "len(failed) >= controls.RUNS_WITHOUT_A_PASSING_CONTROL",
-            "failed",
-        ),
     ],
     "core/controls.py": [
         ("a control runs the same tests", "not bases.selects_all_of(control, build) or ", ""),
         ("a control starts first", "0 < control.started_index < build.started_index", "True"),
         ("an old control needs an earlier failure", "> build.started_index or follows_a", "> 0 or follows_a"),
         ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
-        ("bare main shows nothing", 'each.state == "passed" and runs_tests(each)', 'each.state == "passed"'),
-        ("a control's copy may yet pass", "each.live and each.planned_at <= control.planned_at", "False"),
         ("a build waits for its control", 'if build.kind != "chain":', "if True:"),
     ],
     "core/doubt.py": [
-        ("failures for several changes are a pause", "return bool(self.failing)", "return False"),
+        ("tests that main fails are a pause", "return self.widest_failed in self.failing", "return False"),
     ],
     "core/apply_doubt.py": [
-        ("an outage keeps the stand-in", " and state.last_pass_index >= state.stand_in_index", ""),
         ("an outage excuses failures", "build.excused = True", "pass"),
         (
             "only the tests that failed end a doubt",
@@ -193,6 +185,10 @@ LISTED = {
     ],
     "git/merge/selection.py": [
         ("an undone edit shows", "for path in touched.keys() - shown", "for path in ()"),
+    ],
+    "git/merge/stand_ins.py": [
+        ("only a test stands in for a test", " and _kind(path).test >= kind.test", ""),
+        ("an empty file stands in for no test", "entry.id != EMPTY_FILE and ", ""),
     ],
     "git/merge/attributes.py": [
         ("changed attributes are read again", "NAME in names or ", ""),

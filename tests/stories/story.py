@@ -168,7 +168,7 @@ class Story:
 
     def play(self, flaky: Callable[[], bool] = lambda: False, *, rounds: int | None = None) -> None:
         """Each round lets every running build end as its tree deserves. By default, until none runs."""
-        for _ in range(rounds or 1000):
+        for _ in range(rounds or 300):
             if not (self.workers.runs or rounds or self.world.leader.wake_at):
                 return
             self.wait(600)

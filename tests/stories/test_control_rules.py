@@ -3,7 +3,7 @@
 import pytest
 
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
-from tollgate.core import bases
+from tollgate.core import bases, rules
 from tollgate.core.control_planner import RETRY_SECONDS
 from tollgate.core.model import Base
 from tollgate.core.policy import Idle
@@ -64,29 +64,24 @@ def test_a_control_from_before_a_red_spell_shows_nothing_after_it(gate):
     fail(gate, start(gate, "A"))
     gate.passes("-A")
     fail(gate, start(gate, "", "main"))
-    gate.fails("-A")
-    assert gate.paused
+    while not gate.paused:
+        gate.wait(RETRY_SECONDS)
+        gate.fails("-A")
+    gate.wait(RETRY_SECONDS)
     gate.passes("-A")
     assert not gate.paused and not reject(gate, fail(gate, start(gate, "A")))
 
 
-def test_nobody_is_blamed_while_main_fails_the_tests_of_others(gate):
-    for name in "BC":
-        suspect(gate, name)
-    gate.fails("-C", "-B")
-    own = suspect(gate, "A")
-    gate.passes(*(name for name in gate.running if name == "-A"))
-    assert gate.paused and not reject(gate, fail(gate, own))
-
-
-def test_two_runs_are_too_few_if_the_control_fails_too(gate):
-    first = fail(gate, suspect(gate, "A"))
+def test_nobody_is_blamed_while_main_is_red(gate):
+    own = suspect(gate, "B")
+    fail(gate, start(gate, "B"))
+    gate.passes("-B")
+    fail(gate, suspect(gate, "A"))
     gate.fails("-A")
-    for is_enough in (False, True):
-        gate.wait(RETRY_SECONDS)
-        gate.fails("A", "-A")
-        gate.passes("-B")
-        assert reject(gate, first) == is_enough
+    gate.wait(RETRY_SECONDS)
+    gate.fails("-A", "-A", "-A")
+    gate.promote("B")
+    assert gate.paused and own.live and not rules.verdict(gate.world.state, candidate(gate, "B"), 4)
 
 
 def test_a_short_pool_spends_no_control_on_a_suspect_whose_build_may_yet_pass(gate):
@@ -106,22 +101,6 @@ def test_one_flaked_control_does_not_show_that_the_tests_fail_without_the_change
     gate.passes("-B", "-C")
     gate.fails("-A")
     assert not any(reject(gate, build) for build in [fail(gate, each) for each in builds])
-
-
-def test_nor_do_two_while_an_earlier_copy_may_yet_pass(gate):
-    gate.planner.suspect(candidate(gate, "A"), 0, copies=2)
-    gate.settle()
-    gate.shard_ends(gate.workers.history[gate.builds("-A")[1].id][0], 0, "failed")
-    gate.wait(RETRY_SECONDS)
-    gate.planner.suspect(candidate(gate, "A"), 0, copies=2)
-    gate.settle()
-    start(gate, "A")
-    fail(gate, gate.builds("-A")[-1])
-    gate.passes("-B")
-    builds = [fail(gate, each) for each in gate.builds("A")]
-    assert not reject(gate, builds[-1])
-    gate.passes("-A")
-    assert reject(gate, builds[-1]) and not gate.change("A").note
 
 
 def test_a_suspect_on_main_that_is_not_first_may_have_a_failed_control(gate):

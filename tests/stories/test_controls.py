@@ -22,7 +22,8 @@ def test_a_verdict_names_its_control_which_started_before_the_deciding_build(gat
     (control,), change = gate.builds("-A"), gate.change("A")
     assert (change.state, change.control, change.note) == ("failed", control.id, "")
     assert control.started_index < gate.world.state.builds[change.build].started_index
-    assert f"Build {control.id} ran the same tests without it, and passed." in change.evidence
+    assert f"Build {control.id} passed without it." in change.evidence[1]
+    assert "same tests" not in " ".join(change.evidence)
 
 
 def test_an_outage_that_ends_before_the_control_starts_blames_nobody(gate):
@@ -107,7 +108,7 @@ def test_a_red_main_that_passes_alone_is_a_pause_and_only_a_real_fix_is_shown(be
 
 
 @pytest.mark.parametrize("others", ["landed", "queued"])
-def test_tests_that_fail_without_one_change_alone_fail_it_after_three_runs(begin, policy, others):
+def test_tests_that_fail_without_a_change_pause_the_gate_until_it_is_withdrawn(begin, policy, others):
     gate = begin(policy, selective=True)
     gate.pushes_to_main("X", effect="breaks")
     if others == "landed":
@@ -116,22 +117,26 @@ def test_tests_that_fail_without_one_change_alone_fail_it_after_three_runs(begin
     gate.approve("A", touches="X")
     if others == "queued":
         gate.approve("B")
+    gate.play(rounds=10)
+    assert f"the tests that change {gate.ids['A']} selects" in gate.paused
+    gate.withdraw("A")
     gate.play()
-    gate.expect(merged="B", failed="A")
-    change = gate.change("A")
-    assert "fail without it too" in change.note and not change.because_of
-    assert policy == "scouted" or len(change.builds) == 3
+    gate.expect(merged="B", withdrawn="A")
 
 
-def test_a_lone_change_whose_tests_fail_without_it_waits_until_others_pass(begin, policy):
+def test_a_change_with_no_tests_does_not_clear_an_outage(begin, policy):
     gate = begin(policy, selective=True)
-    gate.pushes_to_main("X", effect="breaks")
-    gate.approve("A", touches="X")
-    gate.play(rounds=20)
-    assert "main itself fails" in gate.paused
-    gate.approve("B")
+    gate.approve(*"AD")
+    for _ in range(12):
+        gate.wait(600)
+        for run in list(gate.workers.runs):
+            if run in gate.workers.runs and "A" in gate.world.diff(run):
+                gate.shard_ends(run, 0, "failed")
+            elif run in gate.workers.runs:
+                gate.passes(run)
+    gate.expect(queued="AD")
     gate.play()
-    gate.expect(merged="B", failed="A")
+    gate.expect(merged="AD")
 
 
 def test_the_queue_is_built_again_once_a_retest_outlasts_the_failures(gate):
@@ -159,14 +164,16 @@ def test_a_control_outlives_its_leader_and_the_archive(gate):
     assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 1
 
 
-def test_a_break_that_has_landed_unseen_is_no_pause_for_everybody(begin):
+def test_a_break_that_has_landed_unseen_is_no_pause_for_those_that_do_not_select_it(begin):
     gate = begin(selective=True)
     gate.approve("A")
     gate.passes("A")
     gate.approve("B", effect="breaks", tested_with="A")
     gate.passes("AB")
-    gate.approve("C", touches="A")
+    gate.approve("C", effect="breaks")
     gate.approve("D")
+    gate.play(rounds=1)
+    gate.fails(*(name for name in gate.running if name == "-C"))
     gate.play()
     gate.expect(merged="ABD", failed="C")
     assert "red_main" not in [pause.kind for pause in gate.records(r.PauseChanged)]
@@ -194,7 +201,7 @@ def test_a_policy_may_keep_several_controls_running(gate):
         gate.planner.suspect(suspect, 1, copies=3)
         gate.settle()
         assert gate.running.count("-B") == 3
-        gate.fails("-B")
+        gate.planner.cancel(gate.builds("-B")[-1], "its workers are needed")
     gate.play()
 
 
@@ -246,42 +253,19 @@ def test_after_an_outage_on_a_red_main_only_the_real_fix_is_shown_and_a_promoted
     gate.play()
 
 
-def play_with_a_broken_stand_in(gate):
-    """It fails the controls of all broken changes."""
-    for _ in range(100):
+@pytest.mark.parametrize("has_one", ["a recent landing", "only an old file"])
+def test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause(begin, policy, has_one):
+    gate = begin(policy, selective=True)
+    for name in "N" if has_one == "a recent landing" else "NOPQRSTUVW":
+        gate.approve(name)
+        gate.play()
+    gate.approve(*"ABC")
+    for _ in range(40):
         gate.wait(60)
         for run in list(gate.workers.runs):
-            if run in gate.workers.runs:
-                build, name = gate.world.state.builds[run.build], gate.name(run.build)
-                is_guess = build.subject and gate.origin.patches[name[1:]].effect == "breaks"
-                if (is_guess and not build.stand_in) or gate.world.culprit(run):
-                    gate.shard_ends(run, run.unfinished[0], "failed")
-                else:
-                    gate.passes(run)
-
-
-def test_a_broken_stand_in_is_found_once_for_all_changes_and_mains(begin):
-    gate = begin(selective=True)
-    for broken, good in (("ABC", "D"), ("EF", "G")):
-        known = gate.world.state.next_build
-        gate.approve(*broken, effect="breaks")
-        gate.approve(good)
-        play_with_a_broken_stand_in(gate)
-    gate.expect(merged="DG", failed="ABCEF")
+            if run in gate.workers.runs and "N" in gate.world.diff(run):
+                gate.passes(run)
+            elif run in gate.workers.runs:
+                gate.shard_ends(run, run.unfinished[0], "failed")
+    assert [gate.change(name).state for name in "ABC"] == ["failed"] * 3
     assert "red_main" not in [pause.kind for pause in gate.records(r.PauseChanged)]
-    assert all(each.stand_in for each in gate.records(r.Planned) if each.subject and each.build >= known)
-
-
-def test_a_lone_change_gets_another_stand_in(begin):
-    gate = begin(selective=True)
-    gate.approve("A", effect="breaks")
-    play_with_a_broken_stand_in(gate)
-    gate.expect(failed="A")
-
-
-def test_an_outage_does_not_try_every_stand_in_until_one_has_no_tests(begin):
-    gate = begin(selective=True)
-    gate.approve(*"AB")
-    gate.play(everything_fails, rounds=20)
-    assert max(each.stand_in for each in gate.records(r.Planned)) <= 2
-    gate.play()

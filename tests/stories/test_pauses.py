@@ -361,7 +361,7 @@ def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_mac
     gate.hangs("A")
     gate.fails("-A")
     gate.wait(5)
-    gate.fails("-A", "")
+    gate.fails("-A", "-A", "-A")
     assert gate.paused
     gate.origin.patches["A"].effect = "hangs"
     gate.play()

@@ -385,8 +385,6 @@ def _plan(state: State, record: r.Planned) -> None:
         purpose=record.purpose,
         subject=record.subject,
         with_landed=record.with_landed,
-        stand_in=record.stand_in,
-        failed_stand_ins=record.failed_stand_ins,
         planned_at=record.at,
     )
     candidate.builds.append(build.id)
@@ -430,8 +428,6 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         state.last_pass_index = state.index
         if not build.only:
             apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
-    if build.subject:
-        apply_doubt.stand_in_tested(state, build)
     if build.kind == "main" and build.candidate == state.root_id:
         apply_doubt.main_tested(state, build)
 

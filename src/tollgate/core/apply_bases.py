@@ -77,7 +77,7 @@ def change_left(state: State, change: Change) -> None:
     if not state.queue:
         state.companions.clear()
         state.landed_before_push.clear()
-    elif change.state != "merged" and change.id in state.doubt.failing:
+    elif change.state == "withdrawn" and change.id in state.doubt.failing:
         # Main fails these tests. Left in every diff, they would keep up the pause that the withdrawal ends.
         state.companions.pop(change.id, None)
     elif companion := state.companions.get(change.id):

@@ -2,7 +2,7 @@
 
 from tollgate.core import bases, controls, outages
 from tollgate.core.doubt import Doubt
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
@@ -10,17 +10,20 @@ from tollgate.core.state import State
 def main_tested(state: State, build: Build) -> None:
     """A build of today's main has ended."""
     doubt = state.doubt
+    if build.purpose == "fix_search":
+        return
     if build.state == "passed":
         _passed(state, build)
     elif build.state == "failed" and _is_of_interest(state, build):
         _failed(state, build)
     # If a test merely fails often, some of the controls that began together pass, and so does the head.
     is_settled = not any(
-        each.live and each.planned_at == build.planned_at for each in controls.of_main(state)
+        each.live and each.subject == build.subject and each.planned_at == build.planned_at
+        for each in controls.of_main(state)
     )
     if not doubt.is_grave:
         _recover(state, build.started_index)
-    elif (build.state == "failed") if doubt.is_red else is_settled:
+    elif (build.state == "failed") if doubt.is_red else is_settled and _is_of_interest(state, build):
         doubt.is_red = True
         _excuse(state, started_before=state.index)
 
@@ -29,12 +32,10 @@ def _is_of_interest(state: State, build: Build) -> bool:
     if build.excused and not state.doubt.is_red:
         # It began before the pass that ended a red spell.
         return False
-    if build.subject is None or state.queue[:1] == [build.subject]:
-        return True
-    # An old base selects the tests of landed changes, which may fail though nobody else runs them.
-    if any(each.span in build.also for id, each in state.companions.items() if id in state.doubt.failing):
+    if controls.has_passed_copy(state, build):
         return False
-    return build.subject in state.queue and build.base_depth == state.root.depth
+    # The tests of any other change hold nobody up until it is first.
+    return build.subject in (None, *state.queue[:1], *state.doubt.failing)
 
 
 def _failed(state: State, build: Build) -> None:
@@ -43,7 +44,8 @@ def _failed(state: State, build: Build) -> None:
         head = state.child(state.root, state.queue[0]) if state.queue else None
         earlier = [each for each in (state.chain_builds(head) if head else ()) if each.failure]
         doubt.since = min(each.started_index for each in (build, *earlier))
-        doubt.others_pass = False
+    if EVERYTHING in build.also:
+        doubt.widest_failed = build.subject
     copies = (each for each in controls.of_main(state) if each.subject == build.subject and each is not build)
     is_counted = any(each.state == "failed" and each.planned_at == build.planned_at for each in copies)
     doubt.failing[subject] = max(1, doubt.failing.get(subject, 0) + (not is_counted))
@@ -55,21 +57,11 @@ def _passed(state: State, build: Build) -> None:
     first = controls.first_failing(state)
     if build.subject == (first and first.id):
         doubt.failing.clear()
+        doubt.widest_failed = None
     elif controls.runs_tests(build):
-        doubt.others_pass = True
         doubt.failing.pop(build.subject or MAIN, None)
         # Main's own tests only stand in for those of other changes.
         doubt.failing.pop(MAIN, None)
-
-
-def stand_in_tested(state: State, control: Build) -> None:
-    """New packages share their stand-in, so a broken one would make every new main look red.
-
-    In an outage it moves on only once. Otherwise it would come to a package without tests, which passes.
-    """
-    moves_on = control.state == "failed" and state.last_pass_index >= state.stand_in_index
-    if (moves_on or control.state == "passed") and control.stand_in + moves_on > state.stand_in:
-        state.stand_in, state.stand_in_index = control.stand_in + moves_on, state.index
 
 
 def change_left(state: State, change: int) -> None:

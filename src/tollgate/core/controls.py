@@ -12,12 +12,8 @@ These are questions about the state. `Planner.suspect` starts the builds, and `r
 """
 
 from tollgate.core import bases
-from tollgate.core.doubt import RED_AFTER_FAILURES
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
-
-# A change whose tests fail with it and without it, while others pass, fails after so many runs.
-RUNS_WITHOUT_A_PASSING_CONTROL = 3
 
 
 def of(state: State, suspect: Candidate) -> list[Build]:
@@ -26,6 +22,7 @@ def of(state: State, suspect: Candidate) -> list[Build]:
         build
         for build in state.builds_of(state.candidates[suspect.parent or 0])
         if build.subject == suspect.change
+        and build.purpose != "fix_search"
         and (build.state == "waiting" or build.started_index > state.blame_from)
     ]
 
@@ -71,26 +68,14 @@ def passed_beside(state: State, build: Build) -> Build | None:
     return next((control for control in passed if stands_beside(state, control, build)), None)
 
 
-def failed_alone_beside(state: State, build: Build) -> Build | None:
-    """The control that failed beside this build of the head, while main passed every other test it ran.
-
-    One failed round may be a flake, and so may two while a copy of either is still running.
-    """
-    suspect = state.candidates[build.candidate]
-    own, failing = of(state, suspect), state.doubt.failing
-    failed = [each for each in own if each.state == "failed"]
-    if not failed or list(failing) != [suspect.change] or max(failing.values()) < RED_AFTER_FAILURES:
-        return None
-    control = failed[-1]
-    if any(each.live and each.planned_at <= control.planned_at for each in own):
-        return None
-    beside = (each for each in of_main(state) if each.planned_at == control.planned_at)
-    others = [each for each in beside if each.subject != suspect.change and control.id < each.id < build.id]
-    passed = (each for each in others if each.state == "passed" and runs_tests(each))
-    started = min((max(control.started_index, each.started_index) for each in passed), default=None)
-    if started is None or build.started_index < started or any(each.live for each in others):
-        return None
-    return control
+def has_passed_copy(state: State, control: Build) -> bool:
+    """Whether a control of the same round has passed on another diff."""
+    return any(
+        each.state == "passed"
+        and (each.subject, each.planned_at) == (control.subject, control.planned_at)
+        and (each.also, each.with_landed) != (control.also, control.with_landed)
+        for each in state.builds_of(state.candidates[control.candidate])
+    )
 
 
 def runs_tests(control: Build) -> bool:
@@ -112,7 +97,7 @@ def holds_back(state: State, build: Build) -> bool:
 def is_needed(state: State, control: Build) -> bool:
     """Of a live control that has a subject."""
     ahead, change = state.candidates[control.candidate], state.changes.get(control.subject or 0)
-    if change is None or change.state != "queued":
+    if change is None or change.state != "queued" or has_passed_copy(state, control):
         return False
     if ahead is state.root and state.doubt.failing:
         return True

@@ -2,10 +2,10 @@
 
 from msgspec import Struct, field
 
+from tollgate.core.records import MAIN
+
 # One failure may be a flake.
 RED_AFTER_FAILURES = 2
-# The control of one change may fail because of that change's diff, such as one without a news file.
-RED_AFTER_FAILURES_FOR_ONE_CHANGE = 3
 
 
 class Doubt(Struct, gc=False):
@@ -13,16 +13,13 @@ class Doubt(Struct, gc=False):
     failing: dict[int, int] = field(default_factory=dict)
     # The index of the earliest record that the trouble may go back to.
     since: int = 0
-    # Whether main has meanwhile passed the tests of another change.
-    others_pass: bool = False
+    # The change of `failing` for which main has failed with every file in its diff too.
+    widest_failed: int | None = None
     is_red: bool = False
 
     @property
     def is_grave(self) -> bool:
-        """Whether neither a flake nor one change's diff explains the failures."""
-        if len(self.failing) != 1:
-            return bool(self.failing)
-        [(change, failures)] = self.failing.items()
-        if change:
-            return failures >= RED_AFTER_FAILURES_FOR_ONE_CHANGE and not self.others_pass
-        return failures >= RED_AFTER_FAILURES
+        """Whether neither a flake nor a want in a made diff, such as that of a news file, explains it."""
+        if self.failing.keys() - {MAIN}:
+            return self.widest_failed in self.failing
+        return self.failing.get(MAIN, 0) >= RED_AFTER_FAILURES

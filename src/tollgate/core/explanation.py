@@ -47,11 +47,11 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             # What made it a suspect only repeats the verdict, unless it is about a partner.
             said = said if because_of else ()
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
-            if change.note:
-                because_of, said = (), ()
-                facts.append(f"Build {change.control} ran the same tests without it, and failed too.")
-            elif change.control:
-                facts.append(f"Build {change.control} ran the same tests without it, and passed.")
+            if change.control:
+                facts.append(
+                    f"Build {change.control} passed without it. Its diff showed the change's files, and"
+                    " existing neighbours in place of any that the change adds."
+                )
     others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
     sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))
     return others[:MOST_CAUSES], sentences[:MOST_SENTENCES]

@@ -56,21 +56,23 @@ def _whose_tests(state: State) -> Change | None:
 
 
 def _retest_red_main(state: State, planner: Planner) -> float | None:
-    tests, change = controls.of_main(state), _whose_tests(state)
-    tried = {*state.doubt.failing, *(build.subject for build in tests if build.state != "lost")}
-    for other in planner.controls.others_than(change):
-        if other and other.id not in tried:
-            planner.controls.test_main(other, f"tells whether main fails the tests of change {other.id} too")
     _check_passes(state, planner)
-    retests = [build for build in tests if build.subject == (change and change.id)]
+    retests = _retests(state)
     if retests and retests[-1].live:
         return due if (due := recovers_at(state)) and due > planner.now else None
     wait = min(max(state.doubt.failing.values()) - 1, MAX_RETEST_SECONDS)
     # A clock that went back must not put the retest off.
     if retests and planner.now < (due := (retests[-1].ended_at or 0) + wait) <= planner.now + wait:
         return due
-    planner.controls.test_main(change, "main failed its last test")
+    planner.controls.test_main(_whose_tests(state), "main failed its last test")
     return None
+
+
+def _retests(state: State) -> list[Build]:
+    subject = change.id if (change := _whose_tests(state)) else None
+    return [
+        each for each in controls.of_main(state) if each.subject == subject and each.purpose != "fix_search"
+    ]
 
 
 def recovers_at(state: State) -> float | None:
@@ -78,8 +80,7 @@ def recovers_at(state: State) -> float | None:
 
     From then on the queue is built again, which saves a run if the retest passes. Nobody is blamed meanwhile.
     """
-    change = _whose_tests(state)
-    retests = [build for build in controls.of_main(state) if build.subject == (change and change.id)]
+    retests = _retests(state)
     lasted = [(each.ended_at or 0) - (each.started_at or 0) for each in retests if each.state == "failed"]
     if not lasted or retests[-1].state != "running" or retests[-1].symptoms or retests[-1].failure:
         return None
@@ -97,9 +98,13 @@ def _passes_alone(state: State) -> Iterator[tuple[Change, Build]]:
 
 
 def _since(tests: Sequence[Build], passed: Build) -> list[Build]:
-    """An earlier failure may have been an outage's, and one with a wider diff another change's."""
-    later = (each for each in tests if each.id > passed.id and each.state not in ("cancelled", "lost"))
-    return [build for build in later if not (build.subject and build.with_landed)]
+    """An earlier failure may have been an outage's."""
+    return [each for each in tests if each.id > passed.id and each.state not in ("cancelled", "lost")]
+
+
+def _checks(tests: Sequence[Build], change: Change) -> list[Build]:
+    """A control's wider diff may fail tests that the change never ran."""
+    return [each for each in tests if each.subject == change.id and each.purpose == "fix_search"]
 
 
 def _check_passes(state: State, planner: Planner) -> None:
@@ -107,9 +112,8 @@ def _check_passes(state: State, planner: Planner) -> None:
     tests = controls.of_main(state)
     room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in tests)
     for change, passed in _passes_alone(state):
-        if room >= 0 and not any(build.subject == change.id for build in _since(tests, passed)):
-            why = f"tells whether change {change.id} is what mends main"
-            planner.controls.test_main(change, why, varied=False)
+        if room >= 0 and not _checks(_since(tests, passed), change):
+            planner.controls.check_fix(change, passed)
             room -= 1
 
 
@@ -123,11 +127,9 @@ def likely_fix(state: State) -> Change | None:
     always_fail = set(map(_failed_test, bare)) if MAIN in state.doubt.failing else set()
     for change, passed in _passes_alone(state):
         later = _since(tests, passed)
-        if not any(each.subject == change.id and each.state == "passed" for each in later) and any(
-            each.subject == change.id or _failed_test(each) in always_fail
-            for each in later
-            if each.state == "failed"
-        ):
+        checked = {each.state for each in _checks(later, change)}
+        still_fails = any(each.state == "failed" and _failed_test(each) in always_fail for each in later)
+        if "passed" not in checked and ("failed" in checked or still_fails):
             return change
     return None
 

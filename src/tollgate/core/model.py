@@ -271,10 +271,6 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # A control runs the tests of this change, and `with_landed` also those of the last few landings.
     subject: int | None = None
     with_landed: bool = False
-    # Which of the existing packages stands in for one that its subject adds. 0 is the nearest.
-    stand_in: int = 0
-    # How many of them have failed for it while other tests passed. Once all have, it does without.
-    failed_stand_ins: int = 0
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
     planned_at: float

@@ -25,7 +25,12 @@ SENTENCES: dict[PauseKind, str] = {
     "red_main": "main itself fails its tests: promote a fix or push one, unless the test system is down",
     "dry_run": "dry run: changes are built, and none is landed or failed",
 }
+RED_FOR_A_CHANGE = (
+    ". They are the tests that change {change} selects, with neighbours for any file that it adds."
+    " If other changes don't need them, withdrawing that change also ends the pause"
+)
 
 
 def pause_in_words(pause: Pause) -> str:
-    return SENTENCES[pause.kind].format(detail=pause.detail, change=pause.change)
+    more = RED_FOR_A_CHANGE if pause.kind == "red_main" and pause.change else ""
+    return (SENTENCES[pause.kind] + more).format(detail=pause.detail, change=pause.change)

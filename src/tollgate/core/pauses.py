@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from enum import IntEnum, auto
 
 from tollgate.base.config import Config
+from tollgate.core.controls import first_failing
 from tollgate.core.model import Pause, PauseKind
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.state import State
@@ -107,7 +108,8 @@ class Pauses:
     def _holding(self) -> dict[PauseKind, Pause]:
         holding = self._of_this_term | self._state.pauses
         if self._state.health == "red":
-            holding["red_main"] = Pause("red_main")
+            change = first_failing(self._state)
+            holding["red_main"] = Pause("red_main", change=change.id if change else None)
         if self.held and (id := next(filter(self.held.__contains__, self._state.queue), None)):
             holding["pull_request"] = Pause("pull_request", self.held[id], change=id)
         return holding

@@ -22,7 +22,6 @@ MAX_STEPS_PER_PUSH = 500
 MAX_PULL_REQUESTS_PER_PUSH = 20
 # In a pool of fewer builds than this, a suspect's running build must go wrong before it gets a control.
 SHORT_POOL = 8
-FAILS_WITHOUT_IT = "its tests failed three times, and fail without it too, while other changes' tests pass"
 
 
 class Planner:
@@ -252,6 +251,5 @@ class Planner:
 
 def _rejection(now: float, change: Change, verdict: rules.Verdict, main: str) -> r.Rejected:
     build, control = verdict
-    note = FAILS_WITHOUT_IT if control and control.state == "failed" else ""
-    note = build.note if build.reason == "conflict" else note
+    note = build.note if build.reason == "conflict" else ""
     return r.Rejected(now, change.id, build.id, main, control.id if control else None, note)

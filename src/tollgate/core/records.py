@@ -214,8 +214,6 @@ class Planned(Fact, frozen=True):
     also: tuple[Span, ...] = ()
     subject: int | None = None
     with_landed: bool = False
-    stand_in: int = 0
-    failed_stand_ins: int = 0
 
 
 class Prioritized(Fact, frozen=True):

@@ -155,7 +155,4 @@ def verdict(state: State, head: Candidate, machines: int, test: str | None = Non
     for build in sorted(failed, key=lambda each: (each.failure and each.failure.test) != test):
         if control := controls.passed_beside(state, build):
             return Verdict(build, control)
-    enough = len(failed) >= controls.RUNS_WITHOUT_A_PASSING_CONTROL
-    if enough and (control := controls.failed_alone_beside(state, failed[-1])):
-        return Verdict(failed[-1], control)
     return None

@@ -99,9 +99,6 @@ class State(Struct, kw_only=True):
     doubt: Doubt = field(default_factory=Doubt)
     # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
     blame_from: int = 0
-    # The package that stands in for new ones in the next control, and the record that last changed it.
-    stand_in: int = 0
-    stand_in_index: int = 0
     # How many builds have ever been excused.
     excused: int = 0
     # The end of the last pass.

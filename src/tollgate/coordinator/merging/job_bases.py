@@ -7,7 +7,7 @@ from tollgate.core.state import State
 from tollgate.git.merge import selection
 from tollgate.git.merge.conflicts import MOST_LANDINGS, first_parent_steps
 from tollgate.git.merge.merger import Merger
-from tollgate.git.merge.selection import StandIn, Touched
+from tollgate.git.merge.selection import Touched
 from tollgate.git.mirror.mirror import Main, Mirror
 
 # What a piece of work touched is forgotten once so many builds in a row have not needed it.
@@ -42,8 +42,10 @@ class JobBases:
             if subject:
                 self._made[build.id] = base
                 fork = await self._merger.fork_of(subject.commit, main.history)
-                stand_in = StandIn(build.stand_in, build.failed_stand_ins)
-                base = await selection.write_base(objects, base, tree, subject.commit, fork, at, stand_in)
+                widely = build.purpose == "control"
+                base = await selection.write_base(
+                    objects, base, tree, subject.commit, fork, at, widely=widely
+                )
         if base != build.base:
             self._made[build.id] = base
         return base

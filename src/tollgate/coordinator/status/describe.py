@@ -9,7 +9,8 @@ from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.core.gate_view import GateView
-from tollgate.core.model import Build, Change
+from tollgate.core.model import EVERYTHING, Build, Change
+from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
 log = structlog.get_logger()
@@ -109,7 +110,13 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
     if state.health != "red":
         return None
     failed = [each for each in state.builds_of(state.root) if each.kind == "main" and each.state == "failed"]
-    for build in failed[-sum(state.doubt.failing.values()) :]:
+    # A wider diff may fail tests that nobody waits for.
+    failed = [
+        each
+        for each in failed
+        if each.ended_index > state.doubt.since and (each.subject or MAIN) in state.doubt.failing
+    ]
+    for build in sorted(failed, key=lambda each: (EVERYTHING in each.also, each.with_landed)):
         if result := build.failure:
             job = _job_names(config, build)[result.shard]
             what = "ran out of time" if result.outcome == "timeout" else "failed"

@@ -400,7 +400,7 @@ class Referee:
         """Only the paths of a change that was withdrawn while main failed its tests may be dropped."""
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
-            given_up = (id for id in self._red_for if id and self.endings.get(id) in ("withdrawn", "failed"))
+            given_up = (id for id in self._red_for if id and self.endings.get(id) == "withdrawn")
             dropped = {name for id in given_up for name in self._origin.ancestry(self._commit(id))}
             excuses = dropped.issuperset(lacking)
             promise(4, excuses, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had")
@@ -436,7 +436,7 @@ class Referee:
         promise(3, build.path is self._landed.plus([id]), f"build {build.id} has another prefix")
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
-        self._check_reason(id, build, record["note"])
+        self._check_reason(id, build)
         if build.reason in ("tests", "timeout"):
             self._check_control(id, build, record)
         self._check_not_paused([id])
@@ -452,19 +452,9 @@ class Referee:
             3, same_tests and control.path is self._landed, f"build {control.id} is no control for {change}"
         )
         promise(3, 0 < control.started < build.started, f"control {control.id} began after the failed build")
-        if control.state == "passed":
-            return
-        runs = {each.id for each in self._failures[change] if each.path is build.path}
-        others_pass = any(
-            other.state == "passed" and other.path is self._landed and other.started < build.started
-            for other in map(self.builds.get, range(control.id + 1, build.id))
-            if other and other.subject != change
-        )
-        says_so = record["note"] and control.state == "failed"
-        promise(3, says_so and len(runs) > 2 and others_pass, f"the tests of {change} fail without it too")
-        self.seen["rejected, though its control failed"] += 1
+        promise(3, control.state == "passed", f"the tests of {change} fail without it too")
 
-    def _check_reason(self, change: int, build: Attempt, note: str) -> None:
+    def _check_reason(self, change: int, build: Attempt) -> None:
         origin = self._origin
         if build.reason == "parent":
             promise(3, self._missing_parents(change), f"the parents of {change} have all landed")
@@ -476,8 +466,7 @@ class Referee:
         else:
             promise(3, any(outcome != "passed" for _, outcome in build.outcomes), "no shard failed")
             is_red = origin.is_red(origin.content(), self.diff(build.id, self._runs(build)[0].tree))
-            # A selective job lets breaks land. One may fail a change that selects it, if the verdict says so.
-            promise(3, not is_red or (origin.selective and note), f"change {change} is blamed for a red main")
+            promise(3, not is_red, f"change {change} is blamed for a red main")
         if build.reason == "timeout":
             hangs = [
                 run.seat(shard).machine

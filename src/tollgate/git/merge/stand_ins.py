@@ -1,0 +1,81 @@
+"""Chooses the files that a control's diff shows in place of one that its suspect adds.
+
+One neighbour may select no test, as `__init__.py` does, or none that needs what the new file needs. It would
+then pass in an outage. So all the files of the same kind stand in, from the nearest folder that has any.
+"""
+
+import functools
+import posixpath
+import re
+from itertools import islice
+from typing import NamedTuple
+
+from tollgate.git.merge.folders import Folders
+from tollgate.git.trees import Entry
+
+# A folder with more files stands in whole.
+MOST_FILES = 5000
+EMPTY_FILE = bytes.fromhex("e69de29bb2d1d6434b8b29ae775ad8c2e48c5391")
+_TEST_WORD = re.compile(rb"(?<![A-Za-z])(?:test|spec|check)s?(?![a-z])|(?:Test|Spec|TEST)s?(?![a-z])")
+
+
+class _Kind(NamedTuple):
+    suffix: bytes
+    # 2 if its name says that it is a test, 1 if only a folder's does, or else 0.
+    test: int
+
+
+def _kind(path: bytes) -> _Kind:
+    folder, _, name = path.rpartition(b"/")
+    return _Kind(suffix_of(name), 2 if _TEST_WORD.search(name) else 1 if _TEST_WORD.search(folder) else 0)
+
+
+def suffix_of(path: bytes) -> bytes:
+    return posixpath.splitext(path)[1]
+
+
+def is_empty_test(path: bytes, entry: Entry) -> bool:
+    return entry.id == EMPTY_FILE and bool(_kind(path).test)
+
+
+class StandIns:
+    def __init__(self, tree: Folders) -> None:
+        self._tree = tree
+        self._files = functools.cache(lambda *folder: list(islice(tree.files_in(*folder), MOST_FILES + 1)))
+        self._chosen = functools.cache(self._choose)
+
+    def of(self, path: bytes) -> frozenset[bytes]:
+        """Files, or whole folders. An empty path is the whole tree."""
+        folder = path.rpartition(b"/")[0]
+        nearest = self._tree.folders_to(folder)[0][0]
+        return self._chosen(nearest, _kind(path), nearest == folder)
+
+    def in_own_folder(self, path: bytes) -> frozenset[bytes]:
+        """One file, for a job that selects by folder. Any further neighbour is another package."""
+        folder = path.rpartition(b"/")[0]
+        nearest, id = self._tree.folders_to(folder)[0]
+        files = [each for each, _ in self._files(nearest, id)] if folder and nearest == folder else []
+        alike = (each for each in files if suffix_of(each) == suffix_of(path))
+        return frozenset([next(alike, files[0])] if files else ())
+
+    def _choose(self, nearest: bytes, kind: _Kind, is_own_folder: bool) -> frozenset[bytes]:
+        """A source file in an existing folder has that folder's tests, so close neighbours will do."""
+        is_close = is_own_folder and not kind.test
+        way = self._tree.folders_to(nearest)
+        # Wherever the others come from, a job that selects by folder must get this one.
+        of_folder = [path for path, _ in self._files(*way[0])[:1]]
+        for folder, id in way:
+            files = self._files(folder, id)
+            if len(files) > MOST_FILES and not is_close:
+                return frozenset([folder])
+            if alike := [path for path, entry in files if _is_alike(path, entry, kind)]:
+                if is_close:
+                    alike = [path for path in alike if path.rpartition(b"/")[0] == nearest] or alike[:1]
+                return frozenset(alike if folder == nearest else of_folder + alike)
+        return frozenset(of_folder if is_close and nearest else [b"" if kind.test else nearest])
+
+
+def _is_alike(path: bytes, entry: Entry, kind: _Kind) -> bool:
+    if suffix_of(path) != kind.suffix:
+        return False
+    return not kind.test or (entry.id != EMPTY_FILE and _kind(path).test >= kind.test)
