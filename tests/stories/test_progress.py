@@ -94,6 +94,16 @@ def test_aborts_on_one_machine_do_not_fail_a_build_while_there_are_others(gate):
     gate.passes("A")
 
 
+def test_a_burst_of_approvals_that_overfills_the_window_is_built(begin, policy):
+    gate = begin(policy, workers=4)
+    for name in "ABCDEFGH":
+        gate.write(name)
+        gate.ids[name] = gate.world.approve(name, name).id
+    gate.settle()
+    gate.play()
+    gate.expect(merged="ABCDEFGH")
+
+
 def test_the_workers_wanted_follow_the_queue_and_not_the_pool(begin):
     gate = begin(workers=4, shards=2, window_ceiling=5, window_start=3)
     assert gate.world.gate.workers_wanted == 2

@@ -30,7 +30,9 @@ class Wide:
         return {}
 
     def observe(self, record: r.Record) -> None:
-        outside = isinstance(record, r.Approved) and len(self._state.queue) > self.window + 1
+        state = self._state
+        change = state.changes.get(record.approval.id) if isinstance(record, r.Approved) else None
+        outside = change and change.state == "queued" and state.position(change) > self.window
         self._changed |= not (outside or isinstance(record, _ROUTINE))
 
     def plan(self, planner: Planner) -> float | None:
