@@ -10,6 +10,7 @@ from tests.coordinator.test_history import all_archived, three_endings
 from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.history import indexer, service
+from tollgate.coordinator.history.catalog import CatalogError
 from tollgate.runtime.tokens import Caller
 
 
@@ -76,7 +77,8 @@ async def test_a_standby_indexes_the_archive_and_another_store_voids_that(site, 
     follower = asyncio.create_task(indexer.follow_as_standby(site.config, tmp_path / "standby", site.store))
     reader = indexer.Catalog(tmp_path / "standby" / indexer.FILE, site.config.queue)
     await until(lambda: (tmp_path / "standby" / indexer.FILE).exists())
-    while not await reader.read(_has_three_endings):
+    # The standby may replace its new file under this reader.
+    while not await _is_indexed(reader):
         await asyncio.sleep(0.01)
     follower.cancel()
     await asyncio.wait([follower])
@@ -85,6 +87,13 @@ async def test_a_standby_indexes_the_archive_and_another_store_voids_that(site, 
     other = indexer.Indexer(site.config, tmp_path / "standby", EmptyStore(), indexer.State())
     assert await service.HistoryQueries(other).search(service.Search.parse("", ""), 0, 10) == ([], 0, 0)
     other.catalog.close()
+
+
+async def _is_indexed(reader):
+    try:
+        return await reader.read(_has_three_endings)
+    except CatalogError:
+        return False
 
 
 def _has_three_endings(db):
