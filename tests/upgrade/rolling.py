@@ -1,9 +1,10 @@
 """Upgrades a running gate of an old release, one process at a time, while changes keep coming.
 
-    python -m tests.upgrade.rolling PATH/TO/ITS/VENV/bin/tollgate [--order usual|reverse|up]
+    python -m tests.upgrade.rolling PATH/TO/ITS/VENV/bin/tollgate [--order usual|reverse|up] [--store KIND]
 
 Every fourth change is broken. It fails unless each gets the right verdict, and the audit finds no breach.
-It ends by rolling back to the old release, from a backup, which must give the same endings.
+It ends by rolling back to the old release, from a backup, which must give the same endings. Release 0.1.0
+needs more steps for that, so leave it out with --no-roll-back.
 """
 
 import asyncio
@@ -90,7 +91,7 @@ def roll_back(gate: Gate, old: str, endings: dict[int, str]) -> None:
     print("rolled back:", gate.api.status()["paused"])
 
 
-def upgrade(gate: Gate, old: str, order: str) -> None:
+def upgrade(gate: Gate, old: str, order: str) -> dict[int, str]:
     traffic = Traffic(gate)
     traffic.start()
     traffic.until_a_new_change_ends()
@@ -114,19 +115,23 @@ def upgrade(gate: Gate, old: str, order: str) -> None:
     gate.check_promises()
     run([old, "status", "--dir", gate.folder])
     print(len(endings), "right verdicts")
-    roll_back(gate, old, endings)
+    return endings
 
 
 @click.command()
 @click.argument("old")
 @click.option("--order", type=click.Choice(["usual", "reverse", "up"]), default="usual")
-def main(old: str, order: str) -> None:
+@click.option("--store", type=click.Choice(["etcd", "sqlite"]), default="etcd")
+@click.option("--roll-back/--no-roll-back", "rolls_back", default=True)
+def main(old: str, order: str, store: str, rolls_back: bool) -> None:
     with tempfile.TemporaryDirectory(prefix="rolling-") as scratch:
         gate, began = Gate(Path(scratch), Project(Path(scratch))), time.monotonic()
-        shape = ("--store", "etcd", "--coordinators", 3, "--workers", 8)
+        shape = ("--store", store, "--coordinators", 3, "--workers", 8)
         try:
             run([old, "up", "--dir", gate.folder, "--repo", gate.project.origin, "--job", JOB, *shape])
-            upgrade(gate, old, order)
+            endings = upgrade(gate, old, order)
+            if rolls_back:
+                roll_back(gate, old, endings)
         finally:
             gate.down()
             logs = [line for log in gate.folder.glob("logs/*") for line in log.read_text().splitlines()]
