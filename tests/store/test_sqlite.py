@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.store.rig import config_with, eventually, is_alive, lead, read_all
+from tests.store.rig import Writer, config_with, eventually, is_alive, lead, read_all
 from tollgate.base.config import Cluster
 from tollgate.store import sqlite_engine
 from tollgate.store.connect import open_backend
@@ -74,6 +74,25 @@ async def test_the_store_outlives_its_sqlite_process(sqlite, connect):
     await store.append(term, 1, [b"kept"])
     engine_of(sqlite).kill()
     assert await eventually(lambda: read_all(store)) == [b"kept"]
+
+
+async def test_a_sqlite_process_that_is_frozen_is_replaced(sqlite, connect, monkeypatch):
+    store = await connect(sqlite)
+    term = await lead(store)
+    monkeypatch.setattr("tollgate.store.sqlite.SILENT_SECONDS", 1)
+    (frozen := engine_of(sqlite)).suspend()
+    writer = Writer(store, term)
+    await asyncio.wait_for(writer.write(), 10)
+    await writer.check()
+    assert not is_alive(frozen)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a file that is another account's")
+async def test_a_file_that_root_makes_belongs_to_the_owner_of_its_directory(tmp_path, connect):
+    (folder := tmp_path / "of-the-gate").mkdir()
+    os.chown(folder, 4321, 4321)
+    await lead(await connect(config_with(Cluster(sqlite_file=str(folder / "store.sqlite")))))
+    assert {path.stat().st_uid for path in folder.iterdir()} == {4321}
 
 
 async def test_coordinators_that_start_together_share_a_new_private_file(sqlite, connect):

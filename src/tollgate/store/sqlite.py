@@ -14,6 +14,8 @@ from tollgate.store.backend import Row, Write, every_page
 from tollgate.store.interface import StoreUnavailable
 
 CALL_SECONDS = 15.0
+# A process that owes a reply, and gives none for so long, is killed and replaced.
+SILENT_SECONDS = 30.0
 REPLY_BYTES = 2**30
 
 
@@ -25,6 +27,7 @@ class Child:
         self._process, self._requests = process, process.stdin
         self._numbers = itertools.count()
         self._waiting: dict[int, asyncio.Future[engine.Reply]] = {}
+        self._watchdog: asyncio.TimerHandle | None = None
         self.ended = asyncio.create_task(self._deliver(process.stdout))
 
     async def ask(self, request: engine.Request) -> engine.Reply:
@@ -34,15 +37,23 @@ class Child:
         number = next(self._numbers)
         self._requests.write(msgspec.json.encode((number, request)) + b"\n")
         self._waiting[number] = asyncio.get_running_loop().create_future()
+        self._watchdog = self._watchdog or self._watch()
         return await self._waiting[number]
 
     async def close(self) -> None:
         self._requests.close()
         await asyncio.wait([self.ended], timeout=CALL_SECONDS)
         if not self.ended.done():
-            with contextlib.suppress(ProcessLookupError):
-                self._process.kill()
+            self.kill()
         await self.ended
+
+    def _watch(self) -> asyncio.TimerHandle:
+        """One that is frozen in mid-write holds the lock, so that no coordinator can write."""
+        return asyncio.get_running_loop().call_later(SILENT_SECONDS, self.kill)
+
+    def kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
 
     async def _deliver(self, replies: asyncio.StreamReader) -> None:
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
@@ -50,6 +61,9 @@ class Child:
                 reply = msgspec.json.decode(await replies.readuntil(), type=engine.Reply)
                 if not (caller := self._waiting.pop(reply.number)).cancelled():
                     caller.set_result(reply)
+                if self._watchdog:
+                    self._watchdog.cancel()
+                self._watchdog = self._watch() if self._waiting else None
         await self._process.wait()
         for caller in self._waiting.values():
             if not caller.cancelled():

@@ -77,7 +77,15 @@ def turn_to_write(path: Path) -> Iterator[None]:
 
 def connect(path: Path) -> sqlite3.Connection:
     with turn_to_write(path):
+        is_new = not path.exists()
         db = sqlite3.connect(path, timeout=BUSY_SECONDS, isolation_level=None)
+        if is_new and os.geteuid() == 0:
+            # As after `sudo tollgate store restore`. SQLite gives its other files the owner of this one.
+            folder = path.parent.stat()
+            for file in (path, f"{path}-lock"):
+                # In a container, root may not be able to.
+                with contextlib.suppress(OSError):
+                    os.chown(file, folder.st_uid, folder.st_gid, follow_symlinks=False)
         [owner] = db.execute("PRAGMA application_id").fetchone()
         if owner != APPLICATION_ID and db.execute("SELECT 1 FROM sqlite_master").fetchone():
             raise sqlite3.DatabaseError("it is another program's database")
