@@ -99,12 +99,6 @@ class Run:
     def outages(self, of: str) -> list[Entry]:
         return [outage for outage in self.entries["outage"] if outage["of"] == of]
 
-    def forgotten(self, call: Entry) -> bool:
-        """A restore loses the promotes, pauses and drains since its backup."""
-        return any(
-            each["backup"] < call["at"] and call["sent"] < each["to"] for each in self.outages("store")
-        )
-
     def ended(self, state: str, *reasons: str) -> list[Entry]:
         changes = [change for change in self.changes.values() if change["state"] == state]
         return [change for change in changes if not reasons or change["reason"] in reasons]

@@ -68,7 +68,7 @@ def one_job_at_a_time(run: Run):
 def drains(run: Run):
     """Only the workers that were busy at the drain may still start a job, and only the one that they held."""
     for drain in run.entries["call"]:
-        if (drain["method"], drain["status"]) == ("PUT", 200) and not run.forgotten(drain):
+        if (drain["method"], drain["status"]) == ("PUT", 200):
             machine = drain["path"].split("/")[3]
             end = min((call["sent"] for call in run.calls("DELETE", drain["path"])), default=run.end["at"])
             busy = sum(each["busy"] for each in drain["reply"]["machines"] if each["name"] == machine)

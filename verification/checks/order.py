@@ -55,8 +55,6 @@ def promotes(run: Run):
     ever = {change for call in run.promotes for change in run.promoted(call)}
     places = _places(run)
     for call in run.calls("POST", "/v1/changes/ID/promote", 200):
-        if run.forgotten(call):
-            continue
         last = max(places.get(change, (0, 0)) for change in run.promoted(call))
         for _, commit in run.landings[: last[0]]:
             others = [change for change, _, _ in commit.changes if change not in ever]

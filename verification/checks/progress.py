@@ -100,7 +100,6 @@ def _causes_of_pauses(run: Run) -> list[tuple[float, float]]:
                 call["at"]
                 for call in run.calls("POST", "/v1/changes/ID/promote", 200)
                 if not is_broken(tree | run.files(run.changes[target(call)]["commit"]))
-                and not run.forgotten(call)
             ]
             spans.append((run.came[index][0], min([run.came[index + 1][1], *fixes])))
     return spans
