@@ -164,3 +164,20 @@ async def test_with_the_origin_down_an_admin_can_pause_and_other_orders_are_not_
     # The backup's orders are newer than the origin's.
     assert (await catch_up_from(site, backup)).leader.engine.state.queue[0] == second.id
     assert (await resume(site)).paused == "a freeze"
+
+
+async def test_a_fence_from_before_a_restore_that_is_put_back_is_repaired(site):
+    await site.elect()
+    site.farm.held = True
+    withdrawn, queued = [await site.approve(site.host.change(name)) for name in "WA"]
+    older = site.host.git("rev-parse", FENCE)
+    leader = await catch_up_from(site, await take_backup(site))
+    await resume(site)
+    await site.ask(lambda service: service.withdraw(withdrawn.id))
+    site.host.git("update-ref", FENCE, older)
+    await until(leader.task.done)
+    await site.elect()
+    site.farm.held = False
+    assert (await site.verdict(queued.id)).state == "merged"
+    await until(lambda: endings_on_origin(site) == {withdrawn.id: "withdrawn", queued.id: "merged"})
+    assert len(await site.events("restored")) == 1

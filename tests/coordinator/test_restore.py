@@ -434,3 +434,19 @@ async def test_a_stale_pin_does_not_take_the_id_of_an_acknowledged_approval(site
     pins = [Pin(1, 0, msgspec.structs.replace(two, id=0)), Pin(1, 0, one), Pin(2, 0, two)]
     await site.current.leader._takeover._recovery.approve(pins)
     assert [each.key for each in site.current.leader.engine.state.changes.values()] == ["B"]
+
+
+async def test_without_the_refs_a_cherry_pick_of_another_gates_landing_is_not_taken_for_a_merge(site):
+    await back_up_idle(site)
+    host, foreign = site.host, site.host.change("R")
+    message = f"Squashed elsewhere\n\nTollgate-Change: 1 {foreign} other\nTollgate-Build: 1\n"
+    host.git(
+        "update-ref",
+        "refs/heads/main",
+        host.git("commit-tree", f"{foreign}^{{tree}}", "-p", "main", "-m", message),
+    )
+    merged = await site.verdict((await site.approve(host.change("A"))).id)
+    await site.current.kill()
+    host.delete_refs("refs/tollgate")
+    await catch_up_from(site, site.folder / "backup")
+    assert (merged.id, (await site.change(1)).commit) == (1, merged.commit)

@@ -139,7 +139,7 @@ LISTED = {
         ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
         (
             "only a restored copy replaces its original",
-            "await self._is_restored() and holder.gate",
+            "(is_replaced or await self._is_restored()) and holder.gate",
             "holder.gate",
         ),
         ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),
@@ -148,6 +148,7 @@ LISTED = {
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
     ],
     "coordinator/landing/recovery.py": [
+        ("a cherry-picked trailer is no landing", "not self._is_cherry_picked(landed)", "True"),
         ("a restore has a pause of its own", ", restored=True", ""),
         ("a pin's merged parents are not waited for", ' if known.get(id) != "merged"', ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),

@@ -17,6 +17,8 @@ class _Row(Struct, frozen=True):
     upgrading: bool = False
     # Empty in a store from before format 4, until it holds its branch again.
     branch: str = ""
+    # Of the last fence of another copy that this one replaced.
+    replaced_epoch: int = 0
 
 
 def read_identity(row: bytes) -> tuple[str, str]:
@@ -39,6 +41,10 @@ class Identity:
         return self._row.branch
 
     @property
+    def replaced_epoch(self) -> int:
+        return self._row.replaced_epoch
+
+    @property
     def upgrading(self) -> bool:
         """Whether the upgrade from format 1 is under way."""
         return self._row.upgrading
@@ -56,8 +62,9 @@ class Identity:
         if branch != self.branch:
             await self._save(replace(self._row, branch=branch))
 
-    async def become_copy_of(self, gate: str, *, upgrading: bool = False) -> None:
-        await self._save(_Row(Owner(gate, secrets.token_hex(8)), upgrading or self.upgrading, self.branch))
+    async def become_copy_of(self, gate: str, *, upgrading: bool = False, replaced_epoch: int = 0) -> None:
+        owner = Owner(gate, secrets.token_hex(8))
+        await self._save(_Row(owner, upgrading or self.upgrading, self.branch, replaced_epoch))
 
     async def end_upgrade(self) -> None:
         await self._save(replace(self._row, upgrading=False))

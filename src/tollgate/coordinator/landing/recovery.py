@@ -83,6 +83,7 @@ class Recovery:
                 for ending in self._endings_of(landed)
                 if (id := ending.change.id) in lost_ids or id in state.changes
                 if id not in known and pinned.get(id, ending.change.commit) == ending.change.commit
+                if not self._is_cherry_picked(landed)
             ]
             await self._recover(merges)
             known.update(ending.change.id for ending in merges)
@@ -93,6 +94,8 @@ class Recovery:
         if unpinned_have_ended:
             untraced, unknown = [], sorted(await self._withdraw(untraced) + unknown)
         await self.approve(trace.pins)
+        # What follows then goes in one append. Half of the orders would pass for all.
+        await self._engine.stored()
         told = trace.fence.orders
         for record in list(orders.catching_up(state, told, self._now())) if told else ():
             self._write(record)
@@ -113,6 +116,12 @@ class Recovery:
         for change in ended:
             self._engine.request(Requests.withdraw, change, note)
         return [change.id for change in ended]
+
+    def _is_cherry_picked(self, landed: Landed) -> bool:
+        """A copy keeps the trailers, but not the gate as its committer, nor the change as a parent."""
+        commit, repo = self._mirror.objects.commit(landed.commit), self._mirror.repo
+        is_merge = landed.changes[-1].commit in commit.parents
+        return not (is_merge or f"<{repo.committer_email}>".encode() in commit.committer)
 
     def _endings_of(self, landed: Landed) -> Iterable[Ending]:
         """For a landing whose own ending the origin lacks. The trailers name little more than the change."""

@@ -202,7 +202,9 @@ class Takeover:
             self._refuse_for(self._lineage.other_gate() if next_change_of(fence, pins) > 1 else None)
         elif holder != own or self._is_ahead(fence, pins) or await self._read_mark():
             self._refuse_for(await self._lineage.fork(fence, pins))
-        if holder != own and not (await self._is_restored() and holder.gate == own.gate):
+        # Someone may have put back a fence from before this copy took its place.
+        is_replaced = 0 < fence.mark.epoch <= self._identity.replaced_epoch
+        if holder != own and not ((is_replaced or await self._is_restored()) and holder.gate == own.gate):
             await self._succeed()
             await self._identity.become_copy_of(holder.gate)
         self._replacing = holder
@@ -245,7 +247,9 @@ class Takeover:
     async def _skip_ids(self, trace: Trace, has_fence: bool) -> None:
         """Once for each restore, even if the backup was itself catching up."""
         if mark := await self._read_mark():
-            await self._identity.become_copy_of(self._identity.owner.gate)
+            await self._identity.become_copy_of(
+                self._identity.owner.gate, replaced_epoch=trace.fence.mark.epoch
+            )
             self._recovery.skip_ids(trace, mark, has_fence=has_fence)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")

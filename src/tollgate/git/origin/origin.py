@@ -106,7 +106,7 @@ class Origin:
                 self._require_leading(mark, seen, replacing)
                 # A fence that was deleted, or is an older one, may not know of the last landings.
                 is_current = seen.commit and seen.fence.commits[-1:] == (main.commit,)
-                kept = seen.history if is_current else await self._relink(mark, main, seen.history)
+                kept = seen.history if is_current else await self._relink(mark, main, seen)
                 try:
                     await self._push_fenced(
                         seen, replace(seen.fence, mark=mark, owner=self._owner()), kept, {}
@@ -323,14 +323,21 @@ class Origin:
         newest = write_endings(self._objects, fence.endings, endings) if endings else fence.endings
         return replace(fence, endings=newest, orders=orders or fence.orders)
 
-    async def _relink(self, mark: Mark, main: Main, kept: str | None) -> str | None:
-        """The squash history for a new fence: what this mirror saw of it, and the landings since."""
-        if self._mirror.repo.merge_method != "squash" or mark.next_change == 1:
+    async def _relink(self, mark: Mark, main: Main, seen: FenceCommit) -> str | None:
+        """The squash history for a new fence: what `seen` has of it, and the squashes since."""
+        kept, parents_of = seen.history, self._objects.parents_of
+        since = parents_of(kept)[0] if kept else next(reversed(seen.fence.commits), None)
+        never_squashed = seen.commit and not since and self._mirror.repo.merge_method != "squash"
+        if never_squashed or mark.next_change == 1:
             return kept
-        since = self._objects.parents_of(kept)[0] if kept else None
         landings = (await self.landed_since(since, main))[-MOST_RELINKED:]
-        approved = {landed.commit: landed.changes[0].commit for landed in landings}
+        approved = {
+            each.commit: each.changes[0].commit for each in landings if len(parents_of(each.commit)) == 1
+        }
         gone = await self._mirror.fetch(approved.values())
+        if kept and approved:
+            # Main may have been rewound past the end of that history.
+            kept = await self._mirror.squashes.history_of(parents_of(next(iter(approved)))[0], kept)
         for squashed, commit in approved.items():
             if commit not in gone:
                 kept = history.extend(self._objects, kept or squashed, squashed, commit)
