@@ -1,4 +1,4 @@
-"""Another program takes a port between its choice and the start of its node."""
+"""Another program takes a port while its node does not listen."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,6 @@ from aiohttp import web
 
 from tests.cluster.harness import Project
 from tollgate.base.config import Config, Job, Repo, Security
-from tollgate.base.errors import TollgateError
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.runtime.net import serve
@@ -42,6 +41,16 @@ async def strangers(cluster: LocalCluster, *names: str):
         yield
 
 
+async def verdict(cluster: LocalCluster, project: Project, name: str) -> str:
+    commit = await asyncio.to_thread(project.branch, name)
+    async with LocalCluster.open(cluster.folder).client() as client:
+        change = await client.call("POST", "/v1/changes", {"commit": commit, "key": name})
+        while change["state"] == "queued":
+            await asyncio.sleep(0.05)
+            change = await client.get(f"/v1/changes/{change['id']}")
+    return change["state"]
+
+
 @pytest.mark.parametrize(
     ("store", "names"), [("sqlite", ["git", "cell-1", "coordinator-1"]), ("etcd", ["store-2"])]
 )
@@ -49,16 +58,10 @@ async def test_a_new_gate_moves_to_other_ports_and_merges(create, project, store
     cluster = create(store=store)
     async with strangers(cluster, *names):
         await cluster.up()
-        commit = await asyncio.to_thread(project.branch, "a")
-        async with LocalCluster.open(cluster.folder).client() as client:
-            change = await client.call("POST", "/v1/changes", {"commit": commit, "key": "a"})
-            while change["state"] == "queued":
-                await asyncio.sleep(0.05)
-                change = await client.get(f"/v1/changes/{change['id']}")
-    assert change["state"] == "merged"
+        assert await verdict(cluster, project, "a") == "merged"
 
 
-async def test_added_nodes_move_but_an_address_that_users_know_does_not(create):
+async def test_added_nodes_move_and_those_that_run_stay(create):
     cluster = create()
     await cluster.up()
     [known] = cluster.manifest.api
@@ -68,8 +71,22 @@ async def test_added_nodes_move_but_an_address_that_users_know_does_not(create):
         await cluster.up()
     assert cluster.manifest.api[0] == known
 
-    await cluster.stop([cluster.node("coordinator-1")])
-    async with strangers(cluster, "coordinator-1"):
-        with pytest.raises(TollgateError, match=r"coordinator-1 stopped: can't listen .* already in use"):
+
+@pytest.mark.parametrize(
+    ("shape", "names"),
+    [
+        ({}, ["coordinator-1", "cell-1", "git"]),
+        # The other cell serves, and the stranger answers for this one.
+        ({"coordinators": 2, "store": "etcd"}, ["cell-2", "store-2"]),
+    ],
+)
+async def test_a_dead_node_whose_port_was_taken_comes_back_on_another(create, project, shape, names):
+    cluster = create(**shape)
+    await cluster.up()
+    for name in names:
+        taken = (node := cluster.node(name)).url
+        await cluster.kill([node])
+        async with strangers(cluster, name):
             await cluster.up()
-    assert cluster.manifest.api[0] == known
+            assert node.url != taken and cluster.process(node)
+            assert await verdict(cluster, project, name) == "merged"

@@ -15,7 +15,8 @@ from msgspec import Meta, field
 from tollgate.base.errors import TollgateError
 from tollgate.base.validation import explain, form
 
-Count = Annotated[int, Meta(ge=1)]
+MOST = 2**62
+Count = Annotated[int, Meta(ge=1, le=MOST)]
 Seconds = Annotated[float, Meta(gt=0, le=10**9)]
 Name = Annotated[
     str,
@@ -42,7 +43,8 @@ class Repo(Section, frozen=True, kw_only=True):
     merge_method: Literal["merge", "squash"] = "merge"
     dry_run: bool = False
     poll_seconds: Seconds = 1.0
-    timeout_seconds: Seconds = 60.0
+    # The system's timers can't wait much longer.
+    timeout_seconds: Annotated[float, Meta(gt=0, le=10**6)] = 60.0
     pushes_per_minute: Annotated[float, Meta(ge=1, le=10**6)] | None = None
     committer_name: Identity = "Tollgate"
     committer_email: Identity = "tollgate@localhost"
@@ -104,7 +106,7 @@ class Queue(Section, frozen=True, kw_only=True):
     window_start: Count | None = None
     window_floor: Count = 3
     window_ceiling: Count | None = None
-    window_increase: Annotated[int, Meta(ge=0)] = 1
+    window_increase: Annotated[int, Meta(ge=0, le=MOST)] = 1
     window_divisor: Count = 2
     # Globs of project directories. Other files belong to their directory, cut at `project_depth`.
     projects: tuple[str, ...] = ()
@@ -123,7 +125,7 @@ class Cluster(Section, frozen=True, kw_only=True):
     # Empty: the embedded SQLite store.
     stores: dict[Name, Url] = field(default_factory=dict)
     sqlite_file: str = SQLITE_FILE
-    store_quota_mib: Annotated[int, Meta(ge=16)] = 8192
+    store_quota_mib: Annotated[int, Meta(ge=16, le=MOST // 2**20)] = 8192
     lease_seconds: Seconds = 2.0
     worker_lease_seconds: Seconds = 10.0
     # For a worker to fetch and check out a tree. After that the build is lost, and nobody is blamed.
@@ -160,8 +162,8 @@ class Security(Section, frozen=True, kw_only=True):
 class Retention(Section, frozen=True, kw_only=True):
     """Verdicts and their deciding builds are kept for good. These bound everything else."""
 
-    records: Annotated[int, Meta(ge=10_000)] = 1_000_000
-    builds: Annotated[int, Meta(ge=1000)] = 200_000
+    records: Annotated[int, Meta(ge=10_000, le=MOST)] = 1_000_000
+    builds: Annotated[int, Meta(ge=1000, le=MOST)] = 200_000
     log_days: Seconds = 14.0
     log_bytes_per_shard: Count = 8 * 2**20
     log_bytes_per_cell: Count = 20 * 2**30

@@ -26,8 +26,9 @@ from tollgate.base.errors import TollgateError
 from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.local import preflight
-from tollgate.local.cluster import BranchTaken, LocalCluster, Report
-from tollgate.local.manifest import Shape
+from tollgate.local.cluster import LocalCluster, Report
+from tollgate.local.manifest import Node, Shape
+from tollgate.local.readiness import BranchTaken
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import login_secrets
@@ -97,7 +98,8 @@ def up(
     """Start every process of a gate in the background, and return when it is ready.
 
     On a directory that has a gate, it starts whatever is not running, on the same data. If options or
-    DIR/tollgate.toml have changed, it restarts the nodes that they affect, one coordinator at a time.
+    DIR/tollgate.toml have changed, it restarts the nodes that they affect, one at a time. A busy worker
+    first finishes its shard, and then restarts by itself.
     """
     exists = (folder / "cluster.json").exists()
     if not exists and any((folder / name).exists() for name in ("nodes", SQLITE_FILE)):
@@ -122,6 +124,8 @@ def up(
     preflight.check_isolation(config)
     log_to_stderr(logging.ERROR)
 
+    moved: list[Node] = []
+
     async def bring_up(report: Report) -> LocalCluster:
         await preflight.check_jobs(config)
         await preflight.check_certificates(config)
@@ -137,6 +141,7 @@ def up(
                 served = make_starter_repository(config.repo) if starter else None
                 cluster = LocalCluster.create(folder, config, shape, served)
             cluster.takes_over = take_over
+            known = {node.name: node.url for node in cluster.nodes() if node.pid}
             try:
                 await cluster.up(report)
             except BaseException as error:
@@ -144,11 +149,16 @@ def up(
                 if not exists or isinstance(error, BranchTaken):
                     await cluster.down()
                 raise
+        moved.extend(node for node in cluster.nodes() if known.get(node.name, node.url) != node.url)
         return cluster
 
     with progress() as report:
         cluster = asyncio.run(bring_up(report))
     _describe(cluster, as_json)
+    for node in moved:
+        say(f"Another program took the port of {node.name}, which is now at {node.url}.", err=True)
+    if draining := list(filter(cluster.process, cluster.manifest.draining)):
+        say(f"{len(draining)} worker(s) will first finish their shards on the old settings.", err=True)
     if take_over and not as_json:
         say(f"If it adopted a queue, merging is paused: see `tollgate status --dir {cluster.folder}`.")
 

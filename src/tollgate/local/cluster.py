@@ -1,11 +1,13 @@
 """The cluster that `up`, `down`, `bench` and the tests all drive."""
 
 import asyncio
+import contextlib
 import hashlib
 import shlex
 import signal
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
+from functools import partial
 from importlib.metadata import version
 from pathlib import Path
 from typing import Self
@@ -15,29 +17,28 @@ import psutil
 from msgspec.structs import replace
 from yarl import URL
 
-from tollgate.api.client import ApiError, Client, NoAnswer
+from tollgate.api.client import ApiError, Client
 from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.local import layout, processes
+from tollgate.local import layout, processes, readiness
 from tollgate.local.config_file import save_config
 from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Manifest, Node, Role, Shape
 from tollgate.local.ports import reserve_ports
+from tollgate.local.readiness import BranchTaken
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.tokens import Right, Tokens, create_tokens
 
 # `up` gives up after this long without any sign of progress.
 STALL_SECONDS = 120.0
+# A gate that has no leader for this many leases is not merely between two.
+LEADERLESS_LEASES = 5
 # How many taken ports one `up` replaces.
 MOST_MOVES = 10
 LOOPBACK = Wiring()
 VERSION = version("tollgate")
 
 Report = Callable[[str], None]
-
-
-class BranchTaken(TollgateError):
-    """Another gate holds the branch."""
 
 
 class NodeStopped(TollgateError):
@@ -54,6 +55,8 @@ class LocalCluster:
         self._starting = asyncio.Lock()
         # Whether to take the branch from another gate, if one holds it.
         self.takes_over = False
+        # Nodes that were started here and were not yet seen to listen. Another program may answer for them.
+        self._unseen: set[str] = set()
 
     @classmethod
     def create(
@@ -71,7 +74,7 @@ class LocalCluster:
             api=[], token="", origin="", branch="", folder=str(folder), shape=shape, nodes=nodes
         )
         cluster = cls(folder, manifest, wiring)
-        cluster._write_config(config)
+        cluster._write_config(_with_data_in(folder, config, str(folder / SQLITE_FILE)))
         return cluster
 
     @classmethod
@@ -122,7 +125,7 @@ class LocalCluster:
         return self.node(name)
 
     async def configure(self, config: Config, shape: Shape | None = None) -> None:
-        """Takes on new settings, and stops the nodes that they drop. `up` restarts those that they affect."""
+        """Takes on new settings, and drops the nodes that they lack. `up` restarts those that they affect."""
         shape = shape or self.manifest.shape
         if shape.store != self.manifest.shape.store:
             raise TollgateError(
@@ -137,47 +140,101 @@ class LocalCluster:
             )
         if not self.manifest.api[0].startswith(f"{_scheme(config)}:"):
             raise TollgateError(f"TLS can't be turned on or off in {self.folder}: use a new --dir")
+        config = _with_data_in(self.folder, config, self._sqlite_file())
         if shape != self.manifest.shape:
             old = {_identity(node): node for node in self.manifest.nodes}
             planned = self.nodes("git") + layout.plan(self.folder, shape, self._wiring, _scheme(config), None)
             nodes = [old.pop(_identity(node), node) for node in planned]
-            await self.stop(old.values())
+            await self.stop(node for node in old.values() if node.role != "worker")
+            # A process that hosts a dropped worker is replaced as a whole.
+            self._retire([node for node in old.values() if node.role == "worker"])
             self.manifest.nodes, self.manifest.shape = nodes, shape
         self._write_config(config)
 
-    async def up(self, report: Report = lambda text: None) -> None:
-        """Starts what is not running, and restarts, one coordinator at a time, what runs on old settings.
+    def _sqlite_file(self) -> str:
+        """The one that this folder's configuration names. Another configuration names another gate's."""
+        usual = self.folder / SQLITE_FILE
+        try:
+            own = self.config
+        except TollgateError:
+            return str(usual)
+        if Path(own.security.tokens_dir).resolve() != (self.folder / "tokens").resolve():
+            raise TollgateError(f"security.tokens_dir can't change: it is {self.folder / 'tokens'}")
+        if usual.exists() and not Path(named := own.cluster.sqlite_file).exists():
+            raise TollgateError(
+                f"cluster.sqlite_file is {named}, but the store is in {usual}: run `down`, and move it"
+            )
+        return own.cluster.sqlite_file
 
-        Any program may take a port before the node that it was chosen for listens. Nobody knows the address
-        of a new node yet, so that node moves.
+    async def up(self, report: Report = lambda text: None) -> None:
+        """Starts what is not running, and restarts what runs on old settings.
+
+        Any program may take a port while its node does not listen. That node then moves.
         """
-        new = [node for node in self.manifest.nodes if node.pid is None or not self.manifest.formed]
+        self._write_manifest(self.config)
+        await processes.terminate(self._unrecorded())
         for moves_left in reversed(range(MOST_MOVES + 1)):
             try:
-                await self._start_and_refresh(report)
+                await self.start(self.manifest.nodes)
+                await self._refresh(report)
                 return
             except NodeStopped as error:
-                if not (moves_left and error.node in new and processes.found_its_port_taken(error.node)):
+                if not (moves_left and processes.found_its_port_taken(error.node)):
                     raise
                 report(f"another program took the port of {error.node.name}")
-                await self._stop_in_order(new)
-                self._move(error.node)
+                await self._move(error.node)
 
-    async def _start_and_refresh(self, report: Report) -> None:
-        config = self.config
-        self._write_manifest(config)
-        await self.start(self.manifest.nodes)
-        hosts = self._hosts(self.manifest.nodes).values()
-        stale = [hosted[0] for hosted in hosts if hosted[0].settings != self._settings(config, hosted)]
-        singly = [[node] for node in stale if node.role != "worker"]
-        for batch in filter(None, [*singly, [node for node in stale if node.role == "worker"]]):
-            await self.wait_ready(report, workers=0)
-            report(f"restarting {batch[0].name} on the new settings")
-            await self.stop(batch)
-            await self.start(batch)
+    async def _refresh(self, report: Report) -> None:
+        """One node at a time keeps a gate serving. One with no leader may need all of them restarted."""
+        while stale := [node for node in self._stale() if node.role != "worker"]:
+            if leader := await self._leader_soon(report):
+                await self._wait(report, partial(self._missing_node, stale), ignored=stale)
+                stale = [min(stale, key=lambda node: node.name == leader)]
+            report(f"restarting {', '.join(node.name for node in stale)} on the new settings")
+            await self._stop_in_order(stale)
+            await self.start(stale)
+        if stale := self._stale():
+            await self._wait(report, self._missing_node, ignored=stale)
+            report("restarting the workers on the new settings")
+            self._retire(stale)
+            await self.start(stale)
+        self._drain(self.manifest.draining)
         await self.wait_ready(report)
 
-    def _move(self, node: Node) -> None:
+    def _stale(self) -> list[Node]:
+        config, hosts = self.config, self._hosts(self.manifest.nodes).values()
+        return [hosted[0] for hosted in hosts if hosted[0].settings != self._settings(config, hosted)]
+
+    async def _leader_soon(self, report: Report) -> str | None:
+        deadline = time.monotonic() + min(
+            LEADERLESS_LEASES * self.config.cluster.lease_seconds, STALL_SECONDS
+        )
+        while not (leader := await readiness.leader_name(self.manifest)) and time.monotonic() < deadline:
+            report("waiting for a leader")
+            self._require_running(ignored=self._stale())
+            await asyncio.sleep(0.1)
+        return leader
+
+    def _retire(self, workers: list[Node]) -> None:
+        """Leaves their processes to finish their shards. The next start of each worker waits for that."""
+        hosted = [node for nodes in self._hosts(workers).values() for node in nodes]
+        self.manifest.draining = [replace(n) for n in self.manifest.draining + hosted if self.process(n)]
+        for node in hosted:
+            node.born = ""
+
+    def _drain(self, draining: list[Node]) -> None:
+        self.send(draining, signal.SIGTERM)
+        self.send(draining, signal.SIGCONT)
+
+    async def _move(self, node: Node) -> None:
+        # The store's members are founded, and learn of a new address, only together.
+        if node.role == "store":
+            await self.stop(self.nodes("store"))
+        # They have nowhere to send the results of their shards.
+        if self.nodes("cell") == [node]:
+            await self.stop(self.nodes("worker") + self.manifest.draining)
+        if not self.manifest.formed:
+            await self._stop_in_order(self.manifest.nodes)
         config, port = self.config, reserve_ports()
         node.url = str(URL(str(node.url)).with_port(port))
         if node.role == "git":
@@ -185,9 +242,20 @@ class LocalCluster:
         self._write_config(config)
 
     async def down(self) -> None:
-        await self._stop_in_order(self.manifest.nodes)
-        self.manifest.stopped = True
+        # One process that can't be stopped must not keep the others running.
+        with contextlib.suppress(TollgateError):
+            await self._stop_in_order(self.manifest.nodes + self.manifest.draining)
+        await processes.terminate(self._recorded() + self._unrecorded())
+        self.manifest.stopped, self.manifest.draining = True, []
         self.manifest.write(self.folder)
+
+    def _recorded(self) -> list[psutil.Process]:
+        return self._processes(self.manifest.nodes + self.manifest.draining)
+
+    def _unrecorded(self) -> list[psutil.Process]:
+        """Nodes that cluster.json does not know, as after it was put back from a copy."""
+        found = processes.find_by_log(self.manifest.nodes)
+        return list(set(found) - set(processes.with_descendants(self._recorded())))
 
     async def _stop_in_order(self, nodes: list[Node]) -> None:
         # In this order, the leader can resign, and does not take the workers' going for a fault.
@@ -197,23 +265,30 @@ class LocalCluster:
 
     async def start(self, nodes: Iterable[Node]) -> None:
         """Starts the processes of those that have none, and does not wait for them to serve."""
+
+        def record(pids: list[int]) -> None:
+            for hosted, pid in zip(hosts, pids, strict=True):
+                born, settings = processes.birth(pid), self._settings(config, hosted)
+                for node in hosted:
+                    node.pid, node.born, node.settings = pid, born, settings
+                    if node.url and not self._wiring.launcher(node):
+                        self._unseen.add(node.name)
+            self.manifest.stopped = False
+            self.manifest.write(self.folder)
+
         async with self._starting:
             config = self.config
             hosts = [hosted for hosted in self._hosts(nodes).values() if not self.process(hosted[0])]
             if not hosts:
                 return
+            (self.folder / "logs").mkdir(exist_ok=True)
             launches = [self._launch(config, hosted) for hosted in hosts]
-            spawning = asyncio.create_task(asyncio.to_thread(processes.spawn, launches))
+            spawning = asyncio.create_task(asyncio.to_thread(processes.spawn, launches, record))
             try:
                 await asyncio.shield(spawning)
             finally:
-                # Even when cancelled: `down` finds only the processes that the manifest knows.
-                for hosted, pid in zip(hosts, await spawning, strict=True):
-                    born, settings = processes.birth(pid), self._settings(config, hosted)
-                    for node in hosted:
-                        node.pid, node.born, node.settings = pid, born, settings
-                self.manifest.stopped = False
-                self.manifest.write(self.folder)
+                # Even when cancelled: a `down` that came next would miss what is yet to be recorded.
+                await spawning
 
     async def stop(self, nodes: Iterable[Node]) -> None:
         nodes = list(nodes)
@@ -228,64 +303,62 @@ class LocalCluster:
     def send(self, nodes: Iterable[Node], number: int) -> None:
         processes.send(self._processes(nodes), number)
 
-    async def wait_ready(self, report: Report = lambda text: None, workers: int | None = None) -> None:
+    async def wait_ready(self, report: Report = lambda text: None) -> None:
         """Returns once every coordinator answers, one leads, and the workers have joined."""
-        workers = self.manifest.shape.workers if workers is None else workers
+
+        async def missing() -> str | None:
+            return await self._missing_node() or await readiness.missing_workers(self.manifest)
+
+        await self._wait(report, missing)
+        if not self.manifest.formed:
+            self.manifest.formed = True
+            self.manifest.write(self.folder)
+
+    async def _wait(
+        self,
+        report: Report,
+        find_missing: Callable[[], Awaitable[str | None]],
+        ignored: Collection[Node] = (),
+    ) -> None:
         seen: set[str] = set()
         deadline = time.monotonic() + STALL_SECONDS
-        while missing := await self._missing(workers):
+        while missing := await find_missing():
             report(f"waiting for {missing}")
             if missing not in seen:
                 seen.add(missing)
                 deadline = time.monotonic() + STALL_SECONDS
-            self._require_running()
+            self._require_running(ignored)
             if time.monotonic() > deadline:
                 raise TollgateError(f"gave up waiting for {missing} (see {self.folder / 'logs'})")
             await asyncio.sleep(0.1)
-        if not self.manifest.formed:
-            # Another program may have answered at a node's address.
-            self._require_running()
-            self.manifest.formed = True
-            self.manifest.write(self.folder)
 
-    def _require_running(self) -> None:
+    def _require_running(self, ignored: Collection[Node]) -> None:
         for node, *_ in self._hosts(self.manifest.nodes).values():
-            if not self.process(node):
+            if not self.process(node) and node not in ignored:
                 raise NodeStopped(node)
 
-    async def _missing(self, workers: int) -> str | None:
-        joined = 0
-        for node in filter(lambda node: node.url, self.manifest.nodes):
-            async with Client(
-                [str(node.url)], self.manifest.token, self.manifest.tls_ca, patience=0
-            ) as client:
-                try:
-                    if node.role != "coordinator":
-                        await client.request("GET", "/healthz")
-                    elif not (status := await client.get("/v1/status"))["leader"]:
-                        return f"a leader: {status['paused']}"
-                    elif status.get("other_gate"):
-                        await self._take_over(client, status["other_gate"])
-                        return "the other gate's queue"
-                    else:
-                        # Unlike the status, this counts the workers of drained machines.
-                        machines = (await client.get("/v1/machines"))["machines"]
-                        joined = sum(machine["workers"] for machine in machines if machine["cell"])
-                except BranchTaken:
-                    raise
-                except TollgateError as error:
-                    # An odd answer may come from a program that has the node's port. The node then stops.
-                    return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
-        return f"workers: {joined} of {workers} have joined" if joined < workers else None
+    async def _missing_node(self, ignored: Collection[Node] = ()) -> str | None:
+        for node in self.manifest.nodes:
+            if node.name in self._unseen and node not in ignored:
+                if not processes.listens(node):
+                    return node.name
+                self._unseen.remove(node.name)
+        try:
+            return await readiness.missing_node(self.manifest, ignored)
+        except BranchTaken as refusal:
+            await self._take_over(str(refusal))
+            return "the other gate's queue"
 
-    async def _take_over(self, client: Client, refusal: str) -> None:
+    async def _take_over(self, refusal: str) -> None:
         if not self.takes_over:
             command = shlex.join(["tollgate", "up", "--dir", str(self.folder), "--take-over"])
             raise BranchTaken(refusal.replace("tollgate take-over", command))
-        try:
-            await client.call("POST", "/v1/take-over")
-        except ApiError as error:
-            raise BranchTaken(str(error)) from None
+        async with readiness.client_of(self.manifest, self.manifest.api) as client:
+            try:
+                with contextlib.suppress(Unavailable):
+                    await client.call("POST", "/v1/take-over")
+            except ApiError as error:
+                raise BranchTaken(str(error)) from None
 
     def _hosts(self, nodes: Iterable[Node]) -> dict[str, list[Node]]:
         """For each process that runs one of `nodes`, all the nodes that it runs."""
@@ -296,20 +369,25 @@ class LocalCluster:
         return hosts
 
     def _processes(self, nodes: Iterable[Node]) -> list[psutil.Process]:
-        return list(filter(None, map(self.process, {node.host: node for node in nodes}.values())))
+        return list(filter(None, map(self.process, {(node.pid, node.born): node for node in nodes}.values())))
 
     def _launch(self, config: Config, hosted: list[Node]) -> processes.Launch:
         arguments = layout.command(self.folder, config, hosted)
         if hosted[0].role == "store" and not self.manifest.formed:
             arguments.append("--init")
-        return processes.Launch(self._wiring.launcher(hosted[0]), arguments, hosted[0].log)
+        names = {node.name for node in hosted}
+        after = [node for node in self.manifest.draining if node.name in names]
+        return processes.Launch(self._wiring.launcher(hosted[0]), arguments, hosted[0].log, after)
 
     def _settings(self, config: Config, hosted: list[Node]) -> str:
         """A digest of all that the process reads when it starts."""
+        cluster, security = config.cluster, config.security
+        ca, *identity = map(_contents, (security.tls_ca, security.tls_cert, security.tls_key))
         reads: dict[Role, object] = {
-            "coordinator": config,
-            "cell": (config.cluster.cells, config.cluster.coordinators, config.security, config.retention),
-            "store": (config.cluster.stores, config.cluster.store_quota_mib, config.security),
+            "coordinator": (config, ca, identity),
+            "cell": (cluster, security, config.retention, ca, identity),
+            "store": (cluster.stores, cluster.store_quota_mib, security, ca, identity),
+            "worker": ca,
         }
         settings = (VERSION, layout.command(self.folder, config, hosted), reads.get(hosted[0].role))
         return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()[:16]
@@ -319,15 +397,10 @@ class LocalCluster:
             return {node.name: str(node.url) for node in self.nodes(role)}
 
         members = replace(
-            config.cluster,
-            coordinators=urls("coordinator"),
-            cells=urls("cell"),
-            stores=urls("store"),
-            sqlite_file=str(self.folder / SQLITE_FILE),
+            config.cluster, coordinators=urls("coordinator"), cells=urls("cell"), stores=urls("store")
         )
-        security = replace(config.security, tokens_dir=str(self.folder / "tokens"))
-        config = replace(config, cluster=members, security=security)
-        create_tokens(Path(security.tokens_dir))
+        config = replace(config, cluster=members)
+        create_tokens(Path(config.security.tokens_dir))
         save_config(self.folder / CONFIG_FILE, config)
         self._write_manifest(config)
 
@@ -337,6 +410,18 @@ class LocalCluster:
         self.manifest.token = self.token("admin")
         self.manifest.tls_ca = config.security.tls_ca
         self.manifest.write(self.folder)
+
+
+def _with_data_in(folder: Path, config: Config, sqlite_file: str) -> Config:
+    return replace(
+        config,
+        cluster=replace(config.cluster, sqlite_file=sqlite_file),
+        security=replace(config.security, tokens_dir=str(folder / "tokens")),
+    )
+
+
+def _contents(file: str | None) -> bytes | None:
+    return Path(file).read_bytes() if file else None
 
 
 def _scheme(config: Config) -> str:

@@ -54,6 +54,8 @@ class Manifest(Struct, kw_only=True):
     folder: str
     shape: Shape
     nodes: list[Node]
+    # Workers that were replaced or dropped. Each process ends when it has finished its shards.
+    draining: list[Node] = []
     # False until the store's members have formed their cluster. Only then may they start with --init.
     formed: bool = False
     # From `down` to the next start. A client need not wait for a failover then.

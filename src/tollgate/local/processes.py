@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,19 +27,31 @@ class Launch(NamedTuple):
     launcher: list[str]
     arguments: list[str]
     log: str
+    # It begins once the processes of these have ended.
+    after: list[Node]
 
 
-def spawn(launches: Sequence[Launch]) -> list[int]:
-    """Runs each as a daemon that outlives the caller. Returns their pids."""
-    done = subprocess.run(
-        [sys.executable, "-P", "-m", "tollgate.cli.launch"],
-        input=msgspec.json.encode(launches),
-        capture_output=True,
-        start_new_session=True,
-    )
-    if done.returncode:
-        raise TollgateError(f"can't start the processes: {done.stderr[-300:].decode(errors='replace')}")
-    return msgspec.json.decode(done.stdout, type=list[int])
+def spawn(launches: Sequence[Launch], record: Callable[[list[int]], None]) -> None:
+    """Runs each as a daemon that outlives the caller.
+
+    None begins before `record` has returned with their pids. If it raises, or the caller dies, they end.
+    """
+    theirs, ours = os.pipe()
+    with os.fdopen(ours, "wb", buffering=0) as go_ahead:
+        with os.fdopen(theirs, "rb"):
+            done = subprocess.run(
+                [sys.executable, "-P", "-m", "tollgate.cli.launch", str(theirs)],
+                input=msgspec.json.encode(launches),
+                capture_output=True,
+                start_new_session=True,
+                pass_fds=[theirs],
+            )
+        if done.returncode:
+            why = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+            raise TollgateError(f"can't start the processes: {why}")
+        record(msgspec.json.decode(done.stdout, type=list[int]))
+        with contextlib.suppress(BrokenPipeError):
+            go_ahead.write(b"." * len(launches))
 
 
 def last_words(node: Node) -> str:
@@ -71,9 +83,31 @@ def find(node: Node) -> psutil.Process | None:
     return None
 
 
+def find_by_log(nodes: Iterable[Node]) -> list[psutil.Process]:
+    """Every process that was started as one of these nodes, whether or not its pid is on record."""
+    logs, found = {node.log for node in nodes}, []
+    for pid in psutil.pids():
+        stderr = Path(f"/proc/{pid}/fd/2")
+        with contextlib.suppress(OSError, psutil.Error):
+            # In a container, the same path is another file.
+            if str(log := stderr.readlink()) in logs and stderr.samefile(log):
+                process = psutil.Process(pid)
+                if {"tollgate", "tollgate.cli.launch"} & set(process.cmdline()):
+                    found.append(process)
+    return found
+
+
+def listens(node: Node) -> bool:
+    """Whether the node's own process has its port. It must be on the caller's network."""
+    with contextlib.suppress(psutil.Error):
+        if process := find(node):
+            return any(each.status == psutil.CONN_LISTEN for each in process.net_connections("tcp"))
+    return False
+
+
 def send(processes: Iterable[psutil.Process], number: int) -> None:
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
             process.send_signal(number)
 
 
@@ -89,7 +123,8 @@ async def terminate(processes: Sequence[psutil.Process]) -> None:
 async def kill(processes: Sequence[psutil.Process]) -> None:
     send(processes, signal.SIGKILL)
     if left := await wait_gone(processes):
-        raise TollgateError(f"process {left[0].pid} outlived SIGKILL: is its disk stuck?")
+        pids = ", ".join(str(process.pid) for process in left)
+        raise TollgateError(f"can't stop process {pids}: is its disk stuck, or is it another account's?")
 
 
 async def freeze(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
@@ -115,7 +150,11 @@ async def wait_gone(processes: Sequence[psutil.Process]) -> Sequence[psutil.Proc
 
 
 def _alive(process: psutil.Process) -> bool:
-    return process.is_running() and _status(process) not in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+    with contextlib.suppress(psutil.NoSuchProcess):
+        ended = _status(process) in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+        # A process is listed as ended with its first thread, and keeps its ports until the last has gone.
+        return process.is_running() and not (ended and process.num_threads() <= 1)
+    return False
 
 
 def _status(process: psutil.Process) -> str:

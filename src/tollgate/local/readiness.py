@@ -1,0 +1,64 @@
+"""What a local cluster's nodes say when they are asked whether they serve."""
+
+import contextlib
+from collections.abc import Collection, Iterable
+
+from tollgate.api.client import Client, NoAnswer
+from tollgate.base.errors import TollgateError
+from tollgate.local import processes
+from tollgate.local.manifest import Manifest, Node
+
+
+class BranchTaken(TollgateError):
+    """Another gate holds the branch."""
+
+
+def client_of(manifest: Manifest, urls: Iterable[str]) -> Client:
+    return Client(list(urls), manifest.token, manifest.tls_ca, patience=0)
+
+
+async def leader_name(manifest: Manifest) -> str | None:
+    for url in manifest.api:
+        async with client_of(manifest, [url]) as client:
+            with contextlib.suppress(TollgateError):
+                if name := (await client.get("/v1/status"))["leader"]:
+                    return str(name)
+    return None
+
+
+async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> str | None:
+    """The first node that does not serve, in words. Raises `BranchTaken` if the gate is refused."""
+    for node in manifest.nodes:
+        if not node.url or node in ignored:
+            continue
+        async with client_of(manifest, [node.url]) as client:
+            try:
+                if node.role != "coordinator":
+                    await client.request("GET", "/healthz")
+                    continue
+                status = await client.get("/v1/status")
+            except TollgateError as error:
+                return node.name if isinstance(error, NoAnswer) else f"{node.name}: {error}"
+        if not status["leader"]:
+            return f"a leader: {status['paused']}"
+        if status.get("other_gate"):
+            raise BranchTaken(status["other_gate"])
+    return None
+
+
+async def missing_workers(manifest: Manifest) -> str | None:
+    """A worker counts once it has joined, or while the process that it replaces finishes a shard."""
+    draining = [node for node in manifest.draining if processes.find(node)]
+    old_processes = len({node.pid for node in draining})
+    waiting = {node.host for node in manifest.nodes if any(node.name == old.name for old in draining)}
+    workers = old_processes + sum(n.role == "worker" and n.host not in waiting for n in manifest.nodes)
+    async with client_of(manifest, manifest.api) as client:
+        try:
+            # Unlike the status, this counts the workers of drained machines.
+            machines = [each for each in (await client.get("/v1/machines"))["machines"] if each["cell"]]
+        except TollgateError as error:
+            return f"the list of workers: {error}"
+    if old_processes > sum(machine["busy"] for machine in machines):
+        return "idle workers to stop"
+    joined = sum(machine["workers"] for machine in machines)
+    return f"workers: {joined} of {workers} have joined" if joined < workers else None
