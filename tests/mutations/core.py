@@ -109,7 +109,7 @@ LISTED = {
         ("a contained change is a parent", "for commit in approval.covers:", "for commit in ():"),
         ("no withdrawal during its push", "if landing and any(", "if False and any("),
         ("no promotion during a push", "if self._state.landing:", "if False:"),
-        ("a promotion takes parents along", "self._state.with_parents(change)", "[change]"),
+        ("a promotion takes parents along", "state.with_parents(change)", "[change]"),
         ("only a queued change is withdrawn or promoted", 'if change.state != "queued":', "if False:"),
     ],
     "core/gate.py": [

@@ -217,6 +217,38 @@ def test_only_an_urgent_promotion_lands_during_a_pause(gate):
     gate.resume()
 
 
+def test_a_plain_promotion_does_not_put_an_urgent_change_behind_the_pause(gate):
+    gate.approve(*"ABC")
+    gate.promote("C", urgent=True)
+    gate.promote("B")
+    gate.pause()
+    gate.play()
+    gate.expect(merged="C", queued="BA")
+    gate.resume()
+
+
+def test_a_refused_push_that_carries_a_change_pauses_and_backs_off(begin):
+    gate = begin("wide")
+    gate.approve(*"AB")
+    gate.wait(10)
+    gate.fails("A")
+    gate.origin.refuses.add("*")
+    gate.passes("AB")
+    assert gate.world.gate.pauses.find("push_refused")
+    assert [each.landing.steps[0].changes for each in gate.records(r.LandingIntended)] == [(1, 2)]
+    gate.origin.refuses.clear()
+    gate.wait(60)
+    gate.expect(merged="AB")
+
+
+def test_a_run_is_not_timed_by_two_leaders_clocks(gate):
+    gate.approve("A")
+    gate.world.clock_offset += 86_400
+    gate.fail_over()
+    gate.passes("A")
+    assert gate.world.state.trend.run_seconds < 60
+
+
 def test_a_dry_run_builds_and_decides_nothing(begin, policy):
     gate = begin(policy, repo={"dry_run": True})
     gate.approve("A", effect="breaks")

@@ -121,6 +121,7 @@ def apply(state: State, record: r.Record) -> None:
             if state.format < 4 <= record.format:
                 apply_orders.begin_format_4(state)
             state.epoch, state.format = record.epoch, record.format
+            state.trend.elected_index = state.index
         case r.Recovered():
             _recover(state, record)
         case r.CaughtUp():
@@ -211,8 +212,8 @@ def _reach(state: State, commits: set[str]) -> None:
 def _promote(state: State, record: r.Promoted) -> None:
     count = len(record.changes)
     for id in record.changes:
-        state.changes[id].urgent |= record.urgent
-        state.changes[id].promoted_by = record.by
+        if record.urgent or not state.changes[id].urgent:
+            state.changes[id].urgent, state.changes[id].promoted_by = record.urgent, record.by
     if tuple(state.queue[:count]) == record.changes:
         return
     state.progress_at = record.at

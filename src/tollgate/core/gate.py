@@ -175,10 +175,11 @@ class Gate:
 
     def not_landed(self, now: float, why: str, *, refused: bool = False) -> None:
         """The push did not happen, and the fence has moved so that it never can."""
-        assert self.state.landing is not None
-        self._at(now).write(r.LandingCancelled(now, self.state.landing.id, why))
+        landing = self.state.landing
+        assert landing is not None
+        self._at(now).write(r.LandingCancelled(now, landing.id, why))
         if refused:
-            self.pauses.push_refused(now, why)
+            self.pauses.push_refused(now, why, landing)
 
     def content_dropped(self, now: float, candidate_id: int, why: str) -> None:
         """The landing was not pushed, since a server no longer has something that this candidate adds."""

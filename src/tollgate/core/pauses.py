@@ -8,7 +8,7 @@ from enum import IntEnum, auto
 
 from tollgate.base.config import Config
 from tollgate.core.controls import first_failing
-from tollgate.core.model import Pause, PauseKind
+from tollgate.core.model import Landing, Pause, PauseKind
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.state import State
 
@@ -59,6 +59,8 @@ class Pauses:
         # When a refused push may be tried again.
         self.retry_at = 0.0
         self._refusals = 0
+        # What the first commit of the refused push would have made main. It may carry the first change.
+        self._refused_candidate = 0
         # By change id, why its pull request may not merge just now.
         self.held: dict[int, str] = {}
         self._of_this_term: dict[PauseKind, Pause] = {}
@@ -88,7 +90,8 @@ class Pauses:
         if outage:
             self.begin(Pause("forge", outage))
 
-    def push_refused(self, now: float, message: str) -> None:
+    def push_refused(self, now: float, message: str, landing: Landing) -> None:
+        self._refused_candidate = self._state.builds[landing.steps[0].build].candidate
         self.begin(Pause("push_refused", message, change=self._state.queue[0]))
         self.retry_at = now + min(2.0 ** min(self._refusals, 10), MAX_BACKOFF_SECONDS)
         self._refusals += 1
@@ -100,8 +103,8 @@ class Pauses:
         state = self._state
         # The clock may have gone back.
         self.retry_at = min(self.retry_at, now + MAX_BACKOFF_SECONDS)
-        head = state.child(state.root, state.queue[0]) if state.queue else None
-        if not (head and head.change == refusal.change and state.passed(head)):
+        refused = state.candidates.get(self._refused_candidate)
+        if not (refused and not refused.void and state.passed(refused) and refusal.change in state.queue[:1]):
             self.end("push_refused")
             self._refusals, self.retry_at = 0, 0.0
 

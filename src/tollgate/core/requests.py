@@ -57,7 +57,10 @@ class Requests:
         _require_queued(change)
         if self._state.landing:
             raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
-        changes = tuple(member.id for member in self._state.with_parents(change))
+        state = self._state
+        # An ordinary change ahead of an urgent one would hold that behind any pause.
+        stay_ahead = [] if urgent or change.urgent else [id for id in state.queue if state.changes[id].urgent]
+        changes = tuple(dict.fromkeys([*stay_ahead, *(member.id for member in state.with_parents(change))]))
         self._write(r.Promoted(now, changes, urgent, by))
         self._ledger.cancel_void()
 

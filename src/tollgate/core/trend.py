@@ -58,6 +58,8 @@ class Trend(Struct):
     run_seconds: float | None = None
     # The latest passes of changes. They differ widely if the job tests only what changed.
     recent_runs: list[float] = field(default_factory=list)
+    # Of the record that began this term. A build that started earlier did so by another leader's clock.
+    elected_index: int = 0
 
     @property
     def sorted_runs(self) -> list[float]:
@@ -96,8 +98,11 @@ class Trend(Struct):
     def add_build(self, build: Build, at: float) -> None:
         if build.started_at is None:
             return
-        seconds = max(0.0, at - build.started_at)
-        held = worker_seconds(build)
+        seconds, held = max(0.0, at - build.started_at), worker_seconds(build)
+        if build.started_index < self.elected_index:
+            seconds = build.seconds
+            longest = max(seconds, self.long_run_seconds)
+            held = min(held, longest * len(build.shard_numbers))
         wasted = held if build.state in ("cancelled", "lost") or has_hung(build) else 0.0
         scouted = held - wasted if build.kind == "scout" else 0.0
         self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted, scout_seconds=scouted))
