@@ -15,7 +15,7 @@ recovered 5,000 changes. The input was on record, so the next leader did the sam
 | A new leader replayed 5,000 records without a pause. | It gives way every 10 ms, and so does reading a large diff for a pack. |
 | Nothing bounded a message. | An approval with over 8 MiB of messages gets a 400. A longer one that is already queued is cut to that size in its squash. |
 
-**Tests.** `tests/coordinator/test_sizes.py`, which counts the loop's own CPU time for each turn, and `test_a_comparison_in_slices_finds_exactly_what_differs`.
+**Tests.** `tests/coordinator/test_sizes.py`, which counts the loop's own CPU time for each turn, and `test_a_comparison_and_an_edit_in_slices_are_exact`.
 
 **Cost.** Measured in one process on a busy machine, so only indicative: comparing two folders of 2 million names that differ in two went from 3.0 s to 0.16 s. For 50 names it went from 33 to 51 µs, and for 1,000 from 0.50 to 0.73 ms.
 Parsed folders are no longer cached. Each batch of approvals runs git once more, for the sizes of the messages.

@@ -15,7 +15,6 @@ from pygit2.enums import RepositoryOpenFlag
 from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, read_loose, write_loose
 from tollgate.git.reader import ObjectReader, WrongContent
-from tollgate.git.trees import split_tree
 
 MOST_TEXT = 200
 CACHED_OBJECTS = 1000
@@ -137,9 +136,6 @@ class Objects:
         while self._tree_bytes > CACHED_TREE_BYTES:
             self._tree_bytes -= len(self._trees.popitem(last=False)[1])
         return content
-
-    def entries_of(self, oid: bytes) -> frozenset[bytes]:
-        return split_tree(self.read_tree(oid))
 
     def write_tree(self, content: bytes) -> str:
         return write_loose(self._git_dir, "tree", content)

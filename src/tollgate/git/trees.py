@@ -38,8 +38,44 @@ class Difference(NamedTuple):
         return all(stat.S_ISDIR(side.mode) for side in (self.old, self.new) if side.id)
 
 
-def split_tree(content: bytes) -> frozenset[bytes]:
-    return frozenset(_ENTRY.findall(content))
+class Listing:
+    """One tree, parsed and rewritten a slice at a time, so that no step is long in a wide directory."""
+
+    def __init__(self, content: bytes) -> None:
+        self._slices = [found[0] for found in _SLICE.finditer(content)] or [b""]
+        self._starts = [_place(found[0]) for each in self._slices[1:] if (found := _ENTRY.match(each))]
+        self._parsed: dict[int, dict[bytes, Entry]] = {}
+        self._edited: set[int] = set()
+
+    def get(self, name: bytes) -> Entry:
+        found = (self._entries(number).get(name) for number in self._slices_for(name))
+        return next(filter(None, found), ABSENT)
+
+    def items(self) -> Iterator[tuple[bytes, Entry]]:
+        for number in range(len(self._slices)):
+            yield from sorted(self._entries(number).items())
+
+    def put(self, name: bytes, entry: Entry) -> None:
+        """`ABSENT` removes the name."""
+        self._edited.update(numbers := self._slices_for(name))
+        for number in numbers:
+            self._entries(number).pop(name, None)
+        if entry.id:
+            self._entries(numbers[stat.S_ISDIR(entry.mode)])[name] = entry
+
+    def pieces(self) -> Iterator[bytes]:
+        """Together they are the tree's content."""
+        for number, content in enumerate(self._slices):
+            yield join_tree(self._parsed[number]) if number in self._edited else content
+
+    def _slices_for(self, name: bytes) -> tuple[int, int]:
+        """As a file, and as a directory."""
+        return bisect_right(self._starts, name), bisect_right(self._starts, name + b"/")
+
+    def _entries(self, number: int) -> dict[bytes, Entry]:
+        if number not in self._parsed:
+            self._parsed[number] = parse_tree(self._slices[number])
+        return self._parsed[number]
 
 
 def parse_tree(content: bytes) -> dict[bytes, Entry]:

@@ -6,8 +6,9 @@ import stat
 from collections import deque
 from collections.abc import Iterator, Mapping
 
-from tollgate.git.objects import CACHED_OBJECTS, Objects
-from tollgate.git.trees import ABSENT, Entry, by_name, join_tree
+from tollgate.git.objects import Objects
+from tollgate.git.trees import ABSENT, Entry, Listing
+from tollgate.runtime.turns import Turns
 
 
 class Folders:
@@ -15,24 +16,24 @@ class Folders:
 
     def __init__(self, objects: Objects, id: bytes) -> None:
         self._objects, self._id = objects, id
-        self._entries = functools.cache(lambda id: by_name(objects.entries_of(id)))
+        self._listing = functools.cache(lambda id: Listing(objects.read_tree(id)))
 
-    def listing(self, folder: bytes) -> dict[bytes, Entry]:
-        """Empty if there is no such folder."""
+    def entry(self, path: bytes) -> Entry:
+        folder, _, name = path.rpartition(b"/")
         nearest, id = self.folders_to(folder)[0]
-        return self._entries(id) if nearest == folder else {}
+        return self._listing(id).get(name) if nearest == folder else ABSENT
 
     def is_blocked(self, path: bytes) -> bool:
         """Whether it is a folder, or a file has the name of a folder above it."""
         nearest, id = self.folders_to(path)[0]
         name, slash, _ = path.removeprefix(nearest).lstrip(b"/").partition(b"/")
-        return nearest == path or bool(slash and name in self._entries(id))
+        return nearest == path or bool(slash and self._listing(id).get(name).id)
 
     def folders_to(self, folder: bytes) -> list[tuple[bytes, bytes]]:
         """The path and id of each folder on the way to this one that the tree has, deepest first."""
         found = [(b"", self._id)]
         for name in folder.split(b"/"):
-            if not is_folder(entry := self._entries(found[-1][1]).get(name, ABSENT)):
+            if not is_folder(entry := self._listing(found[-1][1]).get(name)):
                 break
             found.append((posixpath.join(found[-1][0], name), entry.id))
         return found[::-1]
@@ -43,38 +44,41 @@ class Folders:
         while pending:
             folder, id = pending.popleft()
             prefix = folder and folder + b"/"
-            files, folders = _files_and_folders(self._objects.entries_of(id))
-            yield from ((prefix + name, entry) for name, entry in files)
-            pending += [(prefix + name, id) for name, id in folders]
+            for name, entry in self._listing(id).items():
+                if is_folder(entry):
+                    pending.append((prefix + name, entry.id))
+                else:
+                    yield prefix + name, entry
 
-    def write_edited(self, edits: Mapping[bytes, Entry]) -> str:
+    async def write_edited(self, edits: Mapping[bytes, Entry]) -> str:
         """Returns the new tree's id. An edit may remove a whole folder, whatever is edited inside it."""
-        folders = {b"": dict(self.listing(b""))}
-        removed = {path for path, entry in edits.items() if not entry.id and self.listing(path)}
+        folders, removed, turns = {b"": self._copy(b"")}, set[bytes](), Turns()
         for path, entry in edits.items():
+            if not entry.id and is_folder(self.entry(path)):
+                removed.add(path)
             folder, _, name = path.rpartition(b"/")
             above = folder
             while above not in folders:
-                folders[above], above = dict(self.listing(above)), above.rpartition(b"/")[0]
-            folders[folder][name] = entry
+                folders[above], above = self._copy(above), above.rpartition(b"/")[0]
+                await turns.take()
+            folders[folder].put(name, entry)
+            await turns.take()
         # Longest path first, so that each folder is written before the one that holds it.
         for folder in sorted(folders, key=len, reverse=True):
-            kept = {name: entry for name, entry in folders[folder].items() if entry.id}
-            id = self._objects.write_tree(join_tree(kept))
+            pieces = []
+            for piece in folders[folder].pieces():
+                pieces.append(piece)
+                await turns.take()
+            id = self._objects.write_tree(content := b"".join(pieces))
             if folder and folder not in removed:
                 above, _, name = folder.rpartition(b"/")
-                folders[above][name] = Entry(stat.S_IFDIR, bytes.fromhex(id)) if kept else ABSENT
+                folders[above].put(name, Entry(stat.S_IFDIR, bytes.fromhex(id)) if content else ABSENT)
         return id
 
-
-@functools.lru_cache(CACHED_OBJECTS)
-def _files_and_folders(
-    entries: frozenset[bytes],
-) -> tuple[list[tuple[bytes, Entry]], list[tuple[bytes, bytes]]]:
-    """Both by name. A search may go through hundreds of folders, and the next one through the same."""
-    ordered = sorted(by_name(entries).items())
-    files = [(name, entry) for name, entry in ordered if not is_folder(entry)]
-    return files, [(name, entry.id) for name, entry in ordered if is_folder(entry)]
+    def _copy(self, folder: bytes) -> Listing:
+        """Empty if there is no such folder."""
+        nearest, id = self.folders_to(folder)[0]
+        return Listing(self._objects.read_tree(id) if nearest == folder else b"")
 
 
 def is_folder(entry: Entry) -> bool:

@@ -65,7 +65,7 @@ async def write_showing(
                 edits[path] = entry
         if count % PATHS_PER_TURN == 0:
             await asyncio.sleep(0)
-    return _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
+    return await _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
 
 
 def write_empty(objects: Objects, base: str, at: float) -> str:
@@ -77,8 +77,7 @@ def _revealing(
     tested: Folders, stand_ins: StandIns, changed: Difference, *, is_held: bool
 ) -> dict[bytes, Entry]:
     """What the base must hold, by path, to show a path on which it agrees with the tree."""
-    folder, _, name = changed.path.rpartition(b"/")
-    present = tested.listing(folder).get(name, ABSENT)
+    present = tested.entry(changed.path)
     old, new = (ABSENT if is_folder(side) else side for side in (changed.old, changed.new))
     if present.id and not is_folder(present):
         return {changed.path: old if new == present else new}
@@ -101,8 +100,7 @@ async def write_base(
     stand_ins, standing = StandIns(tested), set[frozenset[bytes]]()
     async for changed in _changed_files(objects, fork, change):
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
-        folder, _, name = path.rpartition(b"/")
-        present = tested.listing(folder).get(name, ABSENT)
+        present = tested.entry(path)
         if present.id and not is_folder(present):
             edits[path] = ABSENT if new == present else new
             if not is_empty_test(path, present):
@@ -115,7 +113,11 @@ async def write_base(
         await asyncio.sleep(0)
     # The base lacks the stand-ins, so they show as added, like the files that they stand in for.
     edits = {path: ABSENT for chosen in standing for path in chosen} | edits
-    return write_empty(objects, base, at) if b"" in edits else _write_child(objects, base, edits, change, at)
+    return (
+        write_empty(objects, base, at)
+        if b"" in edits
+        else await _write_child(objects, base, edits, change, at)
+    )
 
 
 def _is_landing(objects: Objects, commit: str) -> bool:
@@ -134,6 +136,8 @@ async def _differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Dif
             await asyncio.sleep(0)
 
 
-def _write_child(objects: Objects, base: str, edits: Mapping[bytes, Entry], whose: str, at: float) -> str:
-    edited = Folders(objects, bytes.fromhex(objects.tree_of(base))).write_edited(edits)
+async def _write_child(
+    objects: Objects, base: str, edits: Mapping[bytes, Entry], whose: str, at: float
+) -> str:
+    edited = await Folders(objects, bytes.fromhex(objects.tree_of(base))).write_edited(edits)
     return objects.write_commit(edited, [base], f"A base that selects the tests of {whose}\n", at=int(at))
