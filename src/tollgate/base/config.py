@@ -41,10 +41,14 @@ class Repo(Section, frozen=True, kw_only=True):
     url: Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
     branch: Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")] = "main"
     merge_method: Literal["merge", "squash"] = "merge"
+    # Builds real changes and writes nothing, so a trial risks nothing. There is no gain to measure. It is off
+    # since nothing lands. Turn it on to try the gate beside another queue. See journal/gate-identity.md.
     dry_run: bool = False
     poll_seconds: Seconds = 1.0
     # The system's timers can't wait much longer.
     timeout_seconds: Annotated[float, Meta(gt=0, le=10**6)] = 60.0
+    # Keeps under a host's limit: at the peak, 6 pushes a minute in place of 11 to 13. It is off, except on
+    # GitHub, since waits grow by up to half a minute. Set it if the host throttles. See journal/github.md.
     pushes_per_minute: Annotated[float, Meta(ge=1, le=10**6)] | None = None
     committer_name: Identity = "Tollgate"
     committer_email: Identity = "tollgate@localhost"
@@ -64,6 +68,10 @@ class Job(Section, frozen=True, kw_only=True):
     timeout_seconds: Seconds | None = None
     # The least time after which a silent shard can be stopped as hung.
     hang_after_seconds: Seconds = HANG_AFTER_SECONDS
+    # The next four tell the gate which test failed, which shortens waits: in 0.3.0 the simulated p99 was 86
+    # minutes with names and 128 without. None was measured alone. They are off since they depend on the job's
+    # output. Set one for any job that runs tests. See journal/test-names.md and journal/hard-days.md.
+    #
     # A log line that matches fails the shard at once. The group `test`, if any, names the test.
     failure_pattern: str | None = None
     # Whose output names each test as it fails, while the job goes on. Those reports are only hints.
@@ -89,7 +97,8 @@ class Checkout(Section, frozen=True, kw_only=True):
 
     lfs: bool = True
     submodules: bool = True
-    # All of main's history, and the origin's tags.
+    # All of main's history, and the origin's tags. It is off since each machine then keeps a copy. Turn it on
+    # for jobs that run `git log` or `git describe`. Nothing was measured, and no journal entry weighs it.
     history: bool = False
     # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
     local_folders: tuple[str, ...] = ()
@@ -98,7 +107,9 @@ class Checkout(Section, frozen=True, kw_only=True):
 class Queue(Section, frozen=True, kw_only=True):
     policy: Literal["classic", "wide", "scouted"] = "scouted"
     max_carry: Annotated[int, Meta(ge=1, le=64)] = 16
-    # `scouted` builds only what landing needs, and those builds carry the other changes.
+    # `scouted` builds only what landing needs, and those builds carry the other changes. In 0.2.0 that took
+    # 0.79 runs a change in place of 1.71. It is off since 84% of changes then had no commit of their own on
+    # main. Turn it on if workers are paid by the minute. See journal/measurements-0.2.0.md.
     thin_chain: bool = False
     # Unset: one build's worth.
     min_workers: Count | None = None
@@ -150,12 +161,16 @@ class Security(Section, frozen=True, kw_only=True):
     tls_ca: str | None = None
     tls_cert: str | None = None
     tls_key: str | None = None
+    # Saves making certificates. No gain was measured, and no journal entry weighs it. It is off since
+    # tokens then cross the network in clear. Turn it on only where something else encrypts that network.
     allow_plain: bool = False
     # The rest is for the workers that `up` starts. Others take options.
     isolate_jobs: bool = True
     hide_from_jobs: tuple[str, ...] = ()
     show_to_jobs: tuple[str, ...] = ()
-    # The account that jobs run as. Unset: the worker's.
+    # The account that jobs run as, which keeps them from the worker's own files. That gain has no figure. It
+    # is unset since it needs root and a second account. Set it unless you trust every author. See
+    # journal/isolation.md.
     job_user: str | None = None
 
 

@@ -69,12 +69,17 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
     "--machine", default=socket.gethostname, show_default="the host name", help="Names this machine."
 )
 @click.option("--count", default=1, type=click.IntRange(1, 50_000), help="Worker nodes to run.")
+# Sharing a process saves 9 MiB for each idle node. It is off since one crash then ends many nodes' jobs.
+# Raise it only to fit thousands of nodes on one machine. See journal/operations.md.
 @click.option("--nodes-per-process", default=1, type=click.IntRange(min=1), help="Raise it for scale tests.")
 @click.option("--name", "names", multiple=True, help="Run just these nodes, in this process, instead.")
 @click.option("--tls-ca", type=click.Path(exists=True, dir_okay=False), help="The CA of the cells.")
+# `Security.job_user` says what this gains, and when to set it.
 @click.option("--job-user", help="Run jobs as this account, and not as the worker's. Needs root.")
 @click.option("--hide", multiple=True, type=ANY_PATH, help="One more file or folder to hide from jobs.")
 @click.option("--show", multiple=True, type=ANY_PATH, help="A hidden file or folder that jobs may use.")
+# In a storm of 1,184 jobs on one machine, all restarted in 2.3 s in place of 6.5 to 8.0. It is off since jobs
+# can then read the gate's tokens. Use it only where user namespaces are refused. See journal/one-machine.md.
 @click.option("--no-isolation", is_flag=True, help="Let jobs reach all that their account can.")
 def worker(
     cells: tuple[str, ...],
