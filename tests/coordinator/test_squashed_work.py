@@ -202,3 +202,22 @@ async def test_a_merge_with_edits_of_its_own_keeps_its_message_and_author(site, 
     message = host.git("log", "-1", "--format=%B", "main")
     assert "* Merge and adapt" in message
     assert "Co-authored-by: Bea" in message
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+@pytest.mark.parametrize("end", ["exit 1", "kill -9 $PPID"], ids=["refuses", "dies"])
+async def test_a_host_that_moves_main_and_not_the_fence_has_landed_the_change(site, method, end):
+    site.configure("repo", merge_method=method)
+    await site.elect()
+    host = site.host
+    await landed(site, host.change("A"))
+    host.hook(
+        "pre-receive",
+        f"""new=$(awk '$3 == "refs/heads/main" {{print $2}}'); [ -z "$new" ] && exit 0
+        rm "$0"; cp -rn "$GIT_QUARANTINE_PATH"/* objects/; echo $new >refs/heads/main; {end}""",
+    )
+    change = await site.verdict((await site.approve(parent := host.change("B"))).id)
+    assert (change.merged_as, change.note) == (host.main, "")
+    await landed(site, host.commit(parent, {"src/B.txt": None}))
+    assert (names(site), site.titles()) == ("A", ["A", "B", "B"])
+    await site.check()

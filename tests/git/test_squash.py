@@ -1,6 +1,7 @@
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from tests.git.rig import LINES, approval
 from tollgate.base.errors import Conflict
@@ -186,3 +187,30 @@ async def test_a_squash_with_no_title_is_named_after_its_first_commit(host, lead
         leader.mark, "landing", main.commit, await leader.steps(main, approval(commit, found.title))
     )
     assert host.git("log", "-1", "--format=%s", "main") == "Retry uploads"
+
+
+@pytest.mark.parametrize("method", ["squash", "merge"])
+async def test_a_deleted_history_is_made_again_under_either_method(host, leaders, leader, method):
+    await leader.land(parent := host.change("a"))
+    host.delete_refs("refs/tollgate/")
+    new = await leaders.standby(merge_method=method)
+    await new.origin.move_fence(replace(new.mark, next_change=9))
+    await new.land(host.commit(parent, {"src/a.txt": None}))
+    assert host.tree("main") == host.tree(host.first)
+
+
+@pytest.mark.parametrize("how", ["a cherry-pick", "a rewrite"])
+async def test_a_copied_trailer_makes_nothing_count_as_merged(host, leaders, leader, how):
+    await leader.land(host.change("a"))
+    elsewhere = host.change("c", host.change("b"))
+    message = f"Add c\n\nTollgate-Change: 2 {elsewhere} key\nTollgate-Build: 2\n"
+    copy = host.commit(host.main if how == "a cherry-pick" else host.first, {"src/c.txt": "c\n"}, message)
+    if how == "a rewrite":
+        body = host.git("cat-file", "commit", copy).replace(
+            "ada@example.com", leader.mirror.repo.committer_email
+        )
+        copy = host.git("hash-object", "-tcommit", "-w", "--stdin", stdin=f"{body}\n")
+    host.set_main(copy)
+    new = await leaders.standby(merge_method="squash")
+    await new.origin.move_fence(replace(new.mark, next_change=9))
+    assert len(await new.mirror.covers(await new.origin.read_main(), elsewhere)) == 2

@@ -25,6 +25,9 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             facts = [
                 f"Build {build.id} did not merge it, since that would not land exactly what was approved."
             ]
+        elif change.reason == "conflict" and not candidate.conflicts:
+            because_of, said = (), ()
+            facts = [f"Build {build.id} could not merge it: git gave up, and named no file. Rebase it."]
         elif change.reason == "conflict":
             because_of, said = candidate.rivals or because_of, ()
             facts = [

@@ -109,6 +109,10 @@ class Objects:
         found = self.commit(commit)
         return found.decode(found.author.partition(b"<")[0].strip())
 
+    def is_own(self, commit: str) -> bool:
+        """Whether its committer has the gate's address."""
+        return f"<{self._committer[1]}>".encode() in self.commit(commit).committer
+
     def author_date_of(self, commit: str) -> bytes:
         """All that follows the address, however odd."""
         return self.commit(commit).author.rpartition(b">")[2]

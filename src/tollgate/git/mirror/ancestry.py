@@ -24,13 +24,11 @@ class Ancestry:
         output = await self._git("rev-list", *exact, *options, stdin=asked)
         return {commit: parents for commit, *parents in map(str.split, output.decode().splitlines())}
 
-    async def line(self, tip: str, base: str | None = None) -> list[str]:
+    async def line(self, tip: str, base: str) -> list[str]:
         """The commits by which a branch went from `base` to `tip`, oldest first.
 
         It follows first parents, except where only another leads to `base`, as after someone's `git pull`.
         """
-        if not base:
-            return [*reversed(await self.between([tip], [], "--first-parent"))]
         graph, leading, line = await self.between([tip], [base]), {base}, list[str]()
         for commit in reversed(graph):
             if not leading.isdisjoint(graph[commit]):

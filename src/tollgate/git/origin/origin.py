@@ -156,6 +156,8 @@ class Origin:
                 except PushRefused as error:
                     refusal, before = error, seen
                     main, seen = await self._read()
+                    if seen == before and await self._mirror.ancestry.holds(main.commit, landed.commit):
+                        raise OriginDown(f"the origin took only part of an atomic push: {error}") from None
                     if not edits and seen == before and main.commit == base:
                         break
                 else:
@@ -228,10 +230,12 @@ class Origin:
 
     async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
         """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
-        mirror, without = self._mirror, [base] if base and self._mirror.has(base) else []
-        if not (line := await mirror.ancestry.line(main.commit, *without)):
+        mirror, walk, line = self._mirror, ["--first-parent", "--reverse"], [main.commit]
+        if base and mirror.has(base):
+            walk, line = ["--no-walk=unsorted"], await mirror.ancestry.line(main.commit, base)
+        if not line:
             return []
-        options = ("--stdin", "--no-walk=unsorted", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
+        options = ("--stdin", *walk, "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
         log = await mirror.git("log", *options, stdin="\n".join([*line, ""]).encode())
         entries = log.decode(errors="replace").split("\0")[:-1]
         return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
@@ -324,20 +328,22 @@ class Origin:
         return replace(fence, endings=newest, orders=orders or fence.orders)
 
     async def _relink(self, mark: Mark, main: Main, seen: FenceCommit) -> str | None:
-        """The squash history for a new fence: what `seen` has of it, and the squashes since."""
-        kept, parents_of = seen.history, self._objects.parents_of
-        since = parents_of(kept)[0] if kept else next(reversed(seen.fence.commits), None)
-        never_squashed = seen.commit and not since and self._mirror.repo.merge_method != "squash"
-        if never_squashed or mark.next_change == 1:
+        """The squash history for a new fence: what this mirror saw of it, and the squashes since."""
+        mirror, objects, kept = self._mirror, self._objects, seen.history
+        known = [*(objects.parents_of(kept)[:1] if kept else ()), *seen.fence.commits[-1:]]
+        held = [each for each in known if mirror.has(each) and await mirror.ancestry.holds(main.commit, each)]
+        never_squashed = seen.commit and not known and mirror.repo.merge_method != "squash"
+        # The trailers of a rewritten commit, or of a cherry-pick, say nothing of what it holds.
+        if known[-1:] != held[-1:] or never_squashed or mark.next_change == 1:
             return kept
+        since = next(iter(held), None)
         landings = (await self.landed_since(since, main))[-MOST_RELINKED:]
-        approved = {
-            each.commit: each.changes[0].commit for each in landings if len(parents_of(each.commit)) == 1
-        }
+        squashes = (each for each in landings if len(objects.parents_of(each.commit)) == 1)
+        approved = {each.commit: each.changes[0].commit for each in squashes if objects.is_own(each.commit)}
         gone = await self._mirror.fetch(approved.values())
         if kept and approved:
             # Main may have been rewound past the end of that history.
-            kept = await self._mirror.squashes.history_of(parents_of(next(iter(approved)))[0], kept)
+            kept = await mirror.squashes.history_of(objects.parents_of(next(iter(approved)))[0], kept)
         for squashed, commit in approved.items():
             if commit not in gone:
                 kept = history.extend(self._objects, kept or squashed, squashed, commit)
