@@ -73,6 +73,8 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [dropped-content](dropped-content.md): Keeping content that its server has dropped out of main
 - [credentials](credentials.md): Keeping credentials out of verdicts and logs
 - [isolation](isolation.md): Isolating jobs
+- [job-home](job-home.md): A home whose changes end with the job
+- [job-costs](job-costs.md): What the fixes to jobs cost
 - [fixed-ports](fixed-ports.md): Jobs that bind the same port on one machine
 - [job-processes](job-processes.md): Killing a job whatever happens to its worker
 - [test-names](test-names.md): Reading failed tests from a job's output

@@ -40,9 +40,9 @@ The leader asks again what a tree needs and the tree before it does not, unless 
 is voided, and its next build takes the usual path. So a passing 404 at that very moment costs a run, and blames nobody. A server that is down has not said so, and the landing goes ahead.
 The lists are saved every two seconds in one row of the store, so a new leader has them.
 
+Going ahead without an answer, saving the lists late, and leaving out submodules' LFS objects each let such content land. [072](bugs/072-dropped-content-lands.md) has what replaced them.
+
 ## Left open
 
-- Content still lands if it is dropped between that last question and the push, or while its server is down or denies access.
-- A new leader lacks the lists of the last two seconds, and all of them if they take over 512 KiB.
-- LFS objects inside a submodule are not confirmed. The base does not say which of them are new, and a large submodule would cost hundreds of requests a build.
+- Content still lands if it is dropped between that last question and the push.
 - Each shard asks for itself. Questions that overlap share one request to the server.

@@ -44,8 +44,21 @@ A later trial of six kinds of server found two more faults.
 - **A server without `SO_REUSEADDR` stopped the queue.** Its closed connections block the port for a minute, so the next job failed, and so did the controls. Such a port now counts as taken until it is free.
   Setting that option on the job's socket would save the minute, but would pass a change that removes the option from a server which needs it.
 
+## Watching the clients too
+
+Testers then landed broken changes in three more ways ([068](bugs/068-neighbours-server.md)), so the options were weighed again. The losers were ruled out on paper.
+
+| option | why not, or why |
+| --- | --- |
+| A private loopback with pasta | It is the only design that needs no watching. But every worker would need pasta and `/dev/net/tun`, which a container lacks by default, so turns would have to stay as a fallback. The objections above also stand. |
+| A private network, with each outgoing socket swapped for one of the machine's at `connect` | It needs no helper. But a program that has already put its socket into `epoll` would wait for ever, and look-ups of the machine's addresses would find only loopback. |
+| Refuse a neighbour's address, and let the job go on | The job may skip its test, and pass. |
+| **Stop the job at any `bind`, `connect` or `sendto` of a neighbour's address** | Chosen. Moving on to another port is gone, and with it the guess. |
+
+A claim on a port outlasts its socket, so a client is stopped only if the socket that listens there now is one that another job bound. Each job marks its sockets by their inodes.
+A neighbour could bind between that look and the call itself, so each address is looked at again a quarter of a second later, or at the job's end.
+
 ## Limits
 
-A client that finishes with its neighbour's server before its own server has tried to bind is not noticed. Catching that means watching every `connect`.
-Abstract sockets, ports that a container engine binds, and jobs without isolation are not watched. A test that fails in the second before its job is stopped is still sent as a hint.
-A `bind` now takes about 0.3 ms on a busy host, and a signal that arrives before the reaper has taken the call can interrupt it.
+Ports that a container engine binds, calls through `sendmsg` or `io_uring`, and jobs without isolation are not watched. A watched call takes [about 0.3 ms more](job-costs.md), and a signal that arrives
+before the reaper has taken the call can interrupt it.

@@ -1,0 +1,13 @@
+# A job left files that the gate then ran or read
+
+**Found by** the project's own notes, as a known limit. An independent, model-run tester then showed it on real processes.
+
+**How it showed.** A change that failed left a `~/.netrc`, an included git setting, a `sitecustomize.py`, or a program behind a link. The gate used each outside any sandbox.
+
+**Cause.** Protection went by a list of names, and only a name that existed could be covered.
+
+**Fix.** A job's home is a new folder, with an overlay of each of the real home's folders and a copy of each file. Only listed caches are shared. Outside the home, links on the way to a search path are pinned, the programs that links lead to are copied, and missing folders and includes are created so that they can be covered. [The job's home](../job-home.md) has the options.
+
+**Test.** `test_what_a_job_writes_in_the_home_ends_with_it` and `test_nor_can_it_plant_one_behind_a_link_or_a_missing_name`.
+
+**Cost.** A job's start takes about twice as long: see [what a job costs](../job-costs.md). No file can be renamed or hard-linked between the home and the checkout or `/tmp`. Three tests that did so now use a folder outside the home, or stay within `~/.cache`.
