@@ -120,3 +120,12 @@ def test_jobs_in_single_brackets_are_named():
 def test_a_path_may_start_from_home(tmp_path):
     (tmp_path / "file").write_text(LEAST + '[security]\ntokens_dir = "~/tokens"')
     assert load_config(tmp_path / "file").security.tokens_dir == str(Path.home() / "tokens")
+
+
+@pytest.mark.parametrize(
+    ("table", "key", "value"), [("repo", "timeout_seconds", 1e9), ("retention", "log_bytes_per_shard", 2**64)]
+)
+def test_a_number_that_the_system_cannot_hold_is_refused(table, key, value):
+    text = '[repo]\nurl = "/srv/repo.git"\n[[jobs]]\ncommand = "true"\n'
+    with pytest.raises(TollgateError, match=key):
+        parse_config(text, "a file", {table: {key: value}})

@@ -63,3 +63,10 @@ async def test_neither_a_slow_handler_nor_a_long_upload_is_cut_short(url):
             assert await response.text() == str(15 * 2048)
         async with session.post(url, params={"wait": 1.5}, data=bytes(2**20)) as response:
             assert await response.text() == str(2**20)
+
+
+async def test_a_body_that_falsely_claims_gzip_gets_a_json_error(url):
+    address = URL(str(url))
+    async with net.client_session() as session:
+        reply = await session.post(address, data=b"plain text", headers={"Content-Encoding": "gzip"})
+        assert (reply.status, "error" in await reply.json()) == (400, True)

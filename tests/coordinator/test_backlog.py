@@ -1,12 +1,15 @@
 """Where the queue is heading. Two builds run at once, and each takes ten minutes."""
 
 import itertools
+import re
 
 import pytest
 
 from tests.stories.story import Story
 from tollgate.coordinator.status.backlog import backlog
-from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.status.delays import slow_now
+from tollgate.coordinator.status.forecast import Forecast, Range
+from tollgate.core.trend import Period
 
 
 def after_rounds(first, approvals_a_round, rounds=4):
@@ -45,3 +48,40 @@ def test_a_pause_has_no_estimate_and_the_trend_keeps_the_queues_length():
     assert outlook().clears_at is None and "until the pause ends" in outlook().summary
     whole = gate.world.state.trend.since(0)
     assert (whole.approved, whole.merged, whole.withdrawn, whole.queued) == (30, 8, 1, 21)
+
+
+@pytest.mark.parametrize("endings", [30, 37, 40, 42])
+def test_a_backlog_that_stays_level_is_not_said_to_clear_though_the_forecast_is_hopeful(endings):
+    gate, _ = after_rounds(103, 0, rounds=0)
+    trend, now = gate.world.state.trend, gate.world.now + 6000
+    trend.periods = [Period(int(now) - at, approved=18 + at % 2, merged=endings // 2) for at in (900, 301)]
+    forecast = Forecast(gate.world.gate)
+    forecast.expect = lambda *_: Range(now + 700, now + 900, now + 1000)
+
+    said = backlog(gate.world.gate, forecast, now)
+
+    assert (said.direction, said.clears_at) == ("steady", None)
+
+
+def test_a_level_backlog_needs_as_long_as_it_was_said_to():
+    gate, outlook = after_rounds(30, 2, rounds=6)
+    said, began = outlook(), gate.world.now
+    gate.play()
+    assert (said.direction, said.clears_at) == ("steady", None)
+    hours = float(re.search(r"needs about ([\d.]+)h", said.summary)[1])
+    assert hours * 3600 == pytest.approx(gate.world.now - began, rel=0.25)
+
+
+def test_a_stall_has_no_estimate():
+    gate, _ = after_rounds(30, 0)
+    said = backlog(gate.world.gate, Forecast(gate.world.gate), gate.world.now, stalled=True)
+    assert said.clears_at is None and "stalled" in said.summary
+
+
+def test_a_window_that_is_longer_than_the_queue_is_not_blamed():
+    gate = Story(workers=40)
+    gate.approve("A", "B")
+    gate.change("B").approved_at -= 100
+    gate.wait(50)
+    assert gate.world.gate.policy.window > 2
+    assert {each.cause for each in slow_now(gate.world.gate, None, gate.world.now)} == {"tests", "turn"}

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.cluster.harness import DEADLINE_SECONDS, ENVIRONMENT, Api, Gate, Project
+from tests.cluster.harness import DEADLINE_SECONDS, ENVIRONMENT, Api, Gate, Project, until
 
 MARKUP = '<img src=x onerror="document.title=1"> & "quotes"'
 expect.set_options(timeout=DEADLINE_SECONDS * 1000)
@@ -119,6 +119,8 @@ def test_it_follows_changes_to_their_verdicts_and_keeps_their_text_as_text(gate,
     rates = re.compile(r"^([\d.]+) verdicts and \1 approvals$")
     expect(page.locator(".throughput .figure")).to_have_text(rates)
     expect(page.locator(".plots svg")).to_have_count(4)
+    # Only the report knows which builds decided a change.
+    expect(page.locator(".waste")).not_to_contain_text("useful")
 
 
 def test_four_hundred_changes_fit_the_first_screen_and_can_be_filtered(gate, page):
@@ -347,3 +349,49 @@ def test_it_says_why_nothing_merges_and_when_it_has_lost_the_gate(gate, page):
     expect(page.locator("#page.stale .cell")).to_have_count(2)
     gate.cli("up")
     expect(page.locator("#page:not(.stale) .cell")).to_have_count(2)
+
+
+def test_a_change_keeps_the_failed_tests_of_a_shard_that_was_stopped(gate, page, tmp_path):
+    gate.job = (
+        "test -e broken || exit 0; echo FAILED test_$TOLLGATE_SHARD; test $TOLLGATE_SHARD = 0 || sleep 600;"
+        f" until test -e {tmp_path}/go; do sleep 0.1; done; exit 1"
+    )
+    settings = "[[jobs]]\nshards = 2\ntest_pattern = '^FAILED (?P<test>.+)'\n"
+    api = gate.up("--workers", 4, "--policy", "classic", settings=settings)
+    change = api.approve(gate.project.branch("bad", {"broken": "no"}))
+    until(lambda: all(f"test_{shard}" in str(api.get("/v1/events?after=0")) for shard in (0, 1)))
+    (tmp_path / "go").touch()
+    first = api.get(f"/v1/changes/{change}/story")["builds"][0]["id"]
+    until(lambda: api.get(f"/v1/builds/{first}")["state"] == "failed")
+
+    assert "test_0, test_1" in gate.cli("show", change).stdout
+    page.goto(f"{api.urls[0]}/#/changes/{change}?build={first}&shard=1&token={viewer_token(gate)}")
+    expect(page.locator(".build .facts")).to_contain_text("test_0, test_1")
+    expect(page.locator(".shards")).to_contain_text("Stopped after test_1 failed")
+
+
+def test_a_withdrawn_change_is_not_excused_and_a_log_outlasts_its_cells_absence(gate, page):
+    api = gate.up("--workers", 1, "--coordinators", 2, "--policy", "classic")
+    gate.cli("pause", "--reason", "ticket change 4711")
+    change = api.approve(gate.project.branch("bad", {"broken": "no"}))
+    until(lambda: api.change(change)["phase"] == "failing")
+    for route, part in ((f"changes/{change}", ".where"), ("report", ".causes")):
+        page.goto("about:blank")
+        page.goto(f"{api.urls[0]}/#/{route}?token={viewer_token(gate)}")
+        expect(page.locator(part)).to_contain_text("ticket change 4711")
+        expect(page.get_by_role("link", name="change 4711")).to_have_count(0)
+    gate.cli("withdraw", change)
+    assert "not held against" not in gate.cli("show", change).stdout
+
+    build = api.get(f"/v1/changes/{change}/story")["builds"][0]["id"]
+    [log] = gate.folder.glob(f"nodes/cell-*/logs-v1/*/{build}.*")
+    cluster = gate.cluster
+    cluster.send([cluster.node(log.parts[-4])], signal.SIGKILL)
+    page.goto(f"{api.urls[0]}/#/changes/{change}?build={build}")
+    expect(page.locator(".build")).to_contain_text("so the log can't be read now")
+    expect(page.locator(".builds")).not_to_contain_text("Not held against")
+    gate.cli("up")
+    expect(page.locator(".log")).to_have_text("no")
+    expect(page.locator(".build")).not_to_contain_text("The log is gone")
+    expect(page.locator(".build")).not_to_contain_text("can't be read")
+    assert api.send("GET", f"/v1/builds/{build}/log?offset={2**53 - 1}")[0] == 200

@@ -224,6 +224,14 @@ async def test_the_check_finds_a_host_that_would_refuse_us(host, leader, hook, s
     assert host.main == host.first
 
 
+async def test_the_check_finds_a_host_that_hides_the_gates_refs(host, leader):
+    before = host.git("for-each-ref")
+    host.git("config", "uploadpack.hideRefs", "refs/tollgate")
+    with pytest.raises(PushRefused, match="hides those refs"):
+        await leader.origin.check()
+    assert host.git("for-each-ref") == before
+
+
 async def test_the_check_is_not_misled_by_a_landing_that_gets_in_between(host, leader, monkeypatch):
     push, late = leader.mirror.push, [host.change("a")]
 

@@ -44,7 +44,14 @@ class Reply(NamedTuple):
 
     @property
     def definite(self) -> bool:
-        return self.status not in (0, 502, 503, 504)
+        return self.status not in (0, 408, 429, 502, 503, 504) and (self.status < 500 or self.is_gates_error)
+
+    @property
+    def is_gates_error(self) -> bool:
+        """And not the page of a proxy in between."""
+        with contextlib.suppress(TollgateError):
+            return isinstance(body := self.json(), dict) and "error" in body
+        return False
 
     @property
     def error(self) -> str:
@@ -57,6 +64,7 @@ class ApiError(TollgateError):
     def __init__(self, reply: Reply) -> None:
         super().__init__(reply.error)
         self.status = reply.status
+        self.is_refusal = reply.status < 500 and reply.is_gates_error
 
 
 class NoAnswer(Unavailable):

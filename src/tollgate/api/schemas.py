@@ -123,7 +123,9 @@ class ShardView(Struct, kw_only=True):
     machine: str
     outcome: Outcome | None = None
     seconds: float | None = None
+    # The first test that it named as failed, and all those on record. It may have been stopped since.
     test: str | None = None
+    tests: list[str] = []
     excerpt: str = ""
 
 
@@ -276,7 +278,7 @@ class Backlog(Struct, kw_only=True):
     # Verdicts and withdrawals.
     ended_per_hour: float
     # When what is queued should have ended, or else when a backlog should be gone although approvals go on.
-    # Null if they come too fast for that, and during a pause.
+    # Null if they come too fast for that, and during a pause or a stall.
     clears_at: float | None
     # The same in sentences.
     summary: str

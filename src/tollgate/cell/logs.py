@@ -13,7 +13,7 @@ from aiohttp import web
 
 from tollgate.base.config import Name, Retention
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.protocol.messages import LOG_CHUNK_BYTES
+from tollgate.protocol.messages import LOG_CHUNK_BYTES, NO_SUCH_LOG
 from tollgate.runtime.disk_watch import is_full
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Tokens
@@ -60,7 +60,8 @@ class LogStore:
 
     async def read(self, request: web.Request) -> web.Response:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
-        return web.Response(body=await asyncio.to_thread(_read, *self._locate(request)))
+        data = await asyncio.to_thread(_read, *self._locate(request))
+        return web.Response(status=NO_SUCH_LOG) if data is None else web.Response(body=data)
 
     def sweep_soon(self) -> None:
         self._sweep_due.set()
@@ -112,10 +113,10 @@ def _write(path: Path, offset: int, data: bytes) -> int:
     return offset + len(data)
 
 
-def _read(path: Path, offset: int) -> bytes:
+def _read(path: Path, offset: int) -> bytes | None:
     try:
         with path.open("rb") as file:
-            file.seek(offset)
+            file.seek(min(offset, file.seek(0, os.SEEK_END)))
             return file.read(LOG_CHUNK_BYTES)
     except FileNotFoundError:
-        return b""
+        return None

@@ -12,7 +12,7 @@ from typing import Any
 
 import click
 
-from tollgate.api.client import Client, Reply
+from tollgate.api.client import ApiError, Client, Reply
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.cli.connection import POLL_SECONDS, Gate, change_argument, gate_command
 from tollgate.cli.output import print_json, progress, say
@@ -172,7 +172,9 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
                 await asyncio.sleep(min(POLL_SECONDS + (now - started) / 50, 5, deadline - now))
                 try:
                     change = await client.get(f"/v1/changes/{change['id']}")
-                except Unavailable as error:
+                except TollgateError as error:
+                    if isinstance(error, ApiError) and error.is_refusal:
+                        raise
                     report(f"Still trying to reach the gate: {error}")
                 else:
                     if change["state"] == "queued":

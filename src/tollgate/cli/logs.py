@@ -10,7 +10,7 @@ from tollgate.api.client import Client
 from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import POLL_SECONDS, Gate, gate_command
 from tollgate.cli.output import harmless, print_json, say
-from tollgate.cli.wording import standing
+from tollgate.cli.wording import has_failed, standing
 
 Build = dict[str, Any]
 
@@ -90,10 +90,12 @@ async def _of_build(client: Client, build: Build, shard: int | None, follow: boo
         build = await client.get(f"/v1/builds/{build['id']}")
     if not (shards := build["shards"]):
         raise TollgateError(f"no job has run for build {build['id']}: its state is {build['state']}")
-    if shard is not None and shard >= len(shards):
-        raise TollgateError(f"build {build['id']} has only shards 0 to {len(shards) - 1}")
-    failed = [each["shard"] for each in shards if each["outcome"] not in (None, "passed")]
-    offsets = dict.fromkeys([shard] if shard is not None else failed or range(len(shards)), 0)
+    # A scout may run only some of the shards.
+    numbers = [each["shard"] for each in shards]
+    if shard is not None and shard not in numbers:
+        raise TollgateError(f"build {build['id']} has only these shards: {', '.join(map(str, numbers))}")
+    failed = [each["shard"] for each in shards if has_failed(each)]
+    offsets = dict.fromkeys([shard] if shard is not None else failed or numbers, 0)
     while True:
         # Read before the logs, so that the last round has all that was printed.
         live = follow and (await client.get(f"/v1/builds/{build['id']}"))["state"] == "running"
@@ -116,7 +118,8 @@ async def _print_text(pieces: AsyncIterator[Piece]) -> None:
     source, line_open = None, False
     async for build, shard, text in pieces:
         if source != (build["id"], shard):
-            source, seat = (build["id"], shard), build["shards"][shard]
+            source = (build["id"], shard)
+            seat = next(each for each in build["shards"] if each["shard"] == shard)
             click.echo("\n" * line_open, nl=False)
             say(f"==> build {build['id']}, shard {shard} ({seat['job']}, on {seat['worker']}) <==", err=True)
         click.echo(harmless(text), nl=False)

@@ -6,9 +6,10 @@ from typing import Any
 
 import click
 
+from tollgate.base.errors import Unavailable
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
-from tollgate.cli.wording import expected, outcome, prefix, standing
+from tollgate.cli.wording import expected, failed_tests, has_failed, outcome, prefix, standing, tests_of
 
 TITLE_WIDTH = 60
 EXCERPT_LINES = 40
@@ -25,9 +26,13 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
         summary = await client.get("/v1/status")
         page: dict[str, Any] = {"changes": [], "total": 0}
         if summary["leader"] and not summary.get("other_gate"):
-            page = await client.get(
-                "/v1/changes", author=author, limit=limit, state="ended" if ended else None
-            )
+            try:
+                page = await client.get(
+                    "/v1/changes", author=author, limit=limit, state="ended" if ended else None
+                )
+            except Unavailable as error:
+                # The summary says why.
+                summary["notices"].append(f"the changes can't be listed now: {error}")
     if gate.as_json:
         print_json(summary | {"changes": page["changes"]})
         return
@@ -146,8 +151,8 @@ def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[obje
     took = build["started_at"] and duration((build["ended_at"] or time.time()) - build["started_at"])
     kind = build["kind"] + (f" of {build['change']}" if build["change"] not in (change["id"], None) else "")
     result = outcome(build)
-    if build["state"] == "failed" and not change["suspect"] and change["state"] != "failed":
-        result = ": ".join(filter(None, ["not held against this change", build["test"]]))
+    if build["state"] == "failed" and not change["suspect"] and change["state"] in ("queued", "merged"):
+        result = ": ".join(filter(None, ["not held against this change", failed_tests(build)]))
     return [build["id"], kind, build["state"], took, prefix(build), build["why"], result]
 
 
@@ -158,8 +163,11 @@ def _print_decider(build: Mapping[str, Any]) -> None:
     if build["conflicts"]:
         print_table([], [("conflict", path) for path in build["conflicts"]])
     for shard in build["shards"]:
-        if shard["outcome"] not in (None, "passed"):
-            say(f"Shard {shard['shard']} ({shard['job']}, on {shard['worker']}): {shard['outcome']}")
+        if has_failed(shard):
+            ending = shard["outcome"] or "stopped after a test failed"
+            say(f"Shard {shard['shard']} ({shard['job']}, on {shard['worker']}): {ending}")
+            for test in tests_of(shard):
+                say(f"  failed: {test}")
             for line in _telling_lines(harmless(shard["excerpt"]).splitlines(), shard["test"]):
                 click.echo(f"  | {line}")
 

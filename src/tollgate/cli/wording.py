@@ -36,7 +36,20 @@ def prefix(build: Mapping[str, Any]) -> str:
 def outcome(build: Mapping[str, Any]) -> str:
     if build["conflicts"]:
         return f"conflict in {_few(build['conflicts'])}"
-    return ": ".join(filter(None, [FAILURES.get(build["reason"]), build["test"], build["note"]]))
+    return ": ".join(filter(None, [FAILURES.get(build["reason"]), failed_tests(build), build["note"]]))
+
+
+def has_failed(shard: Mapping[str, Any]) -> bool:
+    """It may have been stopped before it could say so by its exit status."""
+    return shard["outcome"] != "passed" and bool(shard["outcome"] or shard["test"])
+
+
+def failed_tests(build: Mapping[str, Any]) -> str:
+    return _few(list(dict.fromkeys(test for shard in build["shards"] for test in tests_of(shard))))
+
+
+def tests_of(shard: Mapping[str, Any]) -> list[str]:
+    return shard.get("tests") or [*filter(None, [shard["test"]])]
 
 
 def _few(items: Sequence[object]) -> str:

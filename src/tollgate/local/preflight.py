@@ -65,11 +65,19 @@ async def check_nodes(config: Config) -> str:
 
 async def check_store(config: Config) -> str:
     if not (members := config.cluster.stores):
+        _check_writable(Path(config.cluster.sqlite_file))
         return "SQLite needs no other program"
     check_members(members)
     if not (shutil.which("etcd") or "TOLLGATE_ETCD" in os.environ or any(map(_is_here, members.values()))):
         return "no member runs on this host: check on each of theirs too"
     return f"{find_etcd()} is an etcd that `tollgate store` accepts"
+
+
+def _check_writable(file: Path) -> None:
+    # SQLite makes further files beside it.
+    for path in (file.resolve().parent, *filter(Path.exists, [file])):
+        if not os.access(path, os.R_OK | os.W_OK):
+            raise TollgateError(f"cluster.sqlite_file is {file}, but this account can't write {path}")
 
 
 def _is_here(url: str) -> bool:

@@ -22,7 +22,16 @@ from tollgate.protocol.connection import (
     patience,
     silence_seconds,
 )
-from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, Forward, Gone, Order, Report, Synced
+from tollgate.protocol.messages import (
+    LEADER_PATH,
+    LOG_PATH,
+    NO_SUCH_LOG,
+    Forward,
+    Gone,
+    Order,
+    Report,
+    Synced,
+)
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -30,6 +39,11 @@ log = structlog.get_logger()
 
 class LinkEnded(NamedTuple):
     silent: bool
+
+
+class LogReply(NamedTuple):
+    found: bool
+    data: bytes
 
 
 News = Report | Gone | Synced | LinkEnded
@@ -104,14 +118,19 @@ class Cells:
     async def read_log(self, build: int, shard: int, worker: str, offset: int, likely: str | None) -> bytes:
         """A worker that moves sends its whole log again, so the cell that has the most has it all."""
         path = LOG_PATH.format(build=build, shard=shard, worker=worker)
-        cells = [likely] if likely else list(self._links)
-        replies = await asyncio.gather(*(self._read(cell, path, offset) for cell in cells))
-        chunks = [reply for reply in replies if reply is not None]
-        if not chunks:
-            raise Unavailable("no cell answers, and the cells keep the logs: try again shortly")
-        return max(chunks, key=len)
+        cells = [likely] if likely else list(self._cluster.cells)
+        replies = dict(
+            zip(cells, await asyncio.gather(*(self._read(c, path, offset) for c in cells)), strict=True)
+        )
+        if chunks := [reply.data for reply in replies.values() if reply and reply.found]:
+            return max(chunks, key=len)
+        if silent := [cell for cell, reply in replies.items() if reply is None]:
+            raise Unavailable(f"no answer from {', '.join(silent)}, which may have that log")
+        return b""
 
-    async def _read(self, cell: str, path: str, offset: int) -> bytes | None:
+    async def _read(self, cell: str, path: str, offset: int) -> LogReply | None:
+        if not self.is_up(cell):
+            return None
         try:
             async with self._session.get(
                 self._cluster.cells[cell] + path,
@@ -120,6 +139,6 @@ class Cells:
                 timeout=aiohttp.ClientTimeout(LOG_SECONDS),
                 raise_for_status=True,
             ) as response:
-                return await response.read()
+                return LogReply(response.status != NO_SUCH_LOG, await response.read())
         except LINK_ERRORS:
             return None

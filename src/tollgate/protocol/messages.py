@@ -19,6 +19,8 @@ from tollgate.packs.ticket import Ticket
 WORKER_PATH = "/v1/worker"
 LEADER_PATH = "/v1/leader"
 LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
+# A cell's status for a log of which it has nothing. An older leader reads that as empty.
+NO_SUCH_LOG = 204
 LOG_CHUNK_BYTES = 256 * 1024
 # A job that begins within this time is not worth two more reports.
 PREPARING_SECONDS = 1.0

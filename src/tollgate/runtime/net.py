@@ -140,7 +140,7 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
         return await handler(request)
     except TollgateError as error:
         return json_response({"error": str(error)}, error.status)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, web.RequestPayloadError) as error:
         return json_response({"error": f"bad request: {error}"}, 400)
     except web.HTTPClientError as error:
         return json_response({"error": error.text}, error.status)

@@ -38,6 +38,8 @@ class Views:
             return self._still_queued(change)
         view = describe_change(self._config, self._engine.view, self._forecast, change, self._engine.now())
         view.stalled = self._stall() if change.state == "queued" else None
+        if view.stalled:
+            view.expected_from = view.expected_at = view.expected_by = None
         return view
 
     def _still_queued(self, change: Change) -> ChangeView:
@@ -57,12 +59,12 @@ class Views:
         return Status(
             leader=self._term.name,
             paused=other_gate or pause_reason(self._config, self._engine.view),
-            stalled=self._stall(),
+            stalled=(stalled := self._stall()),
             paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
             pause_id=pause_ids[-1] if pause_ids else None,
             window=self._engine.view.policy.window,
             queued=len(state.queue) + len(state.unsaved),
-            backlog=backlog(self._engine.view, self._forecast, self._engine.now()),
+            backlog=backlog(self._engine.view, self._forecast, self._engine.now(), bool(stalled)),
             workers=Workers(live=self._pool.live, busy=self._pool.busy),
             epoch=self._term.epoch,
             policy=self._config.queue.policy,

@@ -1,6 +1,7 @@
 """Whether the queue is growing or shrinking, and when it should clear."""
 
 import math
+from typing import NamedTuple
 
 from tollgate.api.schemas import Backlog, Direction
 from tollgate.base.wording import duration
@@ -13,9 +14,20 @@ HOUR = 3600
 WINDOW_RUNS, LEAST_WINDOW_SECONDS = 2, 30
 # The gate is behind once a new approval would wait this many run times.
 BEHIND_RUNS = 3
+# Approvals at this share of the endings keep a backlog level, unless the counts are large enough to tell.
+LEVEL_SHARE = 0.8
 
 
-def backlog(gate: GateView, forecast: Forecast, now: float) -> Backlog | None:
+class Flow(NamedTuple):
+    """Counts over `seconds`."""
+
+    seconds: float
+    coming: float
+    ended: int
+    was_busy: bool
+
+
+def backlog(gate: GateView, forecast: Forecast, now: float, stalled: bool = False) -> Backlog | None:
     state, trend = gate.state, gate.state.trend
     if not state.queue:
         return None
@@ -23,10 +35,17 @@ def backlog(gate: GateView, forecast: Forecast, now: float) -> Backlog | None:
     recent, latest = trend.since(now - window), trend.since(now - window / 2)
     seconds, ended = now - recent.start, recent.merged + recent.failed + recent.withdrawn
     direction = _direction(recent.approved, ended)
-    # A burst of approvals that has ended says nothing about those to come.
-    arrivals = min(recent.approved / seconds, latest.approved / (now - latest.start))
-    clears_at, outlook = _outlook(gate, forecast, arrivals, now)
     facts = f"{recent.approved:,} approved and {ended:,} ended in the last {duration(seconds)}"
+    # What would be approved in as long again. A burst that has ended says nothing about that.
+    coming, lately = float(recent.approved), latest.approved * seconds / (now - latest.start)
+    if coming and (not lately or _direction(lately, coming) == "shrinking"):
+        coming = lately
+        facts += f", with {latest.approved:,} approved in the last {duration(now - latest.start)}"
+    # Endings show the gate's pace only if it had a line to work off all that time.
+    was_busy = len(state.queue) > max(recent.approved, forecast.at_once)
+    clears_at, outlook = None, "There is no estimate while the queue is stalled."
+    if gate.pauses.current or not stalled:
+        clears_at, outlook = _outlook(gate, forecast, Flow(seconds, coming, ended, was_busy), now)
     return Backlog(
         direction=direction,
         approved_per_hour=HOUR * recent.approved / seconds,
@@ -36,23 +55,29 @@ def backlog(gate: GateView, forecast: Forecast, now: float) -> Backlog | None:
     )
 
 
-def _direction(approved: int, ended: int) -> Direction:
+def _direction(approved: float, ended: float) -> Direction:
     """A difference that chance would explain is none."""
     if abs(approved - ended) <= math.sqrt(approved + ended):
         return "steady"
     return "growing" if approved > ended else "shrinking"
 
 
-def _outlook(gate: GateView, forecast: Forecast, arrivals: float, now: float) -> tuple[float | None, str]:
-    """`arrivals` is in changes a second."""
+def _outlook(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> tuple[float | None, str]:
     state, queued = gate.state, len(gate.state.queue)
     last = forecast.expect(queued - 1, current_build(gate, state.changes[state.queue[-1]], queued - 1), now)
     if not (last and (run := state.trend.long_run_seconds)):
         event = "the pause ends" if gate.pauses.current else "a build passes"
         return None, f"There is no estimate until {event}."
     wait = max(last.likely - now, 1)
+    if flow.was_busy:
+        if not flow.ended:
+            return None, "There is no estimate until changes end again."
+        # Endings come in bunches, so their rate alone is often too hopeful as well.
+        wait = max(wait, queued * flow.seconds / flow.ended)
     if wait > BEHIND_RUNS * run:
-        if (gain := queued / wait - arrivals) <= 0:
+        arrivals = flow.coming / flow.seconds
+        gains = flow.coming <= LEVEL_SHARE * flow.ended or _direction(flow.coming, flow.ended) == "shrinking"
+        if (gain := queued / wait - arrivals) <= 0 or not gains:
             return None, f"At these rates it will not clear. What is queued now needs about {duration(wait)}."
         # Even a gate that keeps up holds the approvals of one run time.
         wait = max(wait, (queued - arrivals * run) / gain)

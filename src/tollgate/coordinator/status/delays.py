@@ -20,6 +20,7 @@ CAUSES = {
     "overdue": "Their builds are overdue: they run longer than recent passes did",
     "workers": "Their builds waited to start, as they do with too few workers. The pool has {workers:,}",
     "window": "Only the first {window:,} changes are built at once",
+    "turn": "They were not built until more was known of the changes ahead",
     "scouting": "They wait for early results, to learn who will fail",
     "order": "They have passed, and wait for those ahead. Change {head} is first",
     "rebuilds": "Builds were started again because what was ahead of them changed",
@@ -94,4 +95,6 @@ def _why_unbuilt(gate: GateView, change: Change, ahead: int) -> str:
         return "scouting"
     if gate.planner.room <= 0:
         return "workers"
-    return "window" if ahead >= gate.policy.window or change.builds else "scouting"
+    if ahead >= gate.policy.window or (change.builds and len(gate.state.queue) > gate.policy.window):
+        return "window"
+    return "turn" if change.builds else "scouting"

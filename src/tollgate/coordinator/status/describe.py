@@ -146,6 +146,11 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         shard = shards[build.shard_numbers.index(result.shard)]
         shard.outcome, shard.seconds = result.outcome, result.seconds
         shard.test, shard.excerpt = result.test, result.excerpt
+    for shard in shards:
+        if shard.outcome != "passed":
+            named = (symptom.test for symptom in build.symptoms if symptom.shard == shard.shard)
+            shard.tests = list(dict.fromkeys(filter(None, [shard.test, *named])))
+            shard.test = next(iter(shard.tests), None)
     return BuildView(
         id=build.id,
         kind=build.kind,

@@ -110,7 +110,7 @@ class Forecast:
         return max(SAMPLE_EVERY_RUNS * self._state.trend.long_run_seconds, LEAST_SAMPLE_SECONDS)
 
     @property
-    def _at_once(self) -> int:
+    def at_once(self) -> int:
         return max(1, min(self._gate.policy.window, self._gate.planner.capacity))
 
     @property
@@ -118,7 +118,7 @@ class Forecast:
         """Seconds from one verdict to the next in a backlog. The first guess weighs as much as one run."""
         first, last = self._marks[0], self._marks[-1]
         seconds = last.seconds - first.seconds + self._state.trend.long_run_seconds
-        return seconds / (last.endings - first.endings + FIRST_CHANGES_A_BUILD * self._at_once)
+        return seconds / (last.endings - first.endings + FIRST_CHANGES_A_BUILD * self.at_once)
 
     def _range(self, ahead: int, build: Build | None, now: float) -> tuple[Kind, Range]:
         trend, line = self._state.trend, ahead * self._pace
@@ -143,10 +143,10 @@ class Forecast:
         totals = Range(trend.short_run_seconds, longer[len(longer) // 2], trend.long_run_seconds)
         if build and build.started_at is not None:
             return "building", Range(*(max(0, total - ran) for total in totals))
-        if ahead < self._at_once:
+        if ahead < self.at_once:
             return "next", Range(*totals)
         # Whatever its pace so far, a line may move at once as fast as passes can carry it.
-        fewest_runs = max(1, ahead / (self._at_once * self._gate.planner.max_carry))
+        fewest_runs = max(1, ahead / (self.at_once * self._gate.planner.max_carry))
         line = ahead * self._pace
         return "in_line", Range(fewest_runs * totals.early, totals.likely + line, totals.late + line)
 
@@ -162,7 +162,7 @@ class Forecast:
         if self._had_line:
             seconds, endings = seconds + max(0.0, now - at), endings + ended - self._ended
         marks.append(Mark(now, seconds, endings))
-        self._ended, self._had_line = ended, len(state.queue) > self._at_once
+        self._ended, self._had_line = ended, len(state.queue) > self.at_once
         while marks[0].at < now - PACE_RUNS * state.trend.long_run_seconds:
             marks.popleft()
 

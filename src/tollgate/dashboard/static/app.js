@@ -8,7 +8,7 @@ import { flakesPage } from "./flakes.js";
 import { sentence } from "./format.js";
 import { historyPage } from "./lists.js";
 import { overviewPage } from "./overview.js";
-import { changeUrl, hash, linked } from "./parts.js";
+import { adminsWords, changeUrl, hash, linked } from "./parts.js";
 import { reportPage } from "./report.js";
 
 const POLL_MS = 1000;
@@ -138,7 +138,7 @@ function describeWarnings(status) {
     h("code", {}, `tollgate promote ${status.likely_fix}`),
   ];
   return [
-    status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", "")), status.paused_by && h("span.dim", {}, ` (by ${status.paused_by})`)),
+    status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", ""), adminsWords(status)), status.paused_by && h("span.dim", {}, ` (by ${status.paused_by})`)),
     status.stalled && !status.paused && banner("amber", "The queue is stalled:", linked(status.stalled)),
     status.main_health === "red" && banner("red", `${status.branch} itself is failing, so nobody is blamed.`, failure && [linked(failure), ". "], fix),
     status.notices.map((notice) => banner("blue", "Notice:", notice)),

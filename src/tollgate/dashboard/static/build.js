@@ -8,9 +8,11 @@ import { changeLink, facts, hash, heading, linked, pill, several, tone } from ".
 
 const MOST_AHEAD = 20;
 const MOST_CONFLICTS = 50;
+const MOST_TESTS = 50;
 
 export const isProbe = (build) => build.purpose === "partner";
 export const kindOf = (build) => (build.subject ? "control" : build.kind === "main" ? "main alone" : build.kind);
+export const failedTests = (build) => [...new Set(build.shards.flatMap((shard) => shard.tests ?? shard.test ?? []))];
 export const runTime = (build) => build.started_at && duration((build.ended_at ?? now()) - build.started_at);
 
 export function buildPage(id) {
@@ -41,7 +43,7 @@ export function buildPanel(shardUrl) {
       h(
         "a.button",
         { href: shardUrl(build.id, each.shard), "aria-current": each === shard && "true", title: outcomeOf(build, each) },
-        h(`i.${excused && each.outcome !== "passed" ? "grey" : tone(outcomeOf(build, each))}`),
+        h(`i.${excused && each.outcome !== "passed" ? "grey" : tone(each.test && !each.outcome ? "failed" : outcomeOf(build, each))}`),
         `${each.job} ${each.shard}`,
       );
     if (build) patch(details, describe(build, excused), shard && h("nav.shards", {}, shards.map(tab), describeShard(build, shard)));
@@ -56,12 +58,13 @@ function outcomeOf(build, shard) {
 }
 
 function describeShard(build, shard) {
-  const took = shard.seconds === null ? "" : ` after ${duration(shard.seconds)}`;
+  const took = shard.seconds === null ? (shard.test ? ` after ${shard.test} failed` : "") : ` after ${duration(shard.seconds)}`;
   return h("span.dim", {}, `${sentence(outcomeOf(build, shard))}${took}, on ${shard.worker} of ${shard.machine}`);
 }
 
 function describe(build, excused) {
   const code = (text) => h("code", {}, text);
+  const tests = failedTests(build);
   return [
     heading([`Build ${build.id} `, pill(build.state, excused ? "grey" : undefined)], build.started_at && `started ${moment(build.started_at)}`),
     facts({
@@ -71,7 +74,7 @@ function describe(build, excused) {
       Tree: hash(build.tree),
       Attempt: build.attempt,
       Ran: runTime(build),
-      "Failing test": build.test && code(build.test),
+      [tests.length > 1 ? "Failing tests" : "Failing test"]: several(tests, MOST_TESTS, code),
       "Why it was built": build.why && linked(build.why),
       Note: build.note && linked(build.note),
       Conflicts: several(build.conflicts, MOST_CONFLICTS, code),

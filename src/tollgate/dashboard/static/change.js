@@ -1,10 +1,10 @@
 // One change: where it stands, why it is suspected, and each of its builds.
 
 import { get, now } from "./api.js";
-import { buildPanel, isProbe, kindOf, runTime } from "./build.js";
+import { buildPanel, failedTests, isProbe, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
-import { authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
+import { adminsWords, authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
 const SEARCHING = "The gate is still checking whether another change is involved, as workers become spare.";
@@ -20,7 +20,7 @@ export function changePage(id) {
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, causes), history(change, own, shown));
+      patch(top, summary(change, causes, status), history(change, own, shown));
       patch(bottom, search(change, probes, shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
@@ -29,8 +29,8 @@ export function changePage(id) {
   return { element: h("div.stack", {}, top, panel.element, bottom), load };
 }
 
-// A build may fail by a flake, by another change in it, or by main. Only a suspect or a failed change is shown red.
-const excused = (change, build) => build.state === "failed" && !change.suspect && change.state !== "failed";
+// A build may fail by a flake, by another change in it, or by main. Of a withdrawn change, that is not known.
+const excused = (change, build) => build.state === "failed" && !change.suspect && ["queued", "merged"].includes(change.state);
 
 function reasons(change, causes) {
   if (!change.evidence.length && !causes.length) return null;
@@ -53,7 +53,7 @@ function nextStep({ id, state, reason, note, because_of: others, passes_alone: p
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
 }
 
-function summary(change, causes) {
+function summary(change, causes, status) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
   const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : verdictOf(change);
   return h(
@@ -61,7 +61,7 @@ function summary(change, causes) {
     {},
     h("p.dim", {}, h("a", { href: "#/" }, "Queue"), ` / Change ${change.id}`),
     h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.urgent && h("span.pill.red", {}, "urgent")),
-    h("p.where", {}, linked(where), "."),
+    h("p.where", {}, linked(where, adminsWords(status)), "."),
     reasons(change, causes),
     nextStep(change) && h("p.dim", {}, nextStep(change)),
     facts({
@@ -96,7 +96,7 @@ function history(change, builds, shown) {
   const share = (at) => percent(Math.min(Math.max(at, change.approved_at), end) - change.approved_at, end - change.approved_at);
   const rows = builds.map((build) => {
     const span = `left: ${share(build.started_at ?? build.planned_at)}; right: calc(100% - ${share(build.ended_at ?? end)})`;
-    const about = [excused(change, build) && "Not held against this change", build.test || build.note || build.why].filter(Boolean).join(": ");
+    const about = [excused(change, build) && "Not held against this change", failedTests(build).join(", ") || build.note || build.why].filter(Boolean).join(": ");
     const colour = excused(change, build) ? "grey" : tone(build.state);
     const cells = [
       h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id),

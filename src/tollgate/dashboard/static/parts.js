@@ -31,14 +31,17 @@ export function titleLink(change) {
   return h("a.title", { href: changeUrl(change.id), title: change.title }, h("span.id", {}, change.id), h("bdi", {}, titleOf(change)));
 }
 
-// One of the gate's own sentences, with a link for each build or change that it names.
-export function linked(text) {
+// One of the gate's own sentences, with a link for each build or change that it names. It may quote a person.
+export function linked(text, quoted) {
+  if (quoted && text.includes(quoted)) return text.split(quoted).map((part, index) => [index > 0 && quoted, linked(part)]);
   return text.split(/\b((?:build|scout|change) \d+)\b/i).map((part, index) => {
     if (index % 2 === 0) return part;
     const [noun, id] = part.toLowerCase().split(" ");
     return h("a", { href: noun === "change" ? changeUrl(id) : buildUrl(id) }, part);
   });
 }
+
+export const adminsWords = (status) => status.paused_by && status.paused;
 
 export function heading(title, aside) {
   return h("div.heading", {}, h("h2", {}, title), h("div.aside", {}, aside));

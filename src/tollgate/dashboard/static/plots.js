@@ -75,7 +75,7 @@ function workerTime(bars, seconds, whole) {
   const series = [
     { colour: "amber", name: "wasted", height: (bar) => bar.worker_seconds, own: (bar) => bar.wasted_seconds },
     { colour: "violet", name: "scouts", height: (bar) => bar.worker_seconds - bar.wasted_seconds, own: (bar) => bar.scout_seconds },
-    { colour: "blue", name: "useful", height: (bar) => bar.worker_seconds - bar.wasted_seconds - bar.scout_seconds },
+    { colour: "blue", name: "other builds", height: (bar) => bar.worker_seconds - bar.wasted_seconds - bar.scout_seconds },
   ];
   const unit = [3600, 60].find((size) => bars.some((bar) => bar.worker_seconds > 2 * size)) ?? 1;
   const headline = whole.worker_seconds && [percent(whole.wasted_seconds, whole.worker_seconds), " on cancelled, lost or hung builds"];

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { h, patch } from "./dom.js";
 import { count, duration, percent, plural, share, workTime } from "./format.js";
-import { card, empty, glossary, indexing, linked, row, table } from "./parts.js";
+import { adminsWords, card, empty, glossary, indexing, linked, row, table } from "./parts.js";
 
 const SPANS = [1, 7, 30];
 const USES = {
@@ -32,7 +32,7 @@ export function reportPage() {
       document.title = "Report · Tollgate";
       patch(
         element,
-        causes(report.slow_now),
+        causes(report.slow_now, status),
         card("usage.days", "By day, in UTC", spans, indexing(report.unindexed), usage("Day", report.days.length > 1 ? [...report.days, report.total] : report.days)),
         card("usage.projects", "By project", more, usage("Project", report.projects)),
         report.days.length > 0 && card("words", "What the words mean", null, glossary([...COLUMNS, ...uses.map((use) => USES[use])])),
@@ -43,13 +43,13 @@ export function reportPage() {
   return { element, load, slow: true };
 }
 
-function causes(delays) {
+function causes(delays, status) {
   const items = delays.map((delay) =>
     h(
       "li",
       {},
       h("b", {}, share(delay.share, 1)),
-      h("div", {}, h("p", {}, linked(delay.summary), ". ", h("span.dim", {}, `It has held up ${plural(delay.changes, "change")}, for ${workTime(delay.wait_seconds)} in all.`)), h("div.meter", {}, h("div", { style: `width: ${percent(delay.share, 1)}` }))),
+      h("div", {}, h("p", {}, linked(delay.summary, adminsWords(status)), ". ", h("span.dim", {}, `It has held up ${plural(delay.changes, "change")}, for ${workTime(delay.wait_seconds)} in all.`)), h("div.meter", {}, h("div", { style: `width: ${percent(delay.share, 1)}` }))),
     ),
   );
   return card("causes", "Why the queue is slow now", items.length > 0 && "as shares of the time that the queued changes have waited so far", items.length ? h("ol", {}, items) : empty("Nothing is waiting now."));

@@ -141,9 +141,12 @@ class Mirror:
 
         It does not wait for a `refresh`. The gate's own fence is in `work` already, so nothing is downloaded.
         """
+        return await self.peek(self.fence_ref)
+
+    async def peek(self, ref: str) -> str | None:
         try:
             # Not `ls-remote`, which would make the host list every ref that it has.
-            await self._remote.fetch(self.git_dir, "--write-fetch-head", self.fence_ref)
+            await self._remote.fetch(self.git_dir, "--write-fetch-head", ref)
         except OriginDown as error:
             if _NO_SUCH_REF in str(error):
                 return None

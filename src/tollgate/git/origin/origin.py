@@ -241,18 +241,28 @@ class Origin:
         return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
 
     async def check(self) -> None:
-        """Raises PushRefused unless the host takes custom refs, atomic pushes, and our push to main."""
+        """Raises PushRefused unless the host takes and shows custom refs, atomic pushes, and ours to main."""
         name, probe = self._probe()
+        await self._push_probe(f"{probe}:{name}")
         try:
-            for refspec in (f"{probe}:{name}", f":{name}"):
-                try:
-                    await push(self._mirror, [refspec])
-                except OriginDown:
-                    # The reply may be all that was lost, and the ref must not stay behind.
-                    await push(self._mirror, [refspec])
+            if await self._mirror.peek(name) != probe:
+                raise PushRefused(
+                    "the origin takes pushes to refs/tollgate/*, but hides those refs from fetches:"
+                    " see its uploadpack.hideRefs"
+                )
+        finally:
+            await self._push_probe(f":{name}")
+        await self.check_landing()
+
+    async def _push_probe(self, refspec: str) -> None:
+        try:
+            try:
+                await push(self._mirror, [refspec])
+            except OriginDown:
+                # The reply may be all that was lost, and the ref must not stay behind.
+                await push(self._mirror, [refspec])
         except PushRefused as error:
             raise PushRefused(f"the gate needs atomic pushes to refs/tollgate/*, but {error}") from None
-        await self.check_landing()
 
     def _probe(self) -> tuple[str, str]:
         return f"refs/tollgate/check/{secrets.token_hex(8)}", self._objects.write_commit(None, [], _PROBE)

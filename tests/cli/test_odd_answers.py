@@ -1,0 +1,83 @@
+"""Commands against a server that gives answers which are rare on a real gate."""
+
+import asyncio
+
+import pytest
+from aiohttp import web
+from click.testing import CliRunner
+
+from tollgate.cli.main import main
+
+QUEUED = {"id": 1, "state": "queued", "covers": ["a" * 40], "title": "Add a"}
+MERGED = QUEUED | {"state": "merged", "verdict": "Change 1 merged"}
+
+
+@pytest.fixture
+async def ask():
+    """`answers` has a list for each path. They are given in turn, and then the last is repeated."""
+    script = {}
+
+    async def answer(request):
+        left = script[request.path]
+        status, body = left.pop(0) if len(left) > 1 else left[0]
+        return (
+            web.Response(status=status, text=body)
+            if isinstance(body, str)
+            else web.json_response(body, status=status)
+        )
+
+    await (runner := web.ServerRunner(web.Server(answer))).setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    env = {"TOLLGATE_URL": f"http://127.0.0.1:{runner.addresses[0][1]}", "TOLLGATE_TOKEN": "token"}
+
+    async def run(command, answers):
+        script.update({"/healthz": [(200, {})], "/openapi.json": [(404, {})]} | answers)
+        return await asyncio.to_thread(CliRunner().invoke, main, command.split(), env=env)
+
+    yield run
+    await runner.cleanup()
+
+
+@pytest.mark.parametrize(
+    "trouble",
+    [
+        (500, "<html>"),
+        (404, "<html>"),
+        (429, {"error": "slow down"}),
+        (200, "<html>"),
+        (500, {"error": "oops"}),
+    ],
+)
+async def test_waiting_outlasts_a_proxys_answer(ask, trouble):
+    answers = {"/v1/changes": [(500, "<html>"), (201, QUEUED)], "/v1/changes/1": [trouble, (200, MERGED)]}
+    result = await ask(f"approve {'a' * 40} --wait", answers)
+    assert result.exit_code == 0, result.output
+
+
+async def test_waiting_ends_at_the_gates_refusal(ask):
+    answers = {"/v1/changes": [(201, QUEUED)], "/v1/changes/1": [(410, {"error": "change 1 was lost"})]}
+    result = await ask(f"approve {'a' * 40} --wait", answers)
+    assert result.exit_code == 1 and "change 1 was lost" in result.output
+
+
+@pytest.mark.parametrize("option", ["", "--shard 3"])
+async def test_the_log_of_a_scout_of_one_shard(ask, option):
+    shard = {"shard": 3, "job": "test", "worker": "w", "outcome": "failed", "test": None}
+    answers = {
+        "/v1/builds/7": [(200, {"id": 7, "state": "failed", "shards": [shard]})],
+        "/v1/builds/7/log": [(200, {"text": "broken\n", "next": 7}), (200, {"text": "", "next": 7})],
+    }
+    result = await ask(f"logs --build 7 {option}", answers)
+    assert (result.exit_code, result.stdout) == (0, "broken\n")
+    assert "has only these shards: 3" in (await ask("logs --build 7 --shard 0", answers)).output
+
+
+async def test_status_gives_the_reason_though_the_queue_cannot_be_listed(ask):
+    status = dict.fromkeys(("stalled", "paused_by", "main", "main_failure", "likely_fix"))
+    status |= dict.fromkeys(("queued", "window", "builds_running", "builds_waiting"), 0)
+    status |= {"leader": "c", "paused": "can't fetch from the origin", "branch": "main", "policy": "wide"}
+    status |= {"main_health": "unknown", "workers": {"live": 0, "busy": 0}, "notices": []}
+    answers = {"/v1/status": [(200, status)], "/v1/changes": [(503, {"error": "catching up"})]}
+    result = await ask("status", answers)
+    assert result.exit_code == 0
+    assert "PAUSED: can't fetch from the origin" in result.stdout and "catching up" in result.stdout
