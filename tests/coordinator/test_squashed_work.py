@@ -94,13 +94,56 @@ async def test_a_child_that_undoes_its_reverted_parent_too_lands(site, host):
     assert names(site) == "B"
 
 
-async def test_a_branch_that_is_queued_behind_its_own_revert_fails_and_says_why(site, host):
-    id = await landed(site, feature := host.change("A"))
+async def test_a_revert_is_found_under_many_later_edits(site, host):
+    await revert(site, await landed(site, feature := host.commit(host.first, lines(_3="mine"))))
+    for number in range(40):
+        host.set_main(host.commit(host.main, lines(_3=f"later {number}")))
+    with pytest.raises(Conflict, match="have been undone since"):
+        await site.approve(host.change("B", feature))
+
+
+@pytest.mark.parametrize("edit", [{"src/A.txt": None, "moved": LINES}, {"NEWS": "old\nmended\n"}])
+async def test_work_that_main_has_moved_or_mended_is_not_undone(site, host, edit):
+    host.set_main(host.commit(host.first, {".gitattributes": "NEWS merge=union\n", "NEWS": "old\n"}))
+    await landed(site, parent := host.commit(host.main, {"src/A.txt": LINES, "NEWS": "old\nmnded\n"}))
+    await landed(site, host.commit(host.main, edit))
+    before = host.main
+    await landed(site, host.change("B", parent))
+    assert host.git("diff", "--name-only", before, "main") == "src/B.txt"
+
+
+@pytest.mark.parametrize("how", ["amended", "put back"])
+async def test_a_child_of_a_squash_that_was_rewritten_must_merge_main_first(site, host, how):
+    await landed(site, parent := host.change("A"))
+    squash = host.main
+    host.set_main(host.first)
+    if how == "amended":
+        message = "Reworded" + host.git("log", "-1", "--format=%B", squash)
+        host.set_main(host.commit(host.first, {"src/A.txt": "A\n"}, f"{message}\n"))
+    else:
+        await landed(site, host.change("B"))
+        host.set_main(with_main(host, squash))
+    with pytest.raises(Conflict, match="was squashed as change 1, and main has been rewritten"):
+        await site.approve(child := host.commit(parent, {"src/A.txt": None}))
+    await landed(site, host.commit(with_main(host, child), {"src/A.txt": None}))
+    assert "A" not in names(site)
+
+
+@pytest.mark.parametrize("then", ["nothing", "a queued edit", "a landed edit"])
+async def test_a_branch_that_is_queued_behind_its_own_revert_fails_and_says_why(site, host, then):
+    id = await landed(site, feature := host.commit(host.first, lines(_3="mine")))
     site.farm.held = True
-    await site.ask(lambda service: service.revert(id, THE_GATE))
+    undoing, _ = await site.ask(lambda service: service.revert(id, THE_GATE))
+    if then != "nothing":
+        edit = await site.approve(host.commit(host.first, lines(_3="theirs")))
     again = await site.approve(host.change("B", feature))
+    if then == "a landed edit":
+        await site.current.kill()
+        host.set_main(undoing.commit)
+        host.set_main(with_main(host, edit.commit))
+        await site.elect()
     site.farm.held = False
-    assert "src/A.txt have been undone since" in (await site.verdict(again.id)).verdict
+    assert f"{FILE} have been undone since" in (await site.verdict(again.id)).verdict
     await site.check()
 
 

@@ -190,3 +190,25 @@ async def test_another_gates_trailer_names_none_of_this_gates_changes(site):
         Change(id=9, commit=failed.commit, key="", approved_at=0, place=9, failed_on=host.main)
     )
     assert [each.change for each in listed] == [None, 1]
+
+
+@pytest.mark.parametrize("how", ["itself", "with a child"])
+async def test_a_commit_that_was_forced_off_main_and_approved_anew_can_be_retried(held, how):
+    first = await held.change(1)
+    await drain(held)
+    held.host.set_main(held.host.first)
+    held.farm.held = True
+    anew = await held.approve(
+        first.commit if how == "itself" else held.host.change("B", first.commit), "anew"
+    )
+    await withdraw(held, anew)
+    assert [change.covers for change in await retry(held, anew.id)] == [anew.covers]
+
+
+async def test_a_retry_does_not_bring_back_what_landed_while_the_change_was_queued(held):
+    child = await held.approve(held.host.change("B", (await held.change(1)).commit))
+    await land_first(held)
+    await withdraw(held, child)
+    held.host.set_main(held.host.first)
+    with pytest.raises(Conflict, match="would bring back commit"):
+        await retry(held, child.id)

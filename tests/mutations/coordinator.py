@@ -23,7 +23,6 @@ LISTED = {
         ("a parent that was withdrawn meanwhile is needed", "(*unmet, *lost)", "(*unmet,)"),
         ("a parent that ends during the pin's push is needed", "needs=unmet)", "needs=())"),
         ("an earlier request does not undo a withdrawal", "applicant.withdrawn.get(found.commit)", "None"),
-        ("undone work is refused", "Conflict(why) if why else found", "found"),
         ("a purged commit is refused", " or purged.get(applicant.request.commit)", ""),
         ("a retry covers no more", "if within is not None and ", "if False and "),
         ("a child does not overtake its parent", " or self._mirror.has(each.request.commit)", ""),
@@ -36,10 +35,12 @@ LISTED = {
         ("a change is undone once", "if is_held and not", "if False and not"),
     ],
     "coordinator/merging/coverage.py": [
+        ("undone work is refused", " or await self._undone.at_approval(commit, forks, main)", ""),
+        ("a squash that the history lacks is refused", "unlinked.get(commit) or ", ""),
         ("what main has lost stays lost", "forks.difference(shared)", "()"),
         ("a commit that has landed is no longer covered", " if self._state.may_bring(change, commit)", ""),
         ("main must still hold what a change follows", "if parent.merged_as and not", "if False and not"),
-        ("undone work is not dropped", "return await self.undone.at_merge(", "return None and ("),
+        ("undone work is not dropped", "return await self._undone.at_merge(", "return None and ("),
     ],
     "coordinator/merging/trailers.py": [
         ("a trailer needs the record", " if (each.id, each.commit) in merged", ""),

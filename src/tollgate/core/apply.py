@@ -250,6 +250,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
         state.progress_at = at
     del state.queue[state.position(change)]
     change.state, change.ended_at = ending, at
+    if ending in ("failed", "withdrawn"):
+        change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
     _uncover(state, change)
     _forget_needs(state, change)
     if ending != "failed":

@@ -100,6 +100,8 @@ class Change(Approval, kw_only=True):
     control: int | None = None
     reason: Reason | None = None
     merged_as: str | None = None
+    # If it did not merge: the commits of `covers` that landed while it was queued.
+    landed_meanwhile: tuple[str, ...] = ()
     # How it ended, in words.
     note: str = ""
     # The other changes that its failure is due to, and the evidence in sentences.

@@ -1,12 +1,13 @@
 """The commits that the gate puts on main, and the trailers that say what each one landed."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from urllib.parse import quote, unquote
 
 from msgspec import Struct
 
 from tollgate.core.model import Approval
+from tollgate.git.command import Run
 from tollgate.git.objects import Objects
 
 MOST_BODY = 64_000
@@ -53,6 +54,17 @@ def parse_landed(commit: str, tree: str, message: str) -> Landed | None:
     changes = [LandedChange(int(number), oid, unquote(key)) for number, oid, key in _CHANGE.findall(block)]
     build = _BUILD.search(block)
     return Landed(commit, tree, int(build[1]), tuple(changes)) if build and changes else None
+
+
+async def read_landings(git: Run, commits: Collection[str], *walk: str) -> list[Landed]:
+    """Those of `commits` that have the gate's trailers. With options for a `walk`, also their ancestors."""
+    if not commits:
+        return []
+    options = ("--stdin", "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
+    asked = "".join(f"{commit}\n" for commit in commits).encode()
+    log = await git("log", *options, *(walk or ["--no-walk=unsorted"]), stdin=asked)
+    entries = log.decode(errors="replace").split("\0")[:-1]
+    return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
 
 
 def trailers(step: LandingStep) -> str:

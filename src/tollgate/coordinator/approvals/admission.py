@@ -22,7 +22,7 @@ from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
-from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.path_check import survey_whole
 from tollgate.runtime.tasks import Background, both, race
 
@@ -244,8 +244,7 @@ class Admission:
         unanswered = [each for each in unanswered if not each.queued_as]
         if unanswered and len(self._state.queue) >= MOST_QUEUED:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
-        results = await self._mirror.inspect([each.request.commit for each in unanswered], main)
-        results = [await self._unless_undone(*each, main) for each in zip(unanswered, results, strict=True)]
+        results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
@@ -289,16 +288,6 @@ class Admission:
                     raise applicant.obstacle
             except TollgateError as error:
                 applicant.refuse(error)
-
-    async def _unless_undone(
-        self, applicant: _Applicant, found: Inspected | TollgateError, main: Main
-    ) -> Inspected | TollgateError:
-        if not isinstance(found, Inspected | Conflict):
-            return found
-        # The conflict is that main has the commit, which may be as a squash.
-        forks = found.forks if isinstance(found, Inspected) else [applicant.request.commit]
-        why = await self._assembler.coverage.undone.at_approval(applicant.request.commit, forks, main)
-        return Conflict(why) if why else found
 
     async def _note_withdrawals(self, batch: list[_Applicant]) -> None:
         """Returns with none missed: a change that has not been looked at is still queued."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import graphlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retried, RetryRequest
@@ -36,6 +36,12 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
             return state.changes[id]
     later = [id for id in (await history.attempts(change.commit)).ids if id > change.id]
     return [change, *await archive.changes(later[-1:])][-1]
+
+
+def _still_approved(change: Change, merged_in: Mapping[str, int]) -> frozenset[str]:
+    """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
+    later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in change.needs)
+    return frozenset(change.covers).difference(later, change.landed_meanwhile)
 
 
 class Retry:
@@ -80,15 +86,14 @@ class Retry:
         If they are `vetted`, one also waits for those that it is built on, which must be queued by then.
         """
         wave: dict[str, Renewal] = {}
-        # Main held these once. If it no longer does, somebody took them off.
-        landed = await self._history.merged({c for change in self._chosen.values() for c in change.covers})
+        landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
         for change in await self._parents_first():
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
             if not awaited.isdisjoint(wave):
                 await self._send(wave, approve)
             try:
-                request, within = await self._approval(change, *parents), frozenset(change.covers) - landed
+                request, within = await self._approval(change, *parents), _still_approved(change, landed)
                 needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
                 asked_at = (
                     None if change.id in self._request.changes else change.asked_at or change.approved_at
@@ -168,9 +173,11 @@ class Retry:
         return await latest_approval(change, self._state, self._archive, self._history)
 
     async def _merged_in(self, change: Change) -> int | None:
-        return (
-            change.id if change.state == "merged" else (await self._history.attempts(change.commit)).merged_in
-        )
+        """An earlier change does not count: main had lost the commit again, or this one would not exist."""
+        if change.state == "merged":
+            return change.id
+        merged_in = (await self._history.attempts(change.commit)).merged_in
+        return merged_in if merged_in and merged_in > change.id else None
 
     async def _is_met(self, change: Change) -> bool:
         """Whether its commit has merged or may yet land, by itself or inside another change."""

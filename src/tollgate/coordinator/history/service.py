@@ -24,7 +24,7 @@ class Attempts(NamedTuple):
 
     # Those that approved this very commit, oldest first.
     ids: list[int]
-    # One that brought it into main.
+    # The last that brought it into main.
     merged_in: int | None
     # The changes that failed because one of `ids` did not land.
     children: list[int]
@@ -77,21 +77,21 @@ class HistoryQueries:
             rows = sorted(db.execute(covering, [commit[:DIGITS]]))
             ids = [id for id, is_tip, _ in rows if is_tip]
             children = db.execute(f"SELECT change FROM children WHERE parent IN ({','.join(map(str, ids))})")
-            merged_in = next((id for id, _, state in rows if state == "merged"), None)
+            merged_in = next((id for id, _, state in reversed(rows) if state == "merged"), None)
             return Attempts(ids, merged_in, [id for (id,) in children])
 
         return await self._read(query)
 
-    async def merged(self, commits: Set[str]) -> set[str]:
-        """Those that a merged change covered."""
+    async def merged_in(self, commits: Set[str]) -> dict[str, int]:
+        """For those that a merged change covered: the last such change."""
 
-        def query(db: sqlite3.Connection) -> set[str]:
+        def query(db: sqlite3.Connection) -> dict[str, int]:
             covered = (
-                "SELECT digits FROM commits JOIN endings ON id = change"
-                " WHERE state = 'merged' AND digits IN (SELECT value FROM json_each(?))"
+                "SELECT digits, max(id) FROM commits JOIN endings ON id = change"
+                " WHERE state = 'merged' AND digits IN (SELECT value FROM json_each(?)) GROUP BY digits"
             )
-            found = {row[0] for row in db.execute(covered, [json.dumps([c[:DIGITS] for c in commits])])}
-            return {commit for commit in commits if commit[:DIGITS] in found}
+            found = dict(db.execute(covered, [json.dumps([c[:DIGITS] for c in commits])]))
+            return {commit: found[commit[:DIGITS]] for commit in commits if commit[:DIGITS] in found}
 
         return await self._read(query)
 

@@ -1,19 +1,64 @@
-"""Checks, before each merge, that it would bring exactly what was approved."""
+"""Checks that a change would bring exactly what was approved: at its approval, and before each merge."""
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
 
+from tollgate.base.errors import Conflict, TollgateError
+from tollgate.coordinator.merging.trailers import on_record
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
 from tollgate.core.state import State
+from tollgate.git.commits import read_landings
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.merge.undone import UndoneWork
+from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Main, Mirror
+
+# Git looks for so few commits in main's messages faster than the gate reads them all.
+MOST_PATTERNS = 100
 
 
 class Coverage:
     def __init__(self, state: State, archive: Archive, mirror: Mirror, merger: Merger) -> None:
         self._state, self._archive, self._mirror, self._merger = state, archive, mirror, merger
-        self.undone = UndoneWork(mirror, merger)
+        self._undone = UndoneWork(mirror, merger)
+
+    async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
+        """As the mirror's, and it refuses a commit that an earlier squash would make land wrongly."""
+        results = await self._mirror.inspect(commits, main)
+        unlinked = await self._unlinked([each for each in results if isinstance(each, Inspected)], main)
+        for place, (commit, found) in enumerate(zip(commits, results, strict=True)):
+            if isinstance(found, Inspected | Conflict):
+                # The conflict is that main has the commit, which may be as a squash.
+                forks = found.forks if isinstance(found, Inspected) else [commit]
+                if why := unlinked.get(commit) or await self._undone.at_approval(commit, forks, main):
+                    results[place] = Conflict(why)
+        return results
+
+    async def _unlinked(self, found: Sequence[Inspected], main: Main) -> dict[str, str]:
+        """Main may hold a squash that the history lacks, if it was amended, or forced off and put back."""
+        mirror, ancestry, branch = self._mirror, self._mirror.ancestry, self._mirror.repo.branch
+        if not found or (main.history == main.commit and mirror.repo.merge_method != "squash"):
+            return {}
+        covered = {commit for each in found for commit in each.covers}
+        since = await ancestry.below_all({each.base for each in found})
+        named = [f"--grep={commit}" for commit in covered] if len(covered) <= MOST_PATTERNS else []
+        log = await ancestry.between([main.commit], since, "--no-merges", "--fixed-strings", *named)
+        squashes = {
+            change: landed.commit
+            for landed in await read_landings(mirror.git, log)
+            for change in landed.changes
+            if change.commit in covered
+        }
+        refusals = {}
+        for change in await on_record(self._archive, list(squashes)):
+            for each in found:
+                if change.commit in each.covers and not await ancestry.holds(each.commit, squashes[change]):
+                    refusals[each.commit] = (
+                        f"commit {change.commit[:12]} was squashed as change {change.id}, and {branch} has"
+                        f" been rewritten since: merge {branch} into the branch, check the result, and"
+                        " approve that commit"
+                    )
+        return refusals
 
     async def objection(self, change: Change, onto: Merged, main: Main, shared: Set[str]) -> str | None:
         """`main` is the state's main at the call. `shared` are the commits that the changes ahead bring."""
@@ -34,7 +79,7 @@ class Coverage:
                     f"it must land after change {parent.id}, which has been taken off {branch}:"
                     " approve it again, after that work or without the condition"
                 )
-        return await self.undone.at_merge(change.commit, forks, onto, main)
+        return await self._undone.at_merge(change.commit, forks, onto, main)
 
     async def _holds(self, onto: Merged, main: Main, *either: str) -> bool:
         for commit in filter(self._mirror.has, either):

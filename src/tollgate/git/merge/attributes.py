@@ -66,6 +66,9 @@ class AttributeFiles:
                 attributes.work_tree = attributes.work_tree or await self._check_out(await self._list(tree))
         return attributes.work_tree
 
+    async def none(self) -> WorkTree:
+        return await self._check_out(b"")
+
     async def _list(self, tree: str) -> bytes:
         options = ("-r", "-z", "--no-renames", self.tree, tree, "--", f":(glob)**/{NAME.decode()}")
         fields = (await self._mirror.git("diff-tree", *options)).split(b"\0")[:-1]

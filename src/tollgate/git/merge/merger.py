@@ -103,17 +103,21 @@ class Merger:
         # Several bases are merged into one, as git does.
         fork, *others = await squashes.stand_ins(bases, main)
         for other in others:
-            if tree := (await self.attempt(self.start_from(main), fork, other)).tree:
+            if tree := (await self._attempt(self.start_from(main), fork, other)).tree:
                 fork = self._objects.write_speculative(tree, [fork, other])
         return fork
 
     async def by_attributes_of(self, future: Merged, ours: str, theirs: str) -> str | Conflicted:
         """Git's merge of any two commits, with `future`'s attribute files. Returns the tree."""
-        made = await self.attempt(future, ours, theirs)
+        made = await self._attempt(future, ours, theirs)
         return made.tree if made.is_clean else Conflicted(made.conflicts[:MOST_CONFLICTS])
 
-    async def attempt(self, future: Merged, ours: str, theirs: str) -> Attempt:
-        """The same, with all that git says of it."""
+    async def without_attributes(self, ours: str, theirs: str) -> Attempt:
+        """For a question about edits, whose conflicts `merge=union` would hide."""
+        self._forget_if_dropped()
+        return await self._git.merge(ours, theirs, await self._attributes.none())
+
+    async def _attempt(self, future: Merged, ours: str, theirs: str) -> Attempt:
         self.save(future)
         work_tree = await self._attributes.work_tree(future.attributes, future.tree)
         return await self._git.merge(ours, theirs, work_tree)
@@ -131,10 +135,13 @@ class Merger:
             merged.heads = (self._objects.write_speculative(merged.tree, merged.heads),)
         self._saved.add(merged)
 
-    def _check(self, merged: Merged) -> None:
+    def _forget_if_dropped(self) -> None:
         if self._generation != self._mirror.generation:
             self._saved.clear()
             self.forget()
+
+    def _check(self, merged: Merged) -> None:
+        self._forget_if_dropped()
         if self._sweeps != self._mirror.maintenance.sweeps:
             self._sweeps = self._mirror.maintenance.sweeps
             self._trivial.forget_files()

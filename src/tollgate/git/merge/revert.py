@@ -10,7 +10,7 @@ from tollgate.base.errors import Conflict
 from tollgate.core.model import Change
 from tollgate.git.commits import one_line, parse_landed
 from tollgate.git.merge.conflicts import OnRecord, landings
-from tollgate.git.merge.merge_tree import Conflicted
+from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
 
@@ -29,11 +29,11 @@ async def write_revert(
     base = objects.write_speculative(after.tree, [])
     ours, theirs = (objects.write_speculative(tree, [base]) for tree in (main.tree, before.tree))
     # First without attributes: `merge=union` would settle a conflict by keeping the lines that are to go.
-    for attributes in (objects.write_commit(None, [], ""), main.history):
-        tree = await merger.by_attributes_of(merger.start_from(attributes), ours, theirs)
-        if isinstance(tree, Conflicted):
-            raise Conflict(await _explain(mirror, main, change, tree.paths, on_record))
-    assert isinstance(tree, str)
+    if not (plain := await merger.without_attributes(ours, theirs)).is_clean:
+        raise Conflict(await _explain(mirror, main, change, plain.conflicts[:MOST_CONFLICTS], on_record))
+    tree = await merger.by_attributes_of(merger.start_from(main.history), ours, theirs)
+    if isinstance(tree, Conflicted):
+        raise Conflict(await _explain(mirror, main, change, tree.paths, on_record))
     if tree == main.tree:
         raise Conflict(
             f"there is nothing to revert: {mirror.repo.branch} has none of change {change.id}'s edits"

@@ -2,19 +2,32 @@
 
 A squashed commit counts as merged, so the change would land without that work. Yet whoever compares the
 branch with main is shown the work as part of it. Once the branch has merged main, both views agree.
+
+The test is to merge the squashed commit again, as a clone would. If that conflicts, later edits hide what
+became of the work, so it is tried again on main as it was before them.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
+from itertools import pairwise
+from typing import NamedTuple
 
 from tollgate.base.wording import listed
-from tollgate.git.merge.conflicts import first_parent_steps, touching
+from tollgate.git.merge.conflicts import MOST_LANDINGS, touching
 from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Attempt
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
 
-# Of main's later edits to the same lines, so many are looked at for an undoing.
-MOST_EDITS = 20
-REMEMBERED = 100_000
+# Of the queued commits that edit the same files, so many are looked at for an undoing.
+MOST_QUEUED = 50
+REMEMBERED = 10_000
+
+
+class _Again(NamedTuple):
+    """What merging a squashed commit again does to `tree`."""
+
+    tree: str
+    brought_back: Sequence[str] = ()
+    conflicts: Sequence[str] = ()
 
 
 class UndoneWork:
@@ -23,84 +36,122 @@ class UndoneWork:
     def __init__(self, mirror: Mirror, merger: Merger) -> None:
         self._mirror, self._merger, self._objects = mirror, merger, mirror.objects
         self._bases: dict[frozenset[str], list[str]] = {}
-        self._answers: dict[tuple[str, str], str | None] = {}
+        # By squashed commit, and the commit that it is merged into.
+        self._tried: dict[tuple[str, str], _Again] = {}
+        self._before_edits: dict[tuple[str, str], _Again | None] = {}
 
     async def at_approval(self, commit: str, forks: Collection[str], main: Main) -> str | None:
         """Any part that is undone counts, since the approval may be meant for that very part."""
         for base in await self._bases_off_main(forks, main):
-            if (base, main.commit) not in self._answers:
-                self._answers[base, main.commit] = await self._ever_undone(base, main)
-            if answer := self._answers[base, main.commit]:
-                onto = self._merger.start_from(main.history)
-                return answer if await self._matters(commit, onto, main) else None
+            now = await self._again_on(main.commit, base, main)
+            if again := now if now.brought_back else await self._before_conflicts(base, main):
+                return await self._advice(commit, base, again, self._merger.start_from(main.history), main)
         return None
 
     async def at_merge(self, commit: str, forks: Collection[str], onto: Merged, main: Main) -> str | None:
         """Only a squash that is undone as a whole counts. Anything less is a later change's own business."""
         for base in await self._bases_off_main(forks, main):
-            if paths := (await self._merge_again(base, onto, main.commit))[0]:
+            async for again in self._undoings(base, onto, main):
                 own = await self._mirror.ancestry.between([base], [main.commit])
                 for approved, squash in (await self._mirror.squashes.since(base, main.history)).items():
-                    if approved in own and await self._is_gone(squash, onto):
-                        return (
-                            self._advice(approved, paths) if await self._matters(commit, onto, main) else None
-                        )
+                    if approved in own and await self._is_gone(squash, again.tree):
+                        return await self._advice(commit, approved, again, onto, main)
         return None
-
-    async def _matters(self, commit: str, onto: Merged, main: Main) -> bool:
-        """It does not if the change undoes that work too, so that a clone would make the same merge."""
-        merged = await self._merger.merge(onto, commit, main.history)
-        plain = await self._in_a_clone(commit, onto, main.commit)
-        return not (isinstance(merged, Merged) and plain.is_clean and plain.tree == merged.tree)
-
-    async def _in_a_clone(self, commit: str, onto: Merged, main: str) -> Attempt:
-        return await self._merger.attempt(onto, self._objects.write_speculative(onto.tree, [main]), commit)
 
     async def _bases_off_main(self, forks: Collection[str], main: Main) -> list[str]:
         if main.history == main.commit:
             return []
-        if len(self._bases) + len(self._answers) > REMEMBERED:
-            self._bases, self._answers = {}, {}
-        if (key := frozenset(forks)) not in self._bases:
-            bases, holds = await self._mirror.squashes.latest(key, main.history), self._mirror.ancestry.holds
-            self._bases[key] = [base for base in bases if not await holds(main.commit, base)]
-        return self._bases[key]
+        if len(self._bases) + len(self._tried) > REMEMBERED:
+            self._bases, self._tried, self._before_edits = {}, {}, {}
+        if (bases := self._bases.get(key := frozenset(forks))) is None:
+            latest, holds = await self._mirror.squashes.latest(key, main.history), self._mirror.ancestry.holds
+            bases = self._bases[key] = [base for base in latest if not await holds(main.commit, base)]
+        return bases
 
-    async def _ever_undone(self, base: str, main: Main) -> str | None:
-        mirror, start_from = self._mirror, self._merger.start_from
-        paths, conflicts = await self._merge_again(base, start_from(main.commit), main.commit)
-        if conflicts and not paths:
-            # The lines may have been put back first, and then edited.
-            steps = await first_parent_steps(mirror, main.commit, base)
-            for edit in (await touching(mirror, steps, conflicts[:MOST_CONFLICTS]))[:MOST_EDITS]:
-                history = await mirror.squashes.history_of(edit, main.history)
-                if paths or not await mirror.ancestry.holds(history, base):
-                    break
-                paths, _ = await self._merge_again(base, start_from(edit), edit)
-        return self._advice(base, paths) if paths else None
+    async def _undoings(self, base: str, onto: Merged, main: Main) -> AsyncIterator[_Again]:
+        """Where some of the work is seen to be undone: in `onto`, or on the way there."""
+        self._merger.save(onto)
+        if (now := await self._again(base, onto.tree, main.commit)).brought_back:
+            yield now
+        if not now.conflicts:
+            return
+        queued = await self._mirror.ancestry.between(onto.heads, [main.history])
+        steps = [(commit, parents[0]) for commit, parents in queued.items() if len(parents) == 1]
+        for edit in [*(await touching(self._mirror, steps, now.conflicts))[:MOST_QUEUED], main.commit]:
+            if (again := await self._again_on(edit, base, main)).brought_back:
+                yield again
+        if earlier := await self._before_conflicts(base, main):
+            yield earlier
 
-    async def _merge_again(self, base: str, onto: Merged, main: str) -> tuple[list[str], Sequence[str]]:
-        """Of the merge that a clone would make: the paths that change cleanly, and those that conflict."""
-        _, tree, conflicts = await self._in_a_clone(base, onto, main)
-        if not tree or tree == onto.tree:
-            return [], conflicts
-        changed = await self._mirror.git("diff-tree", "-r", "-z", "--name-only", onto.tree, tree)
-        paths = set(changed.decode(errors="replace").split("\0")[:-1])
-        return sorted(paths.difference(conflicts)), conflicts
+    async def _before_conflicts(self, base: str, main: Main) -> _Again | None:
+        """If some of the work was undone just before the edits of main with which it now conflicts."""
+        if not (conflicts := (await self._again_on(main.commit, base, main)).conflicts):
+            return None
+        if (key := (base, main.commit)) not in self._before_edits:
+            squash = (await self._mirror.squashes.since(base, main.history)).get(base)
+            line = [*filter(None, [squash]), *await self._mirror.ancestry.line(main.commit, squash or base)]
+            steps = list(pairwise(reversed(line[-MOST_LANDINGS:])))
+            edits, found = await touching(self._mirror, steps, conflicts), None
+            # Newest first, in growing strides, and then by halves.
+            clashing, clean, stride = -1, len(edits), 1
+            while clean - clashing > 1:
+                place = min(clashing + stride, (clashing + clean) // 2)
+                if (again := await self._again_on(edits[place], base, main)).conflicts:
+                    clashing, stride = place, 2 * stride
+                else:
+                    clean, found = place, again
+            self._before_edits[key] = found if found and found.brought_back else None
+        return self._before_edits.get(key)
 
-    async def _is_gone(self, squash: str, onto: Merged) -> bool:
+    async def _again_on(self, commit: str, base: str, main: Main) -> _Again:
+        """A commit from before the squash has nothing to undo."""
+        if not (again := self._tried.get((base, commit))):
+            again = _Again(self._objects.tree_of(commit))
+            history = await self._mirror.squashes.history_of(commit, main.history)
+            if await self._mirror.ancestry.holds(history, base):
+                again = await self._again(base, again.tree, commit)
+            self._tried[base, commit] = again
+        return again
+
+    async def _again(self, base: str, tree: str, main: str) -> _Again:
+        _, merged, conflicts = await self._in_a_clone(base, tree, main)
+        changed = set[str]()
+        if merged and merged != tree:
+            changed = set(await self._compare(tree, merged, "--name-only")).difference(conflicts)
+        if changed:
+            # A file that main has only moved would come back under its old name.
+            renames = await self._compare(base, tree, "--name-status", "--find-renames", "--diff-filter=R")
+            changed.difference_update(renames[1::3])
+        return _Again(tree, sorted(changed), conflicts[:MOST_CONFLICTS])
+
+    async def _compare(self, old: str, new: str, *options: str) -> list[str]:
+        output = await self._mirror.git("diff-tree", "-r", "-z", *options, old, new)
+        return output.decode(errors="replace").split("\0")[:-1]
+
+    async def _in_a_clone(self, commit: str, tree: str, main: str) -> Attempt:
+        return await self._merger.without_attributes(self._objects.write_speculative(tree, [main]), commit)
+
+    async def _is_gone(self, squash: str, tree: str) -> bool:
         """Whether undoing it would change nothing, though it did change something."""
         objects = self._objects
         before = objects.tree_of(objects.parents_of(squash)[0])
         if before == objects.tree_of(squash):
             return False
-        ours, theirs = (objects.write_speculative(tree, [squash]) for tree in (onto.tree, before))
-        return await self._merger.by_attributes_of(onto, ours, theirs) == onto.tree
+        ours, theirs = (objects.write_speculative(each, [squash]) for each in (tree, before))
+        return await self._merger.without_attributes(ours, theirs) == (True, tree, ())
 
-    def _advice(self, commit: str, paths: Sequence[str]) -> str:
-        branch = self._mirror.repo.branch
+    async def _advice(
+        self, commit: str, squashed: str, again: _Again, onto: Merged, main: Main
+    ) -> str | None:
+        """None if the change undoes that work too, so that a clone would make the same merge."""
+        merged = await self._merger.merge(onto, commit, main.history)
+        self._merger.save(onto)
+        plain = await self._in_a_clone(commit, onto.tree, main.commit)
+        if isinstance(merged, Merged) and plain == (True, merged.tree, ()):
+            return None
+        branch, paths = self._mirror.repo.branch, listed([path[:200] for path in again.brought_back])
         return (
-            f"commit {commit[:12]} was squashed into {branch}, but its edits to"
-            f" {listed([path[:200] for path in paths])} have been undone since, and would not land again:"
-            f" merge {branch} into the branch, check the result, and approve that commit"
+            f"commit {squashed[:12]} was squashed into {branch}, but its edits to {paths} have been undone"
+            f" since, and would not land again: merge {branch} into the branch, check the result, and approve"
+            " that commit"
         )

@@ -43,13 +43,20 @@ class Ancestry:
 
     async def merge_bases(self, commit: str, heads: Iterable[str]) -> list[str]:
         """Of `commit` and all `heads` together. Empty if they have no history in common."""
+        return await self._merge_base("--all", commit, *heads)
+
+    async def below_all(self, commits: Iterable[str]) -> list[str]:
+        """A commit that each of them contains, if there is one."""
+        return await self._merge_base("--octopus", *commits)
+
+    async def independent(self, commits: Iterable[str]) -> list[str]:
+        """Those that no other contains."""
+        return await self._merge_base("--independent", *commits)
+
+    async def _merge_base(self, *arguments: str) -> list[str]:
         try:
-            return (await self._git("merge-base", "--all", commit, *heads)).decode().split()
+            return (await self._git("merge-base", *arguments)).decode().split()
         except GitFailed as error:
             if error.exit_status != 1 or "Could not read" in str(error):
                 raise
             return []
-
-    async def independent(self, commits: Iterable[str]) -> list[str]:
-        """Those that no other contains."""
-        return (await self._git("merge-base", "--independent", *commits)).decode().split()

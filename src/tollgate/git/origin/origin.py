@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.core.model import Approval, Ending
 from tollgate.git.command import GitFailed
-from tollgate.git.commits import Landed, LandingStep, parse_landed, write_merge
+from tollgate.git.commits import Landed, LandingStep, read_landings, write_merge
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
@@ -230,15 +230,10 @@ class Origin:
 
     async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
         """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
-        mirror, walk, line = self._mirror, ["--first-parent", "--reverse"], [main.commit]
+        mirror = self._mirror
         if base and mirror.has(base):
-            walk, line = ["--no-walk=unsorted"], await mirror.ancestry.line(main.commit, base)
-        if not line:
-            return []
-        options = ("--stdin", *walk, "-z", "--format=%H %T %B", "--grep=^Tollgate-Build: ")
-        log = await mirror.git("log", *options, stdin="\n".join([*line, ""]).encode())
-        entries = log.decode(errors="replace").split("\0")[:-1]
-        return [landed for entry in entries if (landed := parse_landed(*entry.split(" ", 2)))]
+            return await read_landings(mirror.git, await mirror.ancestry.line(main.commit, base))
+        return await read_landings(mirror.git, [main.commit], "--first-parent", "--reverse")
 
     async def check(self) -> None:
         """Raises PushRefused unless the host takes and shows custom refs, atomic pushes, and ours to main."""
