@@ -131,3 +131,11 @@ async def test_no_job_starts_where_its_own_git_does_not_work(machine, tmp_path, 
     monkeypatch.setenv("PATH", f"{tmp_path}/tools:{os.environ['PATH']}")
     with pytest.raises(MachineFault, match="could not be started"):
         await Machine(machine.network, tmp_path / "other").run("true", machine.host.change("a"))
+
+
+@pytest.mark.parametrize("settings", ["[broken", '[submodule "lib"]\npath = lib\nshallow = maybe\n'])
+async def test_no_gitmodules_keeps_a_job_from_starting(machine, tmp_path, settings):
+    await machine.network.elect(Checkout(submodules=False))
+    host = machine.host
+    commit = host.commit(host.first, {".gitmodules": settings}, extra=f"M 160000 {'1' * 40} lib\n")
+    assert await Machine(machine.network, tmp_path / "other").run("true", commit) == (Verdict(True), "")

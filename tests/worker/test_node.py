@@ -143,3 +143,11 @@ async def test_restarts_and_waits_for_a_turn_end(node, monkeypatch, trouble):
     monkeypatch.setattr(shard, "TURN_SECONDS", 0)
     node.obey(start(1, timeout_seconds=1))
     assert trouble in await until(lambda: node.report().held.error, 30)
+
+
+async def test_content_that_is_confirmed_too_slowly_counts_against_its_tree(node, monkeypatch):
+    monkeypatch.setattr(shard.Workspace, "fetch", lambda _, supply: supply.through_cell(None))
+    monkeypatch.setattr(shard.Workspace, "confirm_seconds", 1e3)
+    node.obey(replace(start(1), prepare_seconds=1))
+    assert "with its servers" in await until(lambda: node.report().held.error, 30)
+    assert node.report().held.fault == "tree"

@@ -194,6 +194,21 @@ async def test_a_job_writes_its_own_copy_of_what_is_mounted_in_a_copied_folder(t
     assert source.read_text() == "before\n"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_an_ordinary_accounts_job_can_write_beside_a_volume_in_its_home(tmp_path, home):
+    volume = write(home / ".gradle/caches/mount point").parent
+    script = (
+        "import asyncio, pathlib, sys; from tests.worker.jobs import run, shell_runner\n"
+        "runner = shell_runner(pathlib.Path(sys.argv[1]), 'cd ~/.gradle && touch daemon caches/kept')\n"
+        "sys.exit(not asyncio.run(run(runner, print)).passed)"
+    )
+    ordinary = "unshare --map-user=1000 --map-group=1000"
+    steps = f'mount -t tmpfs tmpfs {volume} && {ordinary} "$@" && test -e {volume}/kept'
+    command = ["unshare", "--mount", "sh", "-c", steps, "sh", sys.executable, "-c", script, tmp_path]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    assert not (home / ".gradle/daemon").exists()
+
+
 @pytest.mark.parametrize("value", ["{}", "--password={}", '{{"token":"{}"}}'])
 async def test_no_variable_holds_a_secret_of_any_gate_in_any_form(tmp_path, monkeypatch, value):
     settings = '[repo]\nurl = "https://gate:made%2Fup%3Dpush@localhost/repo"\n[[jobs]]\ncommand = "x"\n'

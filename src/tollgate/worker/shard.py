@@ -183,9 +183,12 @@ class Shard:
             if not deadline.expired():
                 raise
             late = f"no checkout after {order.prepare_seconds:g} s"
-            if self._fetch_seconds > order.prepare_seconds / 2:
+            confirming = self._workspace.confirm_seconds
+            if self._fetch_seconds - confirming > order.prepare_seconds / 2:
                 raise FetchFailed(late) from None
-            raise TreeFault(f"{late}: writing its files takes longer than cluster.prepare_seconds") from None
+            is_server = confirming > order.prepare_seconds - self._fetch_seconds
+            slow = "confirming its new content with its servers" if is_server else "writing its files"
+            raise TreeFault(f"{late}: {slow} takes longer than cluster.prepare_seconds") from None
         if tree != assignment.tree:
             raise MachineFault(f"the checkout holds tree {tree}, not {assignment.tree}")
 

@@ -22,7 +22,6 @@ from tollgate.git.command import GitFailed
 from tollgate.git.reader import WrongContent
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault, Unbuildable
-from tollgate.packs.requests import Confirm
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
@@ -59,7 +58,12 @@ class Workspace:
         # Of the last checkout.
         self._settings: Checkout | None = None
         self._loans: list[Loan] = []
-        self._confirmations: list[Confirm] = []
+        self._contents: Contents | None = None
+
+    @property
+    def confirm_seconds(self) -> float:
+        """How long servers took to confirm what the tree adds. Unlike a download, every try repeats that."""
+        return self._contents.confirm_seconds if self._contents else 0.0
 
     @property
     def _loans_folder(self) -> Path:
@@ -68,7 +72,7 @@ class Workspace:
 
     async def fetch(self, supply: Supply) -> None:
         """Brings the ticket's tree and base into the machine's cache."""
-        self._confirmations = []
+        self._contents = None
         await self.make_room()
         try:
             await self._fetch(supply)
@@ -109,7 +113,7 @@ class Workspace:
 
     async def confirm_sources(self, supply: Supply) -> None:
         """Raises Unbuildable if a server has dropped, since the checkout, content that the tree adds."""
-        for question in self._confirmations:
+        for question in self._contents.confirmations if self._contents else ():
             tree = supply.ticket.tree if supply.ticket.kind == "chain" else ""
             await supply.through_cell(partial(confirm, self.cache, replace(question, passed_tree=tree)))
 
@@ -140,7 +144,7 @@ class Workspace:
         if not reused:
             await to_the_end(self._erase)
         contents = Contents(self.cache, supply, places)
-        self._settings, self._loans, self._confirmations = settings, contents.loans, contents.confirmations
+        self._settings, self._loans, self._contents = settings, contents.loans, contents
         try:
             await contents.write(self._memory)
         except (GitFailed, OSError, DiskFull) as error:

@@ -128,6 +128,11 @@ class Mounts:
                 inherited == Access.WRITE and folder not in access
             ):
                 self._freeze(folder, inherited)
+        # Only root can copy a folder that has a mount in it, such as a container's volume for a cache.
+        frozen = tuple(f"{folder}/" for folder in self._frozen)
+        for folder in sorted({each for path in self._mount_points for each in _parents(path)}):
+            if folder.startswith(frozen) and self._access_to(folder) == Access.COPY:
+                self._freeze(folder, Access.COPY)
         # A copy does not show what is mounted in it, and a read-only folder leaves that writable.
         for path in self._mount_points - access.keys():
             if (inherited := self._access_to(path)) in (Access.READ, Access.COPY):

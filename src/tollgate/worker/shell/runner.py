@@ -36,8 +36,9 @@ MOST_RESERVED_ADDRESSES = 2
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
 # The job's own git, as its user and in its sandbox. One whose diff failed might select no test, and pass.
+# Nothing in a tree may fail this check, and a bad `.gitmodules` would.
 SEES_ITS_TREE = """test "$(git rev-parse HEAD^{tree})" = "$TOLLGATE_TREE" &&
-git diff-tree -r --name-only "$TOLLGATE_BASE" HEAD -- >/dev/null ||
+git diff-tree -r --name-only --ignore-submodules "$TOLLGATE_BASE" HEAD -- >/dev/null ||
 ! echo '[tollgate: git does not find the tree under test where the job would run]'"""
 SLOW_PATTERN = (
     b"\n[tollgate: test_pattern or failure_pattern took too long over some lines, and skipped them]\n"
