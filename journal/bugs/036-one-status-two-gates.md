@@ -12,4 +12,4 @@ Found by an independent, model-run tester of the clients, and by an independent,
 
 **Cost.** An upgrade step for repositories with several gates.
 
-Letting the default branch keep `tollgate` was rejected: it would go on opening a release whose rule still has that name. One of the two original cases reads the status by its exact old name, so it was run as a copy that reads each branch's own.
+Letting the default branch keep `tollgate` was rejected: it would go on opening a release whose rule still has that name. One of the two original cases reads the status by its exact old name, so it was run as a copy that reads each branch's own. The copy holds, and shows the bug on 0.3.0.

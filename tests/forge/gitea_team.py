@@ -158,7 +158,7 @@ class GiteaTeam(Team):
         self.call(self.owner, "PATCH", "/branch_protections/main", rules)
 
     def propose(self, branch: str, commit: str, **details: Any) -> GiteaPullRequest:
-        return GiteaPullRequest(self, branch, commit, self.author, **details)
+        return GiteaPullRequest(self, branch, commit, details.pop("by", self.author), **details)
 
     def open_from_fork(
         self, branch: str, files: dict[str, str] | None = None, on: str | None = None

@@ -122,6 +122,35 @@ def test_a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it(t
     assert "late-bottom" not in team.main()
 
 
+def test_a_top_on_a_middle_commit_of_a_refused_pull_request_waits(team):
+    middle = team.project.branch("middle", push=False)
+    bottom = team.open("past-middle", on=middle)
+    top = team.open("on-middle", on=middle)
+    bottom.review(event="REQUEST_CHANGES")
+    bottom.edit(state="closed")
+    top.review()
+    waits(top, bottom)
+
+
+def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(team):
+    base = team.project.branch("layer-base")
+    layer = team.open("layer", on=base, base="layer-base")
+    top = team.open("on-layer", on=layer.commit)
+    top.review()
+    waits(top, layer)
+    layer.review(event="REQUEST_CHANGES")
+    team.project.git("push", "origin", ":layer-base")
+    waits(top, layer)
+
+
+def test_a_stranger_cannot_stop_a_pull_request_by_proposing_its_first_commit(team):
+    first = team.project.branch("first-half")
+    pull = team.open("both-halves", on=first)
+    team.propose("first-half", first, by=team.reader)
+    pull.review()
+    pull.queued()
+
+
 @pytest.mark.parametrize("squash", [False, True])
 def test_a_bottom_that_is_merged_by_hand_ends_as_merged_and_its_top_lands(team, squash):
     bottom = team.open(f"by-hand-{squash}")

@@ -31,6 +31,8 @@ class _Other(Struct, frozen=True):
     refusals: list[Event]
     # It has held this one's head, so it is a twin of this one or is built on it.
     is_above: bool
+    # It came later, from someone else who may not write. Anyone could open one to stop a pull request.
+    is_a_strangers: bool
 
 
 class Stacks:
@@ -45,6 +47,14 @@ class Stacks:
     async def beneath(self, pull: Pull, queued_as: int | None = None) -> Beneath:
         """By the heads that are known. If it is queued, only the changes ahead of it clear anything."""
         covers = await self._commits.covers(pull.head)
+        while (found := await self._beneath(pull, covers, queued_as)).obstacle:
+            # A parent that has landed meanwhile is neither in the queue nor yet shown as merged.
+            if (now := await self._commits.covers(pull.head)) == covers:
+                break
+            covers = now
+        return found
+
+    async def _beneath(self, pull: Pull, covers: Sequence[str], queued_as: int | None) -> Beneath:
         claims = await self._claims.of([*covers, *pull.past_heads, pull.head])
         shared = [each for each in covers if claims[each].holders - {pull.number}]
         bringers = await self._service.bringers(shared, queued_as) if shared else {}
@@ -90,6 +100,8 @@ class Stacks:
 
     def _belongs_to(self, other: _Other, pull: Pull, commit: str, claim: Claim) -> bool:
         theirs, is_open = other.pull, other.pull.state == "open"
+        if other.is_a_strangers:
+            return False
         if theirs.number not in claim.heads:
             return is_open and theirs.target == self._branch
         # One that was deleted has no target.
@@ -114,6 +126,9 @@ class Stacks:
             has_landed=theirs.state == "merged" or bool(latest and latest.state == "merged"),
             refusals=[each for each in _refusals(theirs, pull) if await self._forge.may_write(each.by)],
             is_above=theirs.number in own_head.holders,
+            is_a_strangers=theirs.number > pull.number
+            and theirs.author != pull.author
+            and not await self._forge.may_write(theirs.author),
         )
 
     async def _read(self, numbers: Sequence[int]) -> list[History]:
@@ -135,7 +150,7 @@ def _refusals(theirs: Pull, pull: Pull) -> list[Event]:
         later = [each for each in opinions[index + 1 :] if each.by == review.by]
         # Gitea marks a review as dismissed once its writer gives another.
         is_lifted = (review.dismissed and not later) or any(each.commit == review.commit for each in later)
-        is_overruled = any(
+        is_overruled = pull.head in (review.commit, theirs.head) and any(
             (each.kind, each.by, each.commit) == ("approval", review.by, pull.head) and each.at > review.at
             for each in (*pull.events, *later)
         )

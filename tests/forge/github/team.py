@@ -121,7 +121,9 @@ class GitHubTeam(Team):
         self.require()
 
     def propose(self, branch: str, commit: str, **details: str) -> GitHubPullRequest:
-        return GitHubPullRequest(self, self.repo.open("ann", branch, **{"title": f"Add {branch}"} | details))
+        return GitHubPullRequest(
+            self, self.repo.open(details.pop("by", "ann"), branch, **{"title": f"Add {branch}"} | details)
+        )
 
     def open_from_fork(
         self, branch: str, files: dict[str, str] | None = None, on: str | None = None

@@ -173,16 +173,24 @@ class GiteaForge:
     async def histories(self, numbers: Sequence[int]) -> list[History]:
         async def read(number: int) -> History:
             async with self._reading:
-                pull, commits = await self.pull(number), list[str]()
-                path = f"{self._repo}/pulls/{number}/commits?verification=false&files=false"
-                if pull.head:
-                    async for commit in self._api.paged(path, list[wire.Commit], list):
-                        commits.append(commit.sha)
-                        if len(commits) == MOST_COMMITS:
-                            break
-                return History(pull, commits)
+                pull = await self.pull(number)
+                try:
+                    return History(pull, await self._list_commits(number) if pull.head else [])
+                except ForgeRefused:
+                    # Gitea may fail for good, once the branch that it was aimed at is gone.
+                    if pull.state == "open":
+                        raise
+                    return History(pull, [])
 
         return await all_of(map(read, numbers))
+
+    async def _list_commits(self, number: int) -> list[str]:
+        path, commits = f"{self._repo}/pulls/{number}/commits?verification=false&files=false", []
+        async for commit in self._api.paged(path, list[wire.Commit], list):
+            commits.append(commit.sha)
+            if len(commits) == MOST_COMMITS:
+                break
+        return commits
 
     async def may_write(self, login: str) -> bool:
         return await rights.may_merge(self._api, login, wire.Protection())
