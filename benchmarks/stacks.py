@@ -29,10 +29,12 @@ async def play(method: str, shape: str) -> float:
             return time.monotonic() - began
 
 
-async def main() -> None:
+def main() -> None:
     plays = itertools.product(("merge", "squash"), ("apart", "stack"))
-    print(", ".join([f"{method} {shape}: {await play(method, shape):.2f} s" for method, shape in plays]))
+    print(
+        ", ".join([f"{method} {shape}: {asyncio.run(play(method, shape)):.2f} s" for method, shape in plays])
+    )
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    main()

@@ -116,3 +116,7 @@ def test_storm():
     sizes = ("--files=400", "--workers=8", "--shards=1", "--depth=5", "--workers-per-machine=4")
     figures = json.loads(run("storm", "storm", *sizes, "--run-seconds=1", "--traffic", STEADY_SECONDS=1))
     assert (figures["merged"], figures["failed"], figures["packs"]["machines"]) == (13, 1, 2)
+
+
+def test_stacks():
+    assert "squash stack: " in run("stacks", CHANGES=2)
