@@ -67,6 +67,17 @@ async def test_a_leader_goes_with_its_token(cell, tmp_path):
     await until(lambda: hub.drop_revoked() or not hub.led, 10)
 
 
+async def test_a_restarted_cell_obeys_a_leader_at_an_old_address_until_a_listed_one_comes(cell):
+    hub, dial = cell
+    hub._unlisted_from = 0
+    await dial("cluster", epoch=9, url="http://an-old-address:1")
+    await until(lambda: hub.led, 10)
+    await dial("cluster", epoch=1, url=LEADER)
+    await until(lambda: hub.leader_url == LEADER, 10)
+    with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
+        await dial("cluster", epoch=9, url="http://an-old-address:1")
+
+
 async def test_a_coordinator_that_is_not_listed_does_not_take_the_cell(cell):
     hub, dial = cell
     await dial("cluster", epoch=1, url=LEADER)

@@ -192,7 +192,6 @@ async def test_a_dry_runs_change_whose_commit_is_gone_ends_and_holds_nobody_up(s
     assert (await merge(site, "B")).state == "merged"
 
 
-@pytest.mark.usefixtures("eager_snapshots")
 async def test_the_endings_of_a_dry_run_reach_the_origin_when_it_goes_live(site):
     site.configure("repo", dry_run=True)
     state = (await site.elect()).leader.engine.state
@@ -203,3 +202,20 @@ async def test_the_endings_of_a_dry_run_reach_the_origin_when_it_goes_live(site)
     await go_live(site)
     assert (await site.change(change.id)).state == "withdrawn"
     await until(lambda: endings_on_origin(site) == {change.id: "withdrawn"})
+
+
+async def test_a_backup_whose_unsaved_ending_another_copy_has_overtaken_does_not_catch_up(site):
+    leader = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    older = await take_backup(site, "older")
+    trap = leader.trap("before push unpin", alone=True)
+    site.unanswered.append(asyncio.create_task(leader.service.withdraw(change.id)))
+    await until(lambda: trap.sprung)
+    newer = await take_backup(site, "newer")
+    await catch_up_from(site, older)
+    site.host.git("update-ref", "refs/heads/main", change.commit)
+    assert (await site.verdict(change.id)).state == "merged"
+    await restore_into(site, newer)
+    await site.elect()
+    await cannot_take_over(site, "each has its own ending of change 1")

@@ -29,6 +29,8 @@ async def states_shown(site, change):
     events = (await site.ask(lambda service: service.events(0, 1000))).events
     endings = [each for each in events if each["type"] in ("withdrawn", "rejected", "arrived")]
     ended = await site.ask(lambda service: service.changes(ended=True))
+    builds = (await site.ask(lambda service: service.story(change.id))).builds
+    assert endings or "withdrawn" not in " ".join(build.note for build in builds)
     return [view.state for view in views], len(endings), ended.total
 
 
@@ -181,3 +183,12 @@ async def test_a_fence_from_before_a_restore_that_is_put_back_is_repaired(site):
     assert (await site.verdict(queued.id)).state == "merged"
     await until(lambda: endings_on_origin(site) == {withdrawn.id: "withdrawn", queued.id: "merged"})
     assert len(await site.events("restored")) == 1
+
+
+async def test_a_promotion_that_is_repeated_is_one_order(site):
+    await site.elect()
+    site.farm.held = True
+    _, second = [await site.approve(site.host.change(name)) for name in "AB"]
+    for urgent in (False, False, True, True, False):
+        await site.ask(lambda service: service.promote(second.id, urgent=urgent))  # noqa: B023
+    assert [each["urgent"] for each in await site.events("promoted")] == [False, True]

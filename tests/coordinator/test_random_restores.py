@@ -15,6 +15,7 @@ from tests.coordinator.backups import (
 from tests.coordinator.rig import Trap, until
 from tests.git.rig import FENCE
 from tollgate.base.errors import Conflict
+from tollgate.core.gate import Gate
 
 STEPS = 30
 INTERRUPTIONS = (
@@ -104,8 +105,14 @@ class Day:
             else lead_until_caught_up(site)
         )
         assert self.state.queue == [id for id in order if id in self.state.queue]
+        # As a real pool would.
+        for build in self.state.live():
+            if build.state == "running" and build.id not in site.farm.running:
+                site.current.leader.engine.submit(Gate.build_lost, build.id, "no worker has it", None)
         while "restored" in self.state.pauses:
-            await resume(site)
+            # A backup of a leader that never moved the fence makes that look old.
+            await resume(site, confirm=True)
+        await until(lambda: site.current.leader._outbox.is_empty)
 
     async def _interrupt_catch_up(self):
         """The leader dies, just after a backup was taken."""
@@ -130,7 +137,7 @@ class Day:
         assert ("admin" in self.state.pauses, self.state.drained) == (self.is_frozen, self.drained)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(5), 91])
 async def test_nothing_that_was_confirmed_or_shown_is_undone(site, seed, request):
     if seed % 2:
         request.getfixturevalue("eager_snapshots")

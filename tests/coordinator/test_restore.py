@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.backups import (
     catch_up_from,
     go_back_to_backup,
+    lead_until_caught_up,
     refusal,
     restore_into,
     resume,
@@ -450,3 +451,58 @@ async def test_without_the_refs_a_cherry_pick_of_another_gates_landing_is_not_ta
     host.delete_refs("refs/tollgate")
     await catch_up_from(site, site.folder / "backup")
     assert (merged.id, (await site.change(1)).commit) == (1, merged.commit)
+
+
+def gate_refs(site):
+    listed = site.host.git("for-each-ref", "--format=%(refname) %(objectname)", "refs/tollgate")
+    return dict(line.split() for line in listed.splitlines())
+
+
+@pytest.mark.parametrize("sign", ["a later term", "a later ending", "a later landing", "a dry run"])
+async def test_pins_that_are_older_than_the_lost_records_are_no_trace(site, sign):
+    await site.elect()
+    site.farm.held = True
+    regretted = await site.approve(site.host.change("W"))
+    older = gate_refs(site)
+    site.configure("repo", dry_run=sign == "a dry run")
+    if sign in ("a later term", "a dry run"):
+        await lead_until_caught_up(site)
+    elif sign == "a later ending":
+        other = await site.approve(site.host.change("X"))
+        await site.ask(lambda service: service.withdraw(other.id))
+    backup = await take_backup(site)
+    await site.ask(lambda service: service.withdraw(regretted.id))
+    site.farm.held = sign != "a later landing"
+    later = await site.approve(site.host.change("A"))
+    if sign == "a later landing":
+        await site.verdict(later.id)
+    await site.current.kill()
+    site.host.delete_refs("refs/tollgate")
+    for ref, value in older.items():
+        site.host.git("update-ref", ref, value)
+    site.configure("repo", dry_run=False)
+
+    # The second time, the fence is the first restore's.
+    for _ in range(2):
+        leader = await catch_up_from(site, backup)
+        assert f"may have been withdrawn: {regretted.id}." in (await resume(site)).paused
+        await until(lambda: leader.leader._outbox.is_empty)  # noqa: B023
+    assert (await site.approve(site.host.change("B"))).id > later.id
+    if sign == "a later landing":
+        assert (await site.change(later.id)).state == "merged"
+
+
+async def test_another_gates_landing_on_main_is_no_sign_of_an_older_fence(site, other):
+    await site.elect()
+    site.farm.held = True
+    await site.approve(site.host.change("A"))
+    backup = await take_backup(site)
+    await site.current.kill()
+    site.host.git("branch", "release", "main")
+    other.configure("repo", branch="release")
+    await other.elect()
+    for name in "RS":
+        await other.verdict((await other.approve(site.host.change(name))).id)
+    site.host.git("update-ref", "refs/heads/main", "release")
+    await catch_up_from(site, backup)
+    assert (await site.approve(site.host.change("B"))).id == 2 and "no trace" not in await site.paused()

@@ -95,7 +95,10 @@ LISTED = {
         ("pins say whose they are", "if pin.gate != own.gate", "if False"),
         ("another branch's store is refused", 'if branch in ("", self._branch):', "if True:"),
         ("an old store's fence tells its branch", "if not branch and fence.owner.gate != gate:", "if False:"),
-        ("a copy with ids of its own is refused", "if not shared or ", "if True or "),
+        ("a copy with ids of its own is refused", "if shared and shared[-1]", "if False and shared[-1]"),
+        ("a copy with endings of its own is refused", "own.state != told.state or other_build", "False"),
+        ("a fence of an earlier term is stale", "fence.mark.epoch < last_epoch", "False"),
+        ("a fence that lacks a landing is stale", "if not landings or ", "if True or "),
     ],
     "coordinator/landing/orders.py": [
         (
@@ -153,7 +156,7 @@ LISTED = {
         ("a restore has a pause of its own", ", restored=True", ""),
         ("a pin's merged parents are not waited for", ' if known.get(id) != "merged"', ""),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
-        ("without a fence, it skips ids of changes", "0 if has_fence else CHANGE_ID_GAP", "0"),
+        ("without a fence, it skips ids of changes", '0 if trace.refs == "current" else CHANGE_ID_GAP', "0"),
         ("and those that main's trailers name", "id < next_id + MOST_GAPS * gap", "False"),
         ("a restore skips the indexes of events", "first, index - first", "first, 0"),
     ],

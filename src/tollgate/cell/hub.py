@@ -1,5 +1,6 @@
 """Joins a cell's workers to the leader. It absorbs their heartbeats, and passes on only what changed."""
 
+import math
 import time
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
@@ -10,7 +11,14 @@ from aiohttp import web
 
 from tollgate.base.config import Url
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.protocol.connection import LINK_ERRORS, MAX_BATCH_BYTES, Connection, describe, hang_up
+from tollgate.protocol.connection import (
+    BEATS_PER_LEASE,
+    LINK_ERRORS,
+    MAX_BATCH_BYTES,
+    Connection,
+    describe,
+    hang_up,
+)
 from tollgate.protocol.messages import Ailing, Forward, Gone, Report, Synced, Welcome
 from tollgate.runtime.tokens import Tokens
 
@@ -46,6 +54,8 @@ class Hub:
         self._closed = False
         self._tokens, self._coordinators = tokens, coordinators
         self._lease = lease_seconds
+        # A listed leader has until then to connect.
+        self._unlisted_from = time.monotonic() + lease_seconds / BEATS_PER_LEASE
         self._workers: dict[str, Attachment] = {}
         self._leader: Attachment | None = None
         self._leader_left_at = time.monotonic()
@@ -120,9 +130,7 @@ class Hub:
     async def serve_leader(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
         query = msgspec.convert(dict(request.query), LeaderQuery, strict=False)
-        # A copy of the gate, such as a backup that is being looked at, has the token and a higher epoch.
-        if query.url not in self._coordinators:
-            raise Conflict(f"{query.url} is not in this cell's cluster.coordinators: it serves another gate")
+        self._require_own(query.url)
         # An epoch is not honoured for ever: a gate that was set up afresh counts from the start again.
         if query.epoch < self.epoch and (self.led or time.monotonic() - self._leader_left_at < self._lease):
             raise Conflict(f"this cell obeys the leader of epoch {self.epoch}")
@@ -143,6 +151,17 @@ class Hub:
                 self._leader, self._leader_left_at = None, time.monotonic()
         await hang_up(socket)
         return socket
+
+    def _require_own(self, url: str) -> None:
+        """A copy of the gate, such as a backup that is being looked at, has the token and a higher epoch.
+
+        But while the coordinators move to new addresses, a restarted cell is led from an old one.
+        """
+        if url in self._coordinators:
+            self._unlisted_from = math.inf
+            self.epoch = self.epoch if self.leader_url in self._coordinators else 0
+        elif time.monotonic() < self._unlisted_from:
+            raise Conflict(f"{url} is not in this cell's cluster.coordinators: it serves another gate")
 
     def _tell_leader(self, news: Report | Gone) -> None:
         if self._leader:

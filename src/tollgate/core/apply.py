@@ -128,6 +128,7 @@ def apply(state: State, record: r.Record) -> None:
             state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
             state.untraced = set(record.untraced)
+            apply_orders.note_order(state)
         case r.EndingsSaved():
             state.unsaved.difference_update(record.changes)
             state.newest_endings = record.newest
@@ -272,8 +273,10 @@ def _end_pause_over(state: State, change: int) -> None:
 
 
 def _skip_ids(state: State, record: r.Restored) -> None:
+    was_in_doubt = state.stale_refs and state.known_below is not None
     state.known_below = state.known_below or state.next_change
     state.newest_endings, state.took_over = "", record.took_over
+    state.stale_refs = record.stale_refs or was_in_doubt
     if record.took_over:
         state.orders_index = 0
     if record.skipped:

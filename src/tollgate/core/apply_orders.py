@@ -24,10 +24,10 @@ def resume(state: State, record: r.Resumed) -> None:
     ended = record.ended or [kind for kind in kinds if kind != "restored" or kind == kinds[-1]]
     state.pauses = {kind: replace(state.pauses[kind], outlasted=True) for kind in kinds if kind not in ended}
     state.resumed_index = state.index
+    if "admin" in ended or ("restored" in ended and state.untraced):
+        note_order(state)
     if "restored" in ended:
         state.untraced.clear()
-    if "admin" in ended:
-        note_order(state)
 
 
 def begin_format_4(state: State) -> None:

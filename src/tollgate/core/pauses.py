@@ -146,4 +146,6 @@ class Pauses:
         # One `resume` does not end both, so the admin must hear of both.
         if pause.kind == "restored" and (other := self.find("deadly_builds", "admin")):
             return f"{pause_in_words(pause)} It is also paused for this: {pause_in_words(other)}"
+        if pause.kind == "restored" and pause.outlasted:
+            return f"{pause_in_words(pause)} The request must name this pause, as commands from 0.4.0 on do."
         return pause_in_words(pause)

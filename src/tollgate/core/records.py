@@ -76,6 +76,8 @@ class Restored(Fact, frozen=True):
     skipped: int = 0
     # The store was a new one, and adopts another gate's record.
     took_over: bool = False
+    # The origin's refs are older than the lost records, so a pin does not show that its change was queued.
+    stale_refs: bool = False
 
 
 class Recovered(Fact, frozen=True):

@@ -55,12 +55,18 @@ class Requests:
     @fatal_errors
     def promote(self, now: float, change: Change, *, urgent: bool = False, by: str = "") -> None:
         _require_queued(change)
-        if self._state.landing:
-            raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
         state = self._state
         # An ordinary change ahead of an urgent one would hold that behind any pause.
         stay_ahead = [] if urgent or change.urgent else [id for id in state.queue if state.changes[id].urgent]
         changes = tuple(dict.fromkeys([*stay_ahead, *(member.id for member in state.with_parents(change))]))
+        # A repeat must not be a new order, which the origin would have to take before it is confirmed.
+        is_recorded = (
+            change.promoted_by == by and (by or change.place != change.id) and change.urgent >= urgent
+        )
+        if is_recorded and tuple(state.queue[: len(changes)]) == changes:
+            return
+        if self._state.landing:
+            raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
         self._write(r.Promoted(now, changes, urgent, by))
         self._ledger.cancel_void()
 

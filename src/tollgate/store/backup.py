@@ -42,10 +42,10 @@ class Contents:
     def __init__(self, path: Path, wanted: Collection[str] = ()) -> None:
         """`wanted` names the archive rows that `row` may be asked for."""
         self.path, self.summary = path, Summary()
-        keys = {IDENTITY, SNAPSHOT, *map(layout.archive_key, (RESTORED_KEY, *wanted))}
+        keys = {IDENTITY, SNAPSHOT, TERM, *map(layout.archive_key, (RESTORED_KEY, *wanted))}
         self._rows: dict[bytes, bytes] = {}
         self._log = range(0)
-        self._slots = [hashlib.sha256() for _ in range(2)]
+        self._snapshot = hashlib.sha256()
         try:
             for page in _pages(path):
                 self.summary.count(page)
@@ -55,6 +55,12 @@ class Contents:
             self._require_whole()
         except (ValueError, msgspec.DecodeError) as error:
             raise TollgateError(f"{path} is damaged or incomplete: {error}. Use another backup") from None
+
+    @property
+    def mark(self) -> bytes:
+        """If the backup had yet to catch up itself, its last records were never shown under their indexes."""
+        epoch = decode(self._rows[TERM], type=layout.TermRow).term.epoch if TERM in self._rows else 0
+        return self.row(RESTORED_KEY) or msgspec.json.encode(RestoreMark(self.summary.last_index, epoch))
 
     def row(self, key: str) -> bytes | None:
         return self._rows.get(layout.archive_key(key))
@@ -67,10 +73,11 @@ class Contents:
             if batch.first_index != log.stop:
                 raise ValueError(f"it lacks record {log.stop}")
             self._log = range(log.start, log.stop + len(batch.records))
-        for slot, digest in enumerate(self._slots):
-            start, end = layout.slot_range(slot)
-            if start <= key < end:
-                digest.update(value)
+        elif SNAPSHOT in self._rows:
+            # A save that was cut short may have left other chunks.
+            slot, chunks, _ = msgspec.structs.astuple(decode(self._rows[SNAPSHOT], type=layout.Snapshot))
+            if layout.chunk_key(slot, 0) <= key < layout.chunk_key(slot, chunks):
+                self._snapshot.update(value)
 
     def _require_whole(self) -> None:
         log, last_index = self._log, self.summary.last_index
@@ -80,7 +87,7 @@ class Contents:
             raise ValueError(f"its records end at {log[-1]}, not at {last_index}")
         if SNAPSHOT in self._rows:
             snapshot = decode(self._rows[SNAPSHOT], type=layout.Snapshot)
-            if not any(digest.hexdigest() == snapshot.sha256 for digest in self._slots):
+            if self._snapshot.hexdigest() != snapshot.sha256:
                 raise ValueError("its snapshot is not whole")
         elif len(log) != last_index:
             raise ValueError("it lacks the first records")
@@ -139,9 +146,7 @@ async def restore(backend: Backend, contents: Contents, replace: bool, progress:
         await write(batch)
         written += len(batch)
         progress(f"writing rows: {10 * written // summary.rows * 10}%")
-    # If the backup had yet to catch up itself, its last records were never shown under their own indexes.
-    mark = contents.row(RESTORED_KEY) or msgspec.json.encode(RestoreMark(summary.last_index))
-    await write([(layout.archive_key(RESTORED_KEY), mark), (IDENTITY, _identity(restoring=False))])
+    await write([(layout.archive_key(RESTORED_KEY), contents.mark), (IDENTITY, _identity(restoring=False))])
     return summary
 
 

@@ -72,6 +72,7 @@ RESTORED_KEY = "restored"
 class RestoreMark(msgspec.Struct, frozen=True):
     """The value of that row, in JSON. Before format 4 it was the number 1."""
 
-    # The last record of the old copy.
+    # The last record of the old copy, and its last term if that is known.
     last_index: int
+    last_epoch: int = 0
     took_over: bool = False

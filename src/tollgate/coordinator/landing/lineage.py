@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.state import State
+from tollgate.git.commits import Landed
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.fence import Fence, Owner, branches_of
+from tollgate.git.origin.fence import Fence, Owner, fences_by_branch
 from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.pins import Pin
 
@@ -28,7 +29,7 @@ def next_change_of(fence: Fence, pins: Sequence[Pin]) -> int:
 
 
 class Lineage:
-    """Each check changes nothing, and returns what is in the way and what to do about it, if anything."""
+    """It changes nothing. A check that returns words says what is in the way, and what to do about it."""
 
     def __init__(
         self, state: State, archive: Archive, mirror: Mirror, origin: Origin, identity: Identity
@@ -46,7 +47,8 @@ class Lineage:
             return None
         # Before format 4 a store did not know its branch, but its fence names the gate.
         if not branch and fence.owner.gate != gate:
-            branch = next(iter(await branches_of(self._mirror, gate)), "")
+            fences = await fences_by_branch(self._mirror)
+            branch = next((name for name, each in fences.items() if each.owner.gate == gate), "")
         if branch in ("", self._branch):
             return None
         return (
@@ -63,17 +65,45 @@ class Lineage:
         )
 
     async def fork(self, fence: Fence, pins: Sequence[Pin]) -> str | None:
-        """For a copy of the gate that holds the branch. A dry run may have given ids that it gave too."""
-        end = min(self._state.next_change, next_change_of(fence, pins))
+        """For a copy of the gate that holds the branch. It may have done what the origin never heard of."""
+        state = self._state
+        end = min(state.next_change, next_change_of(fence, pins))
         first = max(1, end - COMPARED_IDS)
-        told: dict[int, set[str]] = defaultdict(set)
-        endings = await self._origin.read_endings(first)
-        for each in (*(pin.approval for pin in pins), *(ending.change for ending in endings)):
-            told[each.id].add(each.commit)
-        shared = await self._archive.changes([id for id in range(first, end) if id in told])
-        if not shared or shared[-1].commit in told[shared[-1].id]:
-            return None
-        return (
-            f"another copy of this gate has held {self._branch}, and this one can't catch up, because each"
-            f" has its own change {shared[-1].id}. {_REMEDY}"
+        endings = {
+            each.change.id: each.change
+            for each in await self._origin.read_endings(min([first, *state.unsaved]))
+        }
+        commits: dict[int, set[str]] = defaultdict(set)
+        for each in (*(pin.approval for pin in pins), *endings.values()):
+            commits[each.id].add(each.commit)
+        shared = await self._archive.changes(sorted({*range(first, end), *state.unsaved} & commits.keys()))
+        difference = None
+        if shared and shared[-1].commit not in commits[shared[-1].id]:
+            difference = f"each has its own change {shared[-1].id}"
+        for own in shared:
+            if (told := endings.get(own.id)) and own.commit == told.commit and own.state != "queued":
+                other_build = own.id in state.unsaved and own.build != told.build
+                if own.state != told.state or other_build:
+                    difference = f"each has its own ending of change {own.id}"
+        return difference and (
+            f"another copy of this gate has held {self._branch}, and this one can't catch up, because"
+            f" {difference}. {_REMEDY}"
         )
+
+    async def is_stale(self, fence: Fence, last_epoch: int, landings: Sequence[Landed]) -> bool:
+        """Whether the gate went on after this fence: it was set back, or the gate was in a dry run."""
+        if fence.mark.epoch < last_epoch:
+            return True
+        if (known := self._state.newest_endings) and not await self._holds(fence.endings, known):
+            return True
+        if not landings or (last := landings[-1].commit) in fence.commits:
+            return False
+        # Someone may have brought main up to the branch of another gate.
+        others = (await fences_by_branch(self._mirror)).values()
+        tips = [each.commits[-1] for each in others if each.commits and each.owner.gate != fence.owner.gate]
+        await self._mirror.fetch(tips)
+        return not any([await self._holds(tip, last) for tip in tips])
+
+    async def _holds(self, tip: str | None, commit: str) -> bool:
+        has = self._mirror.has
+        return bool(tip and has(tip) and has(commit) and await self._mirror.ancestry.holds(tip, commit))

@@ -18,6 +18,7 @@ def orders_of(state: State) -> Orders:
         Freeze(pause.detail, pause.by) if pause else None,
         tuple(sorted(state.drained)),
         tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
+        tuple(sorted(state.untraced)),
     )
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import structlog
 from msgspec.structs import replace
@@ -43,6 +43,7 @@ class Trace(NamedTuple):
     pins: Sequence[Pin] = ()
     landings: Sequence[Landed] = ()
     endings: Sequence[Ending] = ()
+    refs: Literal["current", "stale", "gone"] = "current"
 
 
 class Recovery:
@@ -53,11 +54,11 @@ class Recovery:
     def _write(self, record: r.Record) -> None:
         self._engine.submit(lambda gate, _: gate.write(record))
 
-    def skip_ids(self, trace: Trace, mark: RestoreMark, *, has_fence: bool) -> None:
+    def skip_ids(self, trace: Trace, mark: RestoreMark) -> None:
         state, fence = self._state, trace.fence
         ids = (each.id for landed in trace.landings for each in landed.changes)
         next_change = _beyond(ids, max(state.next_change, next_change_of(fence, trace.pins)), CHANGE_ID_GAP)
-        next_change += 0 if has_fence else CHANGE_ID_GAP
+        next_change += 0 if trace.refs == "current" else CHANGE_ID_GAP
         builds = (landed.build for landed in trace.landings)
         next_build = (
             _beyond(builds, max(state.next_build, fence.mark.next_build), BUILD_ID_GAP) + BUILD_ID_GAP
@@ -66,7 +67,8 @@ class Recovery:
         # Without a fence, only the ids of builds tell how many restores there have been.
         index = max(index + EVENT_INDEX_GAP, next_build // BUILD_ID_GAP * 2 * EVENT_INDEX_GAP)
         first = mark.last_index + 1
-        self._write(r.Restored(self._now(), next_change, next_build, first, index - first, mark.took_over))
+        skips = next_change, next_build, first, index - first
+        self._write(r.Restored(self._now(), *skips, mark.took_over, stale_refs=trace.refs == "stale"))
 
     async def catch_up(self, trace: Trace, *, unpinned_have_ended: bool = False) -> None:
         """Safe to repeat. `unpinned_have_ended` is for an origin that kept no endings."""
@@ -97,6 +99,9 @@ class Recovery:
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
         told = trace.fence.orders
+        unconfirmed = told.untraced if told and told.index > state.orders_index else state.untraced
+        doubted = {*untraced, *unconfirmed}
+        untraced = [id for id in state.queue if state.stale_refs or id in doubted]
         for record in list(orders.catching_up(state, told, self._now())) if told else ():
             self._write(record)
         # A new gate on a branch that an earlier one left in order has nothing to ask.

@@ -152,7 +152,7 @@ class Takeover:
     async def _begin_dry_run(self) -> None:
         if await self._is_restored():
             # It has never been live, so the origin knows nothing of it.
-            await self._skip_ids(Trace(), has_fence=False)
+            await self._skip_ids(Trace(refs="gone"))
             await self._recovery.catch_up(Trace())
         if self._state.landing:
             # This is all that a dry run ever writes: it stops a push from when the gate was live.
@@ -185,11 +185,18 @@ class Takeover:
         if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:
             raise EpochTooLow(epoch)
         await self._identity.belong_to(self._repo.branch)
-        if await self._read_mark():
+        if mark := await self._read_mark():
             # Before the fence moves, which overwrites the ids that it knows of.
-            has_fence = await origin.has_fence()
-            await self._skip_ids(Trace(fence, pins, [] if has_fence else await self._landings()), has_fence)
+            await self._skip_ids(await self._first_trace(fence, pins, mark))
         self._move_to(BranchState.CATCHING_UP if await self._is_restored() else BranchState.TAKING)
+
+    async def _first_trace(self, fence: Fence, pins: Sequence[Pin], mark: RestoreMark) -> Trace:
+        landings = await self._landings()
+        if not await self._origin.has_fence():
+            return Trace(fence, pins, landings, refs="gone")
+        if await self._lineage.is_stale(fence, mark.last_epoch, landings):
+            return Trace(fence, pins, landings, refs="stale")
+        return Trace(fence, pins)
 
     def _is_ahead(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
@@ -227,7 +234,9 @@ class Takeover:
         if not self._asked_to_take_over:
             self._refuse(None)
         await self._engine.stored()
-        await self._note_restored(RestoreMark(self._engine.stored_index, not self._lineage.has_own_ids))
+        await self._note_restored(
+            RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids)
+        )
 
     async def _is_restored(self) -> bool:
         """Whether the store lacks records that it has yet to get back from the origin."""
@@ -244,13 +253,13 @@ class Takeover:
         await self._store.put(self._term, {RESTORED_KEY: msgspec.json.encode(mark)})
         self._move_to(BranchState.BEHIND)
 
-    async def _skip_ids(self, trace: Trace, has_fence: bool) -> None:
+    async def _skip_ids(self, trace: Trace) -> None:
         """Once for each restore, even if the backup was itself catching up."""
         if mark := await self._read_mark():
             await self._identity.become_copy_of(
                 self._identity.owner.gate, replaced_epoch=trace.fence.mark.epoch
             )
-            self._recovery.skip_ids(trace, mark, has_fence=has_fence)
+            self._recovery.skip_ids(trace, mark)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
 

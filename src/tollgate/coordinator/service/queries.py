@@ -24,7 +24,7 @@ from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.status.delays import slow_now
-from tollgate.coordinator.status.describe import describe_build, pause_reason
+from tollgate.coordinator.status.describe import pause_reason
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
@@ -139,13 +139,13 @@ class Queries:
             change = await self._guard.saved_change(id)
             view = self._views.change(change)
             ids = sorted({*change.builds[-STORY_BUILDS:], *filter(None, [change.build])})
-            builds = [describe_build(self._config, row) for row in await self._archive.builds(ids)]
+            builds = [self._views.build(row) for row in await self._archive.builds(ids)]
             causes = list(map(self._views.change, await self._archive.changes(view.because_of)))
             return Story(change=view, builds=builds, causes=causes, evidence=list(view.evidence))
 
     async def build(self, id: int) -> BuildView:
         async with self._guard.confirmed():
-            return describe_build(self._config, await self._build(id))
+            return self._views.build(await self._build(id))
 
     async def log(self, id: int, shard: int, offset: int) -> LogChunk:
         async with self._guard.confirmed():

@@ -1,20 +1,23 @@
 """The gate and its changes as the API shows them, at this moment."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tollgate.api.schemas import ChangeView, Status, Workers
+from tollgate.api.schemas import BuildView, ChangeView, Status, Workers
 from tollgate.base.config import Config
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.describe import (
     describe_approval,
+    describe_build,
     describe_change,
     main_failure,
     pause_reason,
 )
 from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.main_health import likely_fix
 from tollgate.core.model import Change
@@ -48,6 +51,13 @@ class Views:
         view.position, view.phase = self._engine.state.position(change) + 1, "waiting"
         view.waiting_for = "the origin to take its ending"
         view.paused = pause_reason(self._config, self._engine.view)
+        return view
+
+    def build(self, row: BuildRow) -> BuildView:
+        view = describe_build(self._config, row)
+        # Why it was cancelled may be an ending that can't be shown yet.
+        if (cause := re.match(r"change (\d+) ", view.note)) and int(cause[1]) in self._engine.state.unsaved:
+            view.note = ""
         return view
 
     def status(self) -> Status:

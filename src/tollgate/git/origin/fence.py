@@ -52,6 +52,8 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     drained: tuple[str, ...] = ()
     # The front of the queue, in order.
     promoted: tuple[Promotion, ...] = ()
+    # Queued changes that an admin has yet to confirm after a restore.
+    untraced: tuple[int, ...] = ()
 
 
 class Fence(Struct, frozen=True):
@@ -94,13 +96,15 @@ def read_fence(objects: Objects, ref: str, commit: str) -> FenceCommit:
     return FenceCommit(fence, commit, None if first_parent == fence.endings else first_parent)
 
 
-async def branches_of(mirror: Mirror, gate: str) -> list[str]:
-    """The branches whose fences name this gate."""
+async def fences_by_branch(mirror: Mirror) -> dict[str, Fence]:
+    """Those of all the gates on the origin."""
     await mirror.refresh(pins=False, also=[FENCE.format("*")])
     before, after = FENCE.split("{}")
-    found = []
+    found = {}
     for ref, commit in (await mirror.refs(before)).items():
         with contextlib.suppress(UnreadableFence):
-            if ref.endswith(after) and read_fence(mirror.objects, ref, commit).fence.owner.gate == gate:
-                found.append(ref.removeprefix(before).removesuffix(after))
+            if ref.endswith(after):
+                found[ref.removeprefix(before).removesuffix(after)] = read_fence(
+                    mirror.objects, ref, commit
+                ).fence
     return found
