@@ -33,3 +33,20 @@ the commits new ids and needs a new approval, and an admin can approve any commi
 
 Each reply's `Date` bounds the difference between the two clocks, and the bounds of many replies are intersected. A restore may lose the rows. The ending is on the origin, so the
 requests before it are found again by their times.
+For a request that was still waiting there is no ending. So the gate's answer to a `/cancel`, like its refusal of a `/merge`, names the requests, and it reads those answers back.
+
+## What a second tester broke
+
+An independent, model-run tester attacked the first version on a real Gitea. Each find has a test in `tests/forge/`.
+
+| Find | Cause, and the repair |
+| --- | --- |
+| A refused, closed bottom was cleared when its branch was used again | Gitea gives a closed pull request its branch's present head. The gate now reads `refs/pull/N/head`. |
+| A closed one whose target branch was deleted held up its successor for good | Gitea answers 500 for its commits. For a closed one the heads are now enough. |
+| A refused bottom was cleared by a merge into an unprotected branch | Any merge counted. |
+| The top of a split pull request landed the unapproved bottom | The bottom had once held the top's head, and so counted as above it for good. Its present commits now decide. |
+| A restore took back a deleted `/cancel` | Only the rows knew of it. |
+| A `/cancel` on a twin was ignored, unless that twin had joined a queued change | It is now applied to each twin's own requests. |
+| A `/merge` on a doomed top was answered as queued, and then spent | A failure for a parent now spends only what came before that parent's ending. |
+| Two that had merged each other waited for good | Either may now go once the other is ready. |
+| A `/merge` of a new head was refused for good after a slow reading | The head was older than the timeline. It is now read again. |

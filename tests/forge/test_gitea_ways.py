@@ -60,7 +60,7 @@ def test_switching_pull_requests_off_for_a_while_withdraws_none(gitea_team):
     id = pull.queued()["id"]
     team.call(team.owner, "PATCH", "", {"has_pull_requests": False})
     team.gate.release()
-    until(lambda: team.api.status()["paused"] or team.api.change(id)["state"] != "queued")
+    until(lambda: "404" in (team.api.status()["paused"] or "") or team.api.change(id)["state"] != "queued")
     team.call(team.owner, "PATCH", "", {"has_pull_requests": True})
     assert team.api.endings(id) == ["merged"]
 
@@ -342,6 +342,12 @@ async def test_a_team_from_an_old_release_that_may_not_write_code_may_not_merge(
             assert await rights.may_merge(api, name, wire.Protection()) == may, name
 
 
+def forge_of(team, tokens, session):
+    repo, table = team._prepare(tokens)
+    config = parse_config(f'jobs = [{{command = "x"}}]\n[repo]\n{repo}\n[gitea]\n{table}', "test")
+    return open_forge(config, Tokens(tokens), session)
+
+
 async def test_a_close_between_two_pages_hides_no_open_pull_request(gitea_team, tmp_path, monkeypatch):
     team, get = gitea_team, GiteaApi.get
     pulls = [team.open(f"listed-{number}") for number in range(7)]
@@ -354,12 +360,25 @@ async def test_a_close_between_two_pages_hides_no_open_pull_request(gitea_team, 
         return await get(api, path, kind)
 
     monkeypatch.setattr(GiteaApi, "get", close_one_after_the_first_page)
-    repo, table = team._prepare(tmp_path)
-    config = parse_config(f'jobs = [{{command = "x"}}]\n[repo]\n{repo}\n[gitea]\n{table}', "test")
     async with client_session() as session:
-        forge = open_forge(config, Tokens(tmp_path), session)
+        forge = forge_of(team, tmp_path, session)
         await forge.updated(None)
     assert len(pulls) == 6 and forge.heads.keys() >= {pull.number for pull in pulls}
+
+
+async def test_a_push_during_a_reading_does_not_leave_it_with_the_older_head(
+    gitea_team, tmp_path, monkeypatch
+):
+    team, read, heads = gitea_team, timeline.read, []
+    pull = team.open("racing")
+
+    async def push_first(api, reading):
+        heads.extend([] if heads else [pull.push({"more": "1"}, on=pull.commit)])
+        return await read(api, reading)
+
+    monkeypatch.setattr(timeline, "read", push_first)
+    async with client_session() as session:
+        assert [(await forge_of(team, tmp_path, session).pull(pull.number)).head] == heads
 
 
 def test_connecting_again_forgets_no_request_that_waits(gitea_team):

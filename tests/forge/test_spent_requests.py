@@ -114,10 +114,46 @@ def test_closing_one_twin_leaves_the_other_queued_and_cancelling_either_does_not
     first.is_told("the pull request is closed")
     assert team.api.change(change["id"])["state"] == "queued"
     third.say("/cancel")
-    assert f"rob cancelled it on #{third.number}" in team.api.verdict(change["id"])["note"]
+    assert "rob cancelled it" in team.api.verdict(change["id"])["note"]
     stays_out(second)
     second.say("/merge")
     second.queued()
+
+
+def test_a_cancel_on_a_twin_counts_though_nobody_asked_for_that_twin(team):
+    queued, waiting = linted(team, "asked-1"), team.open("asked-2")
+    twins = [team.open_at(f"unasked-{pull.number}", pull.commit) for pull in (queued, waiting)]
+    queued.review()
+    waiting.review()
+    change = queued.queued()
+    waiting.shows("lint")
+    for twin in twins:
+        twin.say("/cancel")
+    assert team.api.endings(change["id"]) == ["withdrawn"]
+    team.report(waiting.commit, "lint", "success")
+    stays_out(waiting)
+
+
+def test_a_restore_takes_back_no_cancel_and_no_refusal(new_team):
+    team = new_team
+    team.require(checks=("lint",))
+    team.start(connected=True)
+    config, backup = team.gate.folder / "tollgate.toml", team.gate.folder / "backup"
+    tollgate("store", "backup", backup, "--config", config)
+    cancelled, refused = team.open("cancelled"), team.open("refused")
+    cancelled.review()
+    comment = cancelled.say("/cancel")
+    refused.say("/merge", team.reader)
+    cancelled.is_told("**Cancelled.**")
+    refused.is_told("**Not queued.**")
+    team.gate.down()
+    cancelled.delete(comment)
+    team.grant(team.reader, "write")
+    tollgate("store", "restore", backup, "--replace", "--config", config)
+    team.gate.cli("up")
+    for pull in (cancelled, refused):
+        team.report(pull.commit, "lint", "success")
+        stays_out(pull)
 
 
 def test_a_closed_twin_does_not_write_over_its_successors_status(team):

@@ -1,5 +1,7 @@
 """No pull request lands another's commit that was not cleared, whatever becomes of that other."""
 
+import time
+
 import pytest
 
 from tests.cluster.harness import until
@@ -68,10 +70,12 @@ def test_the_top_follows_a_corrected_bottom_and_falls_with_it(team):
     assert team.api.verdict(second["id"])["reason"] == "parent"
 
 
-def test_a_pull_request_on_two_others_waits_for_both(team):
-    unread, queued = team.open("left"), team.open("right")
-    team.project.git("merge", "--no-edit", unread.commit)
-    both = team.open_at("both", team.project.git("rev-parse", "HEAD"))
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_pull_request_on_two_others_waits_for_both(team, order):
+    left, right = team.open(f"left{order}"), team.open(f"right{order}")
+    team.project.git("merge", "--no-edit", left.commit)
+    both = team.open_at(f"both{order}", team.project.git("rev-parse", "HEAD"))
+    unread, queued = (left, right)[::order]
     queued.review()
     queued.queued()
     both.review()
@@ -149,6 +153,70 @@ def test_a_stranger_cannot_stop_a_pull_request_by_proposing_its_first_commit(tea
     team.propose("first-half", first, by=team.reader)
     pull.review()
     pull.queued()
+
+
+def test_a_closed_bottom_is_not_cleared_by_what_later_lands_from_its_branch(team):
+    bottom = team.open("reused", {"first-try": "1"})
+    top = team.open("on-reused", on=bottom.commit)
+    bottom.edit(state="closed")
+    again = team.open("reused", {"second-try": "1"})
+    again.review()
+    team.gate.release()
+    again.merged()
+    top.review()
+    waits(top, bottom)
+
+
+def test_a_bottom_is_not_cleared_by_being_merged_into_another_branch(team):
+    bottom = team.open("moved-away")
+    top = team.open("on-moved-away", on=bottom.commit)
+    bottom.edit(base="release")
+    bottom.merge_by_hand()
+    top.review()
+    waits(top, bottom)
+
+
+def test_the_halves_of_a_split_pull_request_are_a_stack(team):
+    first = team.project.branch("split", push=False)
+    bottom = team.open("split", {"second-part": "1"}, on=first)
+    second = bottom.commit
+    team.project.git("push", "--force", "origin", f"{first}:refs/heads/split")
+    top = team.open_at("split-top", second)
+    top.review()
+    top.shows(f"it is built on #{bottom.number}, which must be queued first")
+    head = bottom.push({"fix": "1"}, on=first)
+    waits(top, bottom)
+    bottom.review(commit_id=head)
+    top.queued()
+
+
+def test_two_that_have_merged_each_other_go_once_both_are_approved(team):
+    one, other = team.open("mutual-1"), team.open("mutual-2")
+    heads = []
+    for pull, partner in ((one, other), (other, one)):
+        team.project.git("checkout", "--detach", pull.commit)
+        team.project.git("merge", "--no-edit", partner.commit)
+        heads.append(pull.push({f"{pull.branch}-more": "1"}, on=team.project.git("rev-parse", "HEAD")))
+    one.commit, other.commit = heads
+    one.review(commit_id=one.commit)
+    waits(one, other)
+    other.review(commit_id=other.commit)
+    one.queued()
+    other.queued()
+
+
+def test_a_top_that_is_asked_for_again_while_it_is_doomed_follows_the_new_bottom(team):
+    ahead, bottom = team.open("in-front"), team.open("redone")
+    top = team.open("on-redone", on=bottom.commit)
+    for pull in (ahead, bottom, top):
+        pull.review()
+        pull.queued()
+    bottom.review(commit_id=bottom.push({"redone-fix": "1"}, on=bottom.commit))
+    until(lambda: [each["state"] for each in bottom.changes()] == ["withdrawn", "queued"])
+    until(lambda: time.time() > bottom.changes()[0]["ended_at"] + 3)
+    top.say("/merge")
+    team.gate.release()
+    until(lambda: [each["state"] for each in top.changes()] == ["failed", "merged"])
 
 
 @pytest.mark.parametrize("squash", [False, True])

@@ -289,15 +289,15 @@ LISTED = (
     (
         "forge/reconciler.py",
         "an ending spends the requests before it",
-        "pull = await self._spent.end(pull, latest)",
+        "pull = await self._spent.end(pull, latest, await self._first_cause(latest))",
         "pass",
         f"{SPENT}a_review_that_is_first_read_after_the_withdrawal_does_not_undo_it[github]",
     ),
     (
         "forge/spent.py",
         "a void request stays void",
-        "void=timeline.lasting_voids(mergers) | row.void",
-        "void={}",
+        "timeline.lasting_voids(mergers) | self._told_void(pull) | row.void",
+        "{}",
         f"{SPENT}a_cancel_is_not_taken_back[github-deleted]",
     ),
     (

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from tollgate.forge.interface import Commits, Forge, Judged, Pull
+from tollgate.forge.interface import Cancel, Commits, Forge, Judged, Pull
 from tollgate.forge.spent import Spent
 from tollgate.forge.terms import Approved, Terms
 
@@ -22,17 +22,26 @@ class Grounds:
         self._forge, self._terms, self._spent, self._commits = forge, terms, spent, commits
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
-        return (
-            [await self._spent.recall(each) for each in await self._forge.judge(numbers)] if numbers else []
-        )
+        return [await self.complete(each) for each in await self._forge.judge(numbers)] if numbers else []
+
+    async def complete(self, judged: Judged) -> Judged:
+        """Adds what earlier readings showed, and a `/cancel` on any twin."""
+        pull, cancels = judged.pull, list[Cancel]()
+        if self._terms.is_in_play(pull) and (twins := self._twins(pull.number, pull.head)):
+            for twin in await self._forge.judge(twins):
+                cancel = (await self._spent.recall(twin)).pull.last_cancel
+                if cancel and cancel.head == pull.head and cancel.by in {pull.author, *twin.ruling.mergers}:
+                    cancels.append(cancel)
+        return await self._spent.recall(judged, cancels)
+
+    async def is_ready(self, number: int) -> bool:
+        """Whether it has been asked for, and the forge's own rules are met."""
+        (judged,) = await self.judge([number])
+        return self._is_asked_for(judged) and not judged.ruling.blocker
 
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""
         terms, pull = self._terms, own.pull
-        sharing = [n for n, head in self._forge.heads.items() if head == change.commit and n != pull.number]
-        twins = [each for each in await self.judge(sharing) if not terms.departure(each.pull, change)]
-        if refusal := next(filter(None, (terms.twins_objection(each, change) for each in twins)), ""):
-            return Finding(refusal)
         if not (departure := terms.departure(pull, change)):
             return Finding(terms.objection(own, change), own.ruling.pending, pull)
         if pull.state != "open" and reads_main:
@@ -43,7 +52,15 @@ class Grounds:
             change.commit
         ):
             return Finding()
-        for twin in twins:
-            if any(not each.void for each in self._spent.current_signals(twin)) and not twin.ruling.refusal:
+        for twin in await self.judge(self._twins(pull.number, change.commit)):
+            if self._is_asked_for(twin) and not (terms.departure(twin.pull, change) or twin.ruling.refusal):
                 return Finding(pending=twin.ruling.pending, pull=twin.pull)
+            if (reset := twin.pull.last_reset) and reset.at >= int(terms.asked_at(change)):
+                departure = reset.why
         return Finding(departure)
+
+    def _twins(self, number: int, commit: str) -> list[int]:
+        return [each for each, head in self._forge.heads.items() if head == commit and each != number]
+
+    def _is_asked_for(self, judged: Judged) -> bool:
+        return any(not each.void for each in self._spent.current_signals(judged))

@@ -72,6 +72,16 @@ class Reset(NamedTuple):
     why: str
 
 
+class Cancel(NamedTuple):
+    """A `/cancel` that counted, with its pull request's number and head."""
+
+    at: float
+    id: str
+    by: str
+    number: int
+    head: str
+
+
 class CommitStatus(Struct, frozen=True):
     # One of pending, success and failure.
     state: str
@@ -101,6 +111,7 @@ class Pull(Struct, frozen=True, kw_only=True):
     reading: Any = None
     # From earlier readings too.
     last_reset: Reset | None = None
+    last_cancel: Cancel | None = None
 
     @property
     def recorded_head(self) -> str | None:

@@ -2,6 +2,7 @@
 
 import re
 import time
+from collections.abc import Sequence
 
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
@@ -20,6 +21,9 @@ PHASES = {
     "failing": "Likely to fail",
     "landing": "Landing",
 }
+_VOIDING = re.compile(
+    r"<!-- tollgate: (answer (?P<refused>\S+) -->\s+\*\*Not queued|cancelled (?P<cancelled>[^>]+) -->)"
+)
 _TERMINAL_CODES = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]|[\x00-\x08\x0b-\x1f\x7f]")
 
 
@@ -30,6 +34,12 @@ def marker(change: ChangeView) -> str:
 
 def answer_marker(command: Event) -> str:
     return f"<!-- tollgate: answer {command.id} -->"
+
+
+def voided_by(comment: str) -> list[str]:
+    """The ids of the requests that one of the gate's own comments has declared void."""
+    match = _VOIDING.match(comment)
+    return (match["refused"] or match["cancelled"]).split() if match else []
 
 
 def stage(change: ChangeView) -> str:
@@ -85,6 +95,10 @@ class Messages:
 
     def refusal(self, command: Event, why: str) -> str:
         return f"{answer_marker(command)}\n\n**Not queued.**\n\n{_block(why)}"
+
+    def cancellation(self, requests: Sequence[Event]) -> str:
+        ids = " ".join(each.id for each in requests)
+        return f"<!-- tollgate: cancelled {ids} -->\n\n**Cancelled.** To queue it after all, {self._ways}."
 
     def not_withdrawn(self, command: Event, change: ChangeView) -> str:
         how = f"An admin queued it as {self.name(change)}, which only `tollgate withdraw {change.id}` ends."

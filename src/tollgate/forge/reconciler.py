@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Container
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.entry import Entry
 from tollgate.forge.grounds import Grounds
 from tollgate.forge.interface import Commits, Forge, GateService, Judged, Pull, Ruling
@@ -52,10 +52,11 @@ class Reconciler:
                 if matters and self._terms.is_in_play(pull)
                 else Ruling()
             )
-            judged = await self._spent.recall(Judged(pull, ruling))
+            judged = await self._grounds.complete(Judged(pull, ruling))
             if not (matters or await self._is_proposed_again(pull, await self._latest(pull), {})):
                 return True
             changes = await self._changes_of(judged, watched)
+            await self._pass_on_cancel(judged)
             settled = await self._withdraw_outdated(judged, changes)
             async with self._queuing.setdefault(pull.head, asyncio.Lock()):
                 judged, latest = await self._spend(judged, changes)
@@ -112,8 +113,14 @@ class Reconciler:
                     and (ended.commit, ended.note) == (own.pull.head, refusal)
                     and own.pull.state == "open"
                 ):
-                    await self._spent.end(own.pull, ended, is_its_cause=True)
+                    await self._spent.end(own.pull, ended, ended, is_its_cause=True)
         return settled
+
+    async def _pass_on_cancel(self, judged: Judged) -> None:
+        """To the change of a twin, which this pull request may never have asked for."""
+        latest = await self._latest(judged.pull) if judged.pull.last_cancel else None
+        if latest and self._terms.number_of(latest) != judged.pull.number:
+            await self._withdraw_outdated(judged, {latest.id: latest})
 
     async def _spend(
         self, judged: Judged, changes: dict[int, ChangeView]
@@ -132,8 +139,17 @@ class Reconciler:
             and pull.state == "open"
             and not self._terms.is_left_by_a_twin(pull, latest)
         ):
-            pull = await self._spent.end(pull, latest)
+            pull = await self._spent.end(pull, latest, await self._first_cause(latest))
         return Judged(pull, judged.ruling), latest
+
+    async def _first_cause(self, change: ChangeView) -> ChangeView:
+        """A doomed change fails only in its turn. A request in between is meant for the next attempt."""
+        while change.reason == "parent" and change.because_of:
+            try:
+                change = await self._service.change(change.because_of[0])
+            except NotFound:
+                break
+        return change
 
     async def _latest(self, pull: Pull) -> ChangeView | None:
         return await self._service.latest(pull.head) if pull.head else None
@@ -155,6 +171,8 @@ class Reconciler:
         if not fresh:
             return "", None
         if latest and latest.state == "queued":
+            if not await self._service.bringers([pull.head], None):
+                return f"change {latest.id} must fail first, since one that it depends on did not land", None
             is_twin = self._terms.number_of(latest) != pull.number
             return judged.ruling.refusal if is_twin else "", None
         beneath = await self._entry.check(judged)

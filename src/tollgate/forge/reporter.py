@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import CommitStatus, Deferred, Event, Forge, GateService, Pull
-from tollgate.forge.messages import NOT_QUEUED, Messages, answer_marker, marker
+from tollgate.forge.messages import NOT_QUEUED, Messages, answer_marker, marker, voided_by
 from tollgate.forge.timeline import Signal, is_cancel, is_command
 
 # An answer to an older `/merge` would only puzzle.
@@ -49,7 +49,9 @@ class Reporter:
             return True
         done = [await _unless_deferred(self._tell(outcome, change)) for change in outcome.changes]
         done += [await _unless_deferred(self._answer(outcome, signal)) for signal in outcome.signals]
-        done.append(await _unless_deferred(self._answer_cancel(outcome)))
+        done += [
+            await _unless_deferred(each(outcome)) for each in (self._confirm_cancel, self._decline_cancel)
+        ]
         return await _unless_deferred(self._show(outcome)) and all(done)
 
     async def _tell(self, outcome: Outcome, change: ChangeView) -> None:
@@ -91,7 +93,28 @@ class Reporter:
         elif not self._forge.terse:
             await self._forge.comment(pull.number, self._messages.acceptance(event, change, outcome.obstacle))
 
-    async def _answer_cancel(self, outcome: Outcome) -> None:
+    async def _confirm_cancel(self, outcome: Outcome) -> None:
+        """For requests that were still waiting, so that no ending speaks of them."""
+        pull, latest, cancel = outcome.pull, outcome.latest, outcome.pull.last_cancel
+        if not cancel or outcome.elsewhere or time.time() - cancel.at > ANSWER_SECONDS:
+            return
+        if latest and (not latest.ended_at or self._forge.clock.latest(latest.ended_at) >= cancel.at):
+            return
+        told = {id for each in self._own_comments(pull) for id in voided_by(each.text)}
+        waiting = [signal for signal, change in outcome.signals.items() if not (change or signal.event.ended)]
+        taken = [
+            each.event
+            for each in waiting
+            if each.event.void and each.event.at <= cancel.at and each.event.by in outcome.mergers
+        ]
+        # A command that had no answer has just got its refusal.
+        if any(
+            each.id not in told and (not is_command(each) or self._said(pull, answer_marker(each)))
+            for each in taken
+        ):
+            await self._forge.comment(pull.number, self._messages.cancellation(taken))
+
+    async def _decline_cancel(self, outcome: Outcome) -> None:
         """The forge has no say over what an admin queued."""
         pull, change = outcome.pull, outcome.latest
         if not change or change.state != "queued" or change.pull or outcome.elsewhere:
@@ -154,9 +177,12 @@ class Reporter:
         return self._messages.ending(await self._service.story(change.id))
 
     def _said(self, pull: Pull, opening: str) -> Event | None:
-        account = self._forge.standing.account
-        own = (each for each in pull.events if each.kind == "comment" and each.by == account)
-        return next((comment for comment in own if comment.text.startswith(opening)), None)
+        return next((each for each in self._own_comments(pull) if each.text.startswith(opening)), None)
+
+    def _own_comments(self, pull: Pull) -> list[Event]:
+        return [
+            each for each in pull.events if each.kind == "comment" and each.by == self._forge.standing.account
+        ]
 
 
 async def _unless_deferred(report: Awaitable[None]) -> bool:

@@ -4,11 +4,12 @@ A commit is cleared by a queued change that brings it in, or by the merge of the
 Until then it belongs to each pull request that has had it as its head, whatever became of that one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
 from tollgate.forge.claims import AT_ONCE, Claim, Claims
+from tollgate.forge.grounds import Grounds
 from tollgate.forge.interface import Commits, Event, Forge, GateService, History, Pull
 
 MOST_KEPT = 5000
@@ -29,18 +30,26 @@ class _Other(Struct, frozen=True):
     commits: frozenset[str]
     has_landed: bool
     refusals: list[Event]
-    # It has held this one's head, so it is a twin of this one or is built on it.
+    # It holds this one's head, so it is a twin of this one or is built on it.
     is_above: bool
+    # Each has merged the other's branch, and nothing else holds that one back. One must go first.
+    is_ready_partner: bool
     # It came later, from someone else who may not write. Anyone could open one to stop a pull request.
     is_a_strangers: bool
 
 
 class Stacks:
     def __init__(
-        self, forge: Forge, service: GateService, commits: Commits, claims: Claims, branch: str
+        self,
+        forge: Forge,
+        service: GateService,
+        commits: Commits,
+        claims: Claims,
+        grounds: Grounds,
+        branch: str,
     ) -> None:
         self._forge, self._service, self._commits, self._claims = forge, service, commits, claims
-        self._branch = branch
+        self._grounds, self._branch = grounds, branch
         # These no longer change.
         self._merged: dict[int, History] = {}
 
@@ -70,7 +79,7 @@ class Stacks:
             if each not in bringers
         }
         others = {
-            history.pull.number: await self._describe(history, pull, claims[pull.head])
+            history.pull.number: await self._describe(history, pull, claims)
             for history in await self._read(sorted({number for each in owners.values() for number in each}))
         }
         landed = {commit for other in others.values() if other.has_landed for commit in other.commits}
@@ -100,7 +109,11 @@ class Stacks:
 
     def _belongs_to(self, other: _Other, pull: Pull, commit: str, claim: Claim) -> bool:
         theirs, is_open = other.pull, other.pull.state == "open"
-        if other.is_a_strangers:
+        if (
+            other.is_a_strangers
+            or commit == pull.head
+            or (other.is_ready_partner and commit in other.commits)
+        ):
             return False
         if theirs.number not in claim.heads:
             return is_open and theirs.target == self._branch
@@ -111,25 +124,42 @@ class Stacks:
         is_a_layer = is_open and theirs.target not in self._forge.standing.gated
         if not (was_for_branch or is_a_layer):
             return False
-        if is_open and theirs.head == commit != pull.head:
+        if is_open and theirs.head == commit:
             return True
         # Otherwise two that have both had it as their head would wait for each other.
         return not (other.is_above or (pull.number in claim.heads and pull.number < theirs.number))
 
-    async def _describe(self, history: History, pull: Pull, own_head: Claim) -> _Other:
-        theirs = history.pull
-        # GitHub shows a squashed one as closed.
-        latest = await self._service.latest(theirs.head) if theirs.state == "closed" and theirs.head else None
+    async def _describe(self, history: History, pull: Pull, claims: Mapping[str, Claim]) -> _Other:
+        theirs, commits = history.pull, frozenset({history.pull.head, *history.commits})
+        refusals = [each for each in _refusals(theirs, pull) if await self._forge.may_write(each.by)]
+        heads = (claims[each].heads for each in commits if each in claims)
+        is_partner = (
+            any(pull.number in each and theirs.number not in each for each in heads)
+            and pull.head not in commits
+        )
         return _Other(
             pull=theirs,
-            commits=frozenset({theirs.head, *history.commits}),
-            has_landed=theirs.state == "merged" or bool(latest and latest.state == "merged"),
-            refusals=[each for each in _refusals(theirs, pull) if await self._forge.may_write(each.by)],
-            is_above=theirs.number in own_head.holders,
+            commits=commits,
+            has_landed=await self._has_landed(theirs, refusals),
+            refusals=refusals,
+            is_above=pull.head in commits,
+            is_ready_partner=is_partner and await self._grounds.is_ready(theirs.number),
             is_a_strangers=theirs.number > pull.number
             and theirs.author != pull.author
             and not await self._forge.may_write(theirs.author),
         )
+
+    async def _has_landed(self, pull: Pull, refusals: Sequence[Event]) -> bool:
+        if pull.state == "closed" and pull.head:
+            # GitHub shows a squashed one as closed.
+            latest = await self._service.latest(pull.head)
+            return bool(latest and latest.state == "merged")
+        if pull.state != "merged" or pull.target == self._branch:
+            return pull.state == "merged"
+        # Another branch may have no rules, so being moved there and merged is no way round this one's.
+        approvals = [each for each in pull.events if each.kind == "approval" and each.commit == pull.head]
+        is_approved = any([await self._forge.may_write(each.by) for each in approvals])
+        return not refusals and (is_approved or not any(each.kind == "retarget" for each in pull.events))
 
     async def _read(self, numbers: Sequence[int]) -> list[History]:
         found = [self._merged[number] for number in numbers if number in self._merged]

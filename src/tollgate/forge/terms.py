@@ -70,7 +70,7 @@ class Terms:
         if any(not signal.void for signal in signals):
             return ruling.refusal
         if not change.key.startswith(f"{self._forge}/"):
-            reset = timeline.reset_since(self._asked_at(change), ruling.mergers)
+            reset = timeline.reset_since(self.asked_at(change), ruling.mergers)
             return reset or ruling.refusal or self.lacks_merger(judged)
         # Its own request counts even if the settings have changed since.
         for event in pull.events:
@@ -80,21 +80,12 @@ class Terms:
             (each.void for each in reversed(signals) if not each.event.ended), "the approval was deleted"
         )
 
-    def twins_objection(self, twin: Judged, change: Approved) -> str:
-        """A twin has a say once someone who may merge has asked for it."""
-        timeline, mergers = self.timeline(twin.pull), twin.ruling.mergers
-        signals = [each for each in timeline.signals(mergers) if each.event.by in mergers]
-        if not signals or any(not each.void for each in signals):
-            return ""
-        reset = timeline.reset_since(self._asked_at(change), mergers, by_a_person=True)
-        return reset and f"{reset} on #{twin.pull.number}, which has the same head"
-
     def lacks_merger(self, judged: Judged) -> str:
         """For an approval by a token, which is nobody on the forge."""
         if judged.ruling.restricted and not self.timeline(judged.pull).is_vouched_for(judged.ruling.mergers):
             return "none of those who may merge into the branch has approved it"
         return ""
 
-    def _asked_at(self, change: Approved) -> float:
+    def asked_at(self, change: Approved) -> float:
         """Before format 4 only the gate's time was stored."""
         return change.asked_at or self._clock.earliest(change.approved_at)

@@ -1,5 +1,6 @@
 """Which requests to merge a pull request still stand, from what has happened to it."""
 
+import itertools
 import re
 from collections.abc import Sequence, Set
 
@@ -7,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.interface import Event, Pull, Reset
+from tollgate.forge.interface import Cancel, Event, Pull, Reset
 
 _MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)
 _MERGE = re.compile(r"\s*/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M | re.I)
@@ -111,12 +112,20 @@ class Timeline:
         )
         return next((each for each in found if each.why), None)
 
-    def reset_since(self, moment: float, mergers: Set[str], *, by_a_person: bool = False) -> str:
-        """Why an approval that was given at that moment, away from this pull request, no longer stands."""
-        events = [
-            each for each in self._pull.events if not by_a_person or _objects(each) or each.kind == "unlabel"
+    def last_cancel(self, mergers: Set[str]) -> Cancel | None:
+        """Since the last push."""
+        pull = self._pull
+        for each in itertools.takewhile(lambda each: each.kind != "push", reversed(pull.events)):
+            if is_cancel(each) and self._reset(each, mergers):
+                return Cancel(each.at, each.id, each.by, pull.number, pull.head)
+        return None
+
+    def reset_since(self, moment: float, mergers: Set[str]) -> str:
+        """Why an approval that was given at that moment, away from the forge, no longer stands."""
+        resets = [
+            *(Reset(each.at, self._reset(each, mergers)) for each in self._pull.events),
+            self._pull.last_reset,
         ]
-        resets = [*(Reset(each.at, self._reset(each, mergers)) for each in events), self._pull.last_reset]
         # A forge's times are whole seconds.
         return next((each.why for each in resets if each and each.why and each.at >= int(moment)), "")
 

@@ -116,9 +116,22 @@ class GiteaForge:
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         # The head is read first. A push after that shows in the timeline, or at the next look.
         pull = await self._read(number)
+        while pull:
+            entries, reviews = await timeline.read(self._api, pull)
+            events = timeline.events(pull, entries, reviews)
+            pushes = [each.commit for each in events if each.kind == "push"]
+            if pushes[-1:] == [pull.head.sha] and events[-1].at <= pull.updated_at.timestamp():
+                break
+            # A request that came meanwhile must not be judged by an older head, since a refusal lasts.
+            before, pull = pull, await self._read(number)
+            if pull and (pull.state, pull.head.sha, pull.base.label) == (
+                before.state,
+                before.head.sha,
+                before.base.label,
+            ):
+                break
         if pull is None:
             return Pull(number=number, state="closed")
-        entries, reviews = await timeline.read(self._api, pull)
         state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
         return Pull(
             number=number,
@@ -129,7 +142,7 @@ class GiteaForge:
             target=pull.base.label,
             head=pull.head.sha,
             fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
-            events=timeline.events(pull, entries, reviews),
+            events=events,
             reading=_Reading(pull, reviews),
         )
 
@@ -230,6 +243,11 @@ class GiteaForge:
         if pull is None:
             # With pull requests switched off, every one of them answers 404.
             await self._api.send("GET", f"{self._repo}/pulls?limit=1")
+        elif pull.state != "open":
+            # Gitea gives the branch's present head, though the branch may have gone on to other work.
+            path = f"{self._repo}/git/refs/pull/{number}/head"
+            for ref in await self._api.find(path, list[wire.Ref]) or ():
+                pull.head.sha = ref.object.sha
         self._note_head(number, pull)
         return pull
 

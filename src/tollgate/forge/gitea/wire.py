@@ -87,6 +87,10 @@ class Commit(Struct):
     sha: str
 
 
+class Ref(Struct):
+    object: Commit
+
+
 class PullRequest(Issue):
     created_at: datetime
     updated_at: datetime
