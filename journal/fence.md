@@ -23,7 +23,7 @@ After a rewind, the history is walked back to the last landing that main still h
 - The check of the host raced with the first landing, and reported the stale lease as a refusal. It now reads main again before it complains.
 - The timeout was the same for every push. Gitea 1.25 spends about 0.2 s on each ref, in silence (19 s for 100), so a large batch of pins would have timed out every time.
 
-## Still open
+## Half a push
 
-Git's "atomic" push renames its refs one by one. A host that dies between two renames can have moved main and not the fence. The gate then sees its own
-landing as an outside push: the changes end as merged, and the running builds are void. That is argued, not tested.
+Git's "atomic" push renames its refs one by one. A host that dies between two renames can have moved main and not the fence. The gate then saw its own
+landing as an outside push: the changes ended as merged, and the running builds were void. That has since been [tested and mended](bugs/k27-half-a-push.md).

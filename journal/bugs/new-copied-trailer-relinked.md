@@ -1,0 +1,13 @@
+# A copied trailer made commits count as merged
+
+Found by an independent, model-run tester of the first fix.
+
+**How it showed.** A squash was cherry-picked onto main, or main was rebased, and the leader restarted. A queued change ended as merged with none of its content.
+
+**Cause.** The repair of an older fence, new in this release, linked every commit with trailers into the history of squashes.
+
+**Fix.** It links only commits that the gate itself committed, and none if main has lost the fence's last landing.
+
+**Test.** `test_a_copied_trailer_makes_nothing_count_as_merged` in `tests/git/test_squash.py`.
+
+**Cost.** If the fence is lost after `committer_email` has changed, the earlier squashes are not linked. Their children must then merge main.
