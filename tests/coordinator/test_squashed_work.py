@@ -184,6 +184,8 @@ async def test_a_commit_that_was_forced_off_main_does_not_come_back(site, method
     elif how == "pushed since":
         host.set_main(secret)
         await until(lambda: state.main == secret)
+        # Once it is answered, the push is in the store too.
+        assert (await site.change(child.id)).covers == (child.commit,)
     await site.current.kill()
     host.set_main(host.first)
     site.farm.held = False

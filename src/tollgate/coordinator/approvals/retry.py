@@ -177,7 +177,7 @@ class Retry:
         if change.state == "merged":
             return change.id
         merged_in = (await self._history.attempts(change.commit)).merged_in
-        return merged_in if merged_in and merged_in > change.id else None
+        return next((id for id in merged_in if id > change.id), None)
 
     async def _is_met(self, change: Change) -> bool:
         """Whether its commit has merged or may yet land, by itself or inside another change."""

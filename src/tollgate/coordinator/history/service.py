@@ -24,8 +24,8 @@ class Attempts(NamedTuple):
 
     # Those that approved this very commit, oldest first.
     ids: list[int]
-    # The last that brought it into main.
-    merged_in: int | None
+    # Those that merged, oldest first.
+    merged_in: list[int]
     # The changes that failed because one of `ids` did not land.
     children: list[int]
 
@@ -77,7 +77,7 @@ class HistoryQueries:
             rows = sorted(db.execute(covering, [commit[:DIGITS]]))
             ids = [id for id, is_tip, _ in rows if is_tip]
             children = db.execute(f"SELECT change FROM children WHERE parent IN ({','.join(map(str, ids))})")
-            merged_in = next((id for id, _, state in reversed(rows) if state == "merged"), None)
+            merged_in = [id for id, _, state in rows if state == "merged"]
             return Attempts(ids, merged_in, [id for (id,) in children])
 
         return await self._read(query)
