@@ -11,4 +11,4 @@
 | First checkout on tmpfs | 11.5 to 12.9 s | 10.5 to 12.0 s | |
 | Later checkouts there | 0.7 to 1.1 s | 14.6 to 16.3 s | [Nothing is reused](bugs/070-mapped-edit-stays.md) |
 
-The empty job leaves out the two runs of git that check a real one's view of its tree. The shares of the home and the turn were not measured apart.
+The home was then an overlay for each of its folders, and has since become one. That was not measured again. The empty job leaves out the two runs of git that check a real one's view of its tree. The shares of the home and the turn were not measured apart.

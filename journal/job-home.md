@@ -6,8 +6,8 @@ The gate's git, ssh and Python read the account's home, and jobs could write it.
 | --- | --- |
 | A longer list, with an empty file to reserve each missing name | Not built. It can't be complete, and an empty `~/.bash_profile` would switch off `~/.profile`. |
 | Another `HOME` for jobs | Not built. Tools would lose their settings and installations, and the real home would stay writable by its path. |
-| One overlay on the home | Used only for the account's own home when `HOME` names another. A credential that appears later shows through it, as git's `.git-credentials.lock` does at each fetch. An ordinary user can't make one if anything is mounted below. |
-| **A new folder, with an overlay of each folder and a copy of each file** | Chosen. The same code already kept git's store of passwords hidden. Hidden files become plain empty ones, so `sed -i` works on them. |
+| A new folder, with an overlay of each folder and a copy of each file | Built first. Every folder was a mount point, so `rm -r ~/venv` failed, and a tester saw a home of 1,200 entries add 3 s to each job. It stays for what one overlay can't do: hiding git's `.git-credentials.lock`, which appears at each fetch, and an ordinary user's folder with a mount in it. |
+| **One overlay on the home** | Chosen. |
 
 Caches are the list now, and a missing entry costs time and not safety. Each is a mount of its own, so a tool that hard-links from `~/.cache` into the checkout must copy.
 No way was found around that: the only path to the real folder on the checkout's mount leads through the home that covers it.

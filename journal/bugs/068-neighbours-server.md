@@ -13,3 +13,7 @@
 **Cost.** A connection takes 350 to 400 µs, against 80. A suite that tries the next port now runs one at a time on a machine.
 
 **Left.** Ports of a container engine, calls through `sendmsg` or `io_uring`, jobs without isolation, and workers of another account are not watched.
+
+**What the first fix broke.** An independent, model-run tester of the fix found that a signal can end a watched `connect` before the reaper takes it. Python takes that for a connection in progress, and good changes failed.
+The kernel offers no way to prevent it, but it numbers the calls, so the reaper sees the gap. A job that fails after one runs again with its clients unwatched, and with every address to itself.
+The same tester found that a newcomer deletes its neighbour's socket file before its `bind` can be stopped. The neighbour's failure then no longer counts, and it runs again alone.

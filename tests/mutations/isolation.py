@@ -78,12 +78,14 @@ LISTED = {
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),
+        ("a lock in the home is a turn", "if not is_a_tools and", "if False and"),
+        ("a call that was cut short is noticed", "return self._missed_a_call", "return False"),
         ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
     ),
     "worker/shell/runner.py": (
         (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py"),
         ("all output is read", "await race(self._read_the_rest(reading), stop.wait())", "pass"),
-        ("restarts end with a run alone", "<= MOST_RESERVED_ADDRESSES", "<= 100"),
+        ("restarts end with every address", "<= MOST_RESERVED_ADDRESSES", "<= 100"),
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
         ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),
     ),
@@ -97,7 +99,7 @@ LISTED = {
     ),
     "worker/shell/reaper.py": (
         (SANDBOX,),
-        ("a failed sandbox is no verdict", " or line.recv(1) else NOT_STARTED", " else ending"),
+        ("a failed sandbox is no verdict", " and not line.recv(1):", " and False:"),
     ),
     "local/git_server.py": (
         (CLUSTER,),

@@ -201,8 +201,8 @@ LISTED = {
         "tests/worker/test_shell.py",
         (
             "an interrupted job has no verdict",
-            "if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():",
-            "if ending or stop.is_set():",
+            "ending in (reaper.PASSED, reaper.FAILED) or stop.is_set()",
+            "ending or stop.is_set()",
         ),
         (
             "a dead reaper's job is killed",

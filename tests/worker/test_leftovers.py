@@ -19,6 +19,8 @@ from tollgate.worker.cache import repository
 from tollgate.worker.checkout import workspace
 from tollgate.worker.checkout.slots import Slot
 from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.shell import room
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.
@@ -231,3 +233,26 @@ async def test_a_cache_does_not_keep_every_tree_that_main_has_had(machine, monke
         await machine.network.elect()
         machine.require_exactly(await machine.build())
     assert sum(path.stat().st_size for path in machine.cache.git_dir.glob("objects/pack/roots.*")) < 5 * 2**16
+
+
+@needs_root
+@pytest.mark.parametrize("name", [".cache", "any cache"])
+async def test_a_full_cache_disk_fails_no_job_that_needs_it_and_hides_no_other_failure(
+    machine, tmp_path, monkeypatch, name
+):
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    with small_disk(tmp_path / "home" / name) as disk:
+        shell("! cat /dev/zero > old 2>&-", disk)
+        other = Machine(machine.network, tmp_path / "other")
+        # As the machine's own, so that a job's copy of the home does not stand in for it.
+        isolation = Isolation(show=(disk,))
+        with pytest.raises(DiskFull, match="is full"):
+            await other.run(f"head -c 1M /dev/zero > '{disk}/new'", isolation=isolation)
+        assert await other.run("false", isolation=isolation) == (Verdict(False), "")
+
+
+async def test_the_words_alone_do_not_have_a_job_run_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(room, "free_bytes", lambda _: 2**40)
+    (watch := room.RoomWatch([tmp_path])).printed(b"test_write[No space left on device] PASSED")
+    watch.look()
+    assert not watch.may_have_run_out

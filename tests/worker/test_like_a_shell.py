@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -20,8 +21,9 @@ JOBS = {
     "a folder is renamed out of it": f"mkdir out; {MOVE} out $OUTSIDE/out; {MOVE} $OUTSIDE/out $PWD/back",
     "a cache is linked into it": "echo x > $OUTSIDE/cached; ln $OUTSIDE/cached linked; cat linked",
     "a download is renamed into a cache": f"mkdir -p ~/.cache; {MOVE} $(mktemp -p ~/.cache) ~/.cache/file",
-    "a file in the home is edited and deleted": "sed -i s/Mine/x/ ~/.bashrc; cat ~/.bashrc; rm ~/.netrc",
-    "a key is renamed into place": f"mkdir -p ~/.ssh; {MOVE} $(mktemp -p ~) ~/.ssh/key; rm -r ~/.ssh",
+    "a file in the home is edited and deleted": "sed -i s/Mine/x/ ~/.bashrc; cat ~/.bashrc; rm ~/.bashrc",
+    "a folder in the home is made anew": "mv ~/venv/lib ~/venv/old; rm -r ~/venv; mkdir ~/venv; ls ~/venv",
+    "the shell's history is switched off": "echo x > /dev/null; cat /dev/null; test -c /dev/null",
     "git links a local clone": "git init -q; git commit -qm x --allow-empty; git clone -ql . $OUTSIDE/clone",
     "a build folder beside the checkout": "mkdir ../build; cd ../build; touch made; ls",
     "the checkout's path is real": 'test "$TOLLGATE_CHECKOUT" = "$(pwd -P)"; test "$PWD" = "$(realpath .)"',
@@ -55,8 +57,10 @@ NEEDS = {"npm": "npm", "make": "cc", "ssh-keygen": "ssh-keygen", "pkill": "pkill
 
 
 def make_home(folder, monkeypatch):
-    for name in (".config/gh", ".local/bin"):
+    for name in (".config/gh", ".local/bin", "venv/lib"):
         (folder / "home" / name).mkdir(parents=True)
+    (folder / "home/.bash_history").symlink_to(os.devnull)
+    (folder / "home/.loop").symlink_to(".loop")
     (folder / "home/.netrc").write_text("")
     (folder / "home/.bashrc").write_text("# Mine\n")
     (folder / "home/.gitconfig").write_text("[user]\n\tname = A\n\temail = a@b\n")
@@ -127,3 +131,21 @@ async def test_a_job_of_another_account_opens_its_output_and_gets_its_own_folder
         command += "; find /tmp -maxdepth 1 -samefile a -delete; test -e a"
         job, output = start(folder, command, Isolation(enabled=enabled, user="nobody"))
         assert (await job, output) == (Verdict(True), b"x\nx\n")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another group")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ordinary account's overlay can do neither")
+@pytest.mark.parametrize(
+    "command", ["touch ~/team/new", f"{MOVE} ~/venv/lib ~/venv/old"], ids=["group", "rename"]
+)
+def test_an_ordinary_accounts_job_changes_any_folder_of_its_home(tmp_path, monkeypatch, command):
+    make_home(tmp_path, monkeypatch)
+    (tmp_path / "home/team").mkdir()
+    os.chown(tmp_path / "home/team", -1, 12345)
+    script = (
+        "import asyncio, pathlib, sys; from tests.worker.jobs import run, shell_runner\n"
+        "print(asyncio.run(run(shell_runner(pathlib.Path(sys.argv[1]), sys.argv[2]), len)).passed)"
+    )
+    ordinary = ["unshare", "--map-user=1000", "--map-group=1000", sys.executable, "-c", script]
+    passed = subprocess.check_output([*ordinary, tmp_path, command], cwd=Path(__file__).parents[2])
+    assert passed == b"True\n"

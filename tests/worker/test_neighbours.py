@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shlex
 import socket
 import sys
@@ -100,7 +101,7 @@ async def test_a_port_that_a_neighbour_has_finished_with_is_free_for_a_job_or_a_
         assert await start(tmp_path / "job", python(f"s = {server}; {client}", port))[0] == Verdict(True)
 
 
-async def test_a_job_that_meets_its_neighbours_again_and_again_runs_alone(tmp_path, port):
+async def test_a_job_that_meets_its_neighbours_again_and_again_gets_every_address(tmp_path, port):
     runner = shell_runner(tmp_path / "job", python("[create_server(('', PORT + n)) for n in range(4)]", port))
     for taken in range(3):
         async with neighbour(tmp_path, "server = create_server(('', PORT))", port + taken):
@@ -108,7 +109,8 @@ async def test_a_job_that_meets_its_neighbours_again_and_again_runs_alone(tmp_pa
                 await run(runner, bytearray().extend)
     async with runner.turn():
         with contextlib.closing(Claims(claims_file())) as another:
-            assert not another.take_turn([])
+            assert not another.take_turn([port + 3])
+            assert not another.bind(port + 3, 1, socket.AF_INET, socket.SOCK_STREAM, "")
         assert await runner.run(bytearray().extend) == Verdict(True)
 
 
@@ -160,3 +162,56 @@ async def test_a_frozen_worker_does_not_keep_its_turn(tmp_path, port, is_running
                 time.sleep(0.05)  # noqa: ASYNC251
         with pytest.raises(TollgateError, match="froze"):
             await (job if is_running else runner.run(bytearray().extend))
+
+
+def test_no_job_starts_while_another_has_the_machine():
+    with (
+        contextlib.closing(Claims(claims_file())) as alone,
+        contextlib.closing(Claims(claims_file())) as other,
+    ):
+        assert alone.take_turn([MACHINE]) and not other.take_turn([])
+
+
+async def test_a_signal_handler_fails_no_job_by_cutting_its_calls_short(tmp_path):
+    code = """import signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+server = create_server(('127.0.0.1', 0)); signal.setitimer(0, 0.0002, 0.0002)
+for _ in range(2000):
+    with create_connection(server.getsockname()) as client: client.sendall(b'x'); server.accept()[0].close()
+signal.setitimer(0, 0)"""
+    verdict, output = await run_to_the_end(shell_runner(tmp_path / "job", python(code, 0)))
+    assert verdict == Verdict(True), output
+
+
+async def test_a_job_whose_socket_a_newcomer_deleted_has_not_failed(tmp_path):
+    server, client = ADDRESSES["file"]
+    wait = "while not os.path.exists('stopped'): time.sleep(0.02)"
+    first, output = start(tmp_path / "first", python(f"s = {server}; print(flush=True)\n{wait}\n{client}", 0))
+    await until(lambda: output)
+    with pytest.raises(Disturbed):
+        await start(tmp_path / "second", python(f"os.unlink('app.sock'); {server}", 0))[0]
+    (tmp_path / "stopped").touch()
+    with pytest.raises(Disturbed, match="deleted its socket"):
+        await first
+
+
+@pytest.mark.parametrize(
+    ("name", "takes_turns"),
+    [
+        ("db.lock", True),
+        ("locks/db", True),
+        ("locks", True),
+        (".locks/new", True),
+        (".tool/lock", False),
+        (".cache/db", False),
+    ],
+)
+async def test_jobs_take_turns_at_a_lock_in_the_home(tmp_path, monkeypatch, name, takes_turns):
+    for folder in ("locks", ".locks", ".tool"):
+        (tmp_path / "home" / folder).mkdir(parents=True)
+    (tmp_path / "home/locks/db").touch()
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    opened = f"os.open('{tmp_path}/home/{name}', {0 if name == 'locks' else os.O_CREAT})"
+    async with neighbour(tmp_path, f"import fcntl; fcntl.flock({opened}, fcntl.LOCK_SH)", 0):
+        with pytest.raises(Disturbed, match="the lock") if takes_turns else contextlib.nullcontext():
+            assert await start(tmp_path / "job", f"flock -s ~/{name} true")[0] == Verdict(True)

@@ -140,6 +140,25 @@ async def test_a_job_finds_the_homes_files_and_keeps_its_caches_and_what_is_show
     assert {path.read_text() for path in kept} == {"kept\n"}
 
 
+@pytest.mark.parametrize("shown", [False, True])
+async def test_a_job_cannot_point_a_shared_folder_at_the_rest_of_the_home(tmp_path, home, shown):
+    (cache := tmp_path / "data/npm").mkdir(parents=True)
+    (home / ".npm").symlink_to(cache)
+    write(home / "settings/file", "")
+    isolation = Isolation(show=(cache,) * shown)
+    await output_of(tmp_path, "touch ~/.npm/kept", isolation=isolation)
+    assert (cache / "kept").exists()
+    await output_of(tmp_path, f"rm -r {cache} && ln -s ~/settings {cache}; true", isolation=isolation)
+    await output_of(tmp_path, "echo planted > ~/settings/file", isolation=isolation)
+    assert (home / "settings/file").read_text() == ""
+
+
+async def test_jobs_that_share_cargos_registry_share_its_locks(tmp_path, home):
+    (home / ".cargo/registry").mkdir(parents=True)
+    await output_of(tmp_path, "echo shared | tee ~/.cargo/.package-cache ~/.cargo/.package-cache-mutate")
+    assert [path.read_text() for path in home.glob(".cargo/.package*")] == ["shared\n"] * 2
+
+
 async def test_a_tool_that_a_job_installs_goes_together_with_its_record(tmp_path, home, monkeypatch):
     monkeypatch.setenv("PATH", f"{home}/.local/bin:{os.environ['PATH']}")
     install = "mkdir -p ~/.local/share/lint; ln -s /bin/true ~/.local/bin/lint"

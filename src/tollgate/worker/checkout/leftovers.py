@@ -66,6 +66,11 @@ def free_bytes(folder: Path) -> int:
     return shutil.disk_usage(folder).free
 
 
+def is_nearly_full(folder: Path) -> bool:
+    disk = shutil.disk_usage(folder)
+    return is_full(folder) or disk.free < min(TIGHT_BYTES, disk.total // 10)
+
+
 def is_full(folder: Path) -> bool:
     disk = os.statvfs(folder)
     least_blocks = min(LEAST_FREE_BYTES // disk.f_frsize, disk.f_blocks // _SHARE)

@@ -28,7 +28,15 @@ from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.file_times import times_show_edits
-from tollgate.worker.checkout.leftovers import TIGHT_BYTES, clear, free_bytes, holds_mount, is_full, remove
+from tollgate.worker.checkout.leftovers import (
+    TIGHT_BYTES,
+    clear,
+    free_bytes,
+    holds_mount,
+    is_full,
+    is_nearly_full,
+    remove,
+)
 from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.worktree import Memory
@@ -107,7 +115,9 @@ class Workspace:
         if (await self.make_room() or ran_out) and failed:
             await to_the_end(self._erase)
             # If there is room now, this job may be what took it. That shows if it repeats on other machines.
-            raise (DiskFull if is_full(self.folder) else TreeFault)("the job failed, with its disk full")
+            raise (DiskFull if is_nearly_full(self.folder) else TreeFault)(
+                "the job failed, with its disk full"
+            )
         if left_much:
             await to_the_end(self._erase)
 

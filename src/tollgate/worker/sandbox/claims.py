@@ -12,13 +12,14 @@ import hashlib
 import os
 import socket
 import struct
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-# A name is a port, a number from `name_of`, or the whole machine, which every job uses.
+# A name is a port, a number from `name_of`, all of those, or the whole machine, which every job uses.
 PORTS = 2**16
-MACHINE = 2**47
+EVERY_ADDRESS, MACHINE = 2**46, 2**47
 # A name's bytes in the file: one for a job that wants it to itself, one for its users, and one for deciding.
 # The last range marks each socket that a job has bound, by its inode.
 _RESERVED, _USED, _DECIDING, _SOCKET = range(4)
@@ -35,16 +36,18 @@ def name_of(socket_address: bytes) -> int:
 
 
 class Claims:
-    """One job's locks. The file's content says when a job last had each port."""
+    """One job's locks. The file's content says when a job last had each port, or was refused each socket."""
 
     def __init__(self, file: Path) -> None:
         self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT, 0o600)
         self._used: set[int] = set()
-        self._alone = False
+        self._has_all = False
+        self._began = 0
 
     def close(self) -> None:
         for name in self._used:
-            self._note_use(name)
+            if name < PORTS:
+                self._stamp(name)
         os.close(self._descriptor)
 
     def take_turn(self, names: Sequence[int]) -> bool:
@@ -53,8 +56,10 @@ class Claims:
         for name in sorted(names):
             if not self._try_lock(fcntl.F_WRLCK, _RESERVED, name) or self._held_by_another(_USED, name):
                 return False
-        self._alone = MACHINE in names
-        if any(_lingers(port) for port in self._recent_ports(range(PORTS) if self._alone else names)):
+        self._has_all, self._began = max(names, default=0) >= EVERY_ADDRESS, int(time.time())
+        if names and not self._has_all and self._held_by_another(_RESERVED, EVERY_ADDRESS):
+            return False
+        if any(_lingers(port) for port in self._recent_ports(range(PORTS) if self._has_all else names)):
             return False
         self._try_lock(fcntl.F_RDLCK, _USED, MACHINE)
         if waits := self._held_by_another(_RESERVED, MACHINE):
@@ -65,22 +70,29 @@ class Claims:
         """Returns False if the name is another job's for now."""
         with self._deciding(name) as decides:
             self._try_lock(fcntl.F_RDLCK, _USED, name)
-            if not (self._alone or (decides and self._is_free(name, family, kind, host))):
+            if not (self._has_all or (decides and self._is_free(name, family, kind, host))):
+                if name >= PORTS:
+                    self._stamp(name)
                 return False
             self._try_lock(fcntl.F_RDLCK, _SOCKET, inode)
             self._used.add(name)
-            self._note_use(name)
+            if name < PORTS:
+                self._stamp(name)
             return True
+
+    def was_wanted_by_another(self, name: int) -> bool:
+        """Whether a job was refused this socket since this one began."""
+        return int.from_bytes(os.pread(self._descriptor, 4, _place_of(name)), sys.byteorder) >= self._began
 
     def is_served_by_another(self, name: int) -> bool:
         """Whether a client of this name may reach another job."""
-        if self._alone or not self._held_by_another(_USED, name):
+        if self._has_all or not self._held_by_another(_USED, name):
             return False
         return name >= PORTS or any(self._held_by_another(_SOCKET, inode) for inode in _servers_at(name))
 
     def _is_free(self, name: int, family: int, kind: int, host: str) -> bool:
         is_new = name not in self._used
-        if is_new and self._held_by_another(_RESERVED, name):
+        if is_new and any(self._held_by_another(_RESERVED, each) for each in (name, EVERY_ADDRESS)):
             return False
         if self._held_by_another(_USED, name):
             if name >= PORTS:
@@ -100,11 +112,10 @@ class Claims:
         finally:
             self._try_lock(fcntl.F_UNLCK, _DECIDING, name)
 
-    def _note_use(self, name: int) -> None:
-        if name < PORTS:
-            # The disk may be full.
-            with contextlib.suppress(OSError):
-                os.pwrite(self._descriptor, struct.pack("I", int(time.time())), 4 * name)
+    def _stamp(self, name: int) -> None:
+        # The disk may be full.
+        with contextlib.suppress(OSError):
+            os.pwrite(self._descriptor, struct.pack("I", int(time.time())), _place_of(name))
 
     def _recent_ports(self, names: Sequence[int]) -> list[int]:
         """Those that a job had lately. Any other that lingers is no neighbour's doing."""
@@ -124,8 +135,14 @@ class Claims:
         return True
 
     def _lock(self, command: int, kind: int, purpose: int, name: int) -> int:
-        request = struct.pack("hhqqq", kind, os.SEEK_SET, purpose << 48 | name, 1, 0)
+        first, count = (0, name) if (purpose, name) == (_USED, EVERY_ADDRESS) else (name, 1)
+        request = struct.pack("hhqqq", kind, os.SEEK_SET, purpose << 48 | first, count, 0)
         return int(struct.unpack_from("h", fcntl.fcntl(self._descriptor, command, request))[0])
+
+
+def _place_of(name: int) -> int:
+    """Of its time in the file."""
+    return 4 * (name if name < PORTS else PORTS + name % PORTS)
 
 
 def _is_bound(family: int, kind: int, host: str, port: int, *, reuse: bool = False) -> bool:

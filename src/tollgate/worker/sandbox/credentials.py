@@ -67,9 +67,9 @@ class Credentials:
         named = self._named | self.git.files | self.git.named | self._ssh.named
         # The system's own settings for ssh are public, and jobs need them.
         named |= {file for file in self._ssh.files if not file.is_relative_to("/etc")}
-        return {
+        paths = {
             # Unlike Path's, this accepts any name.
-            *(path for path in named if not os.path.isdir(path) and str(path) != os.devnull),  # noqa: PTH112
+            *(path for path in named if not os.path.isdir(path)),  # noqa: PTH112
             *(home / name for home in account_homes() for name in _IN_HOME),
             *(self._config_home / name for name in _IN_CONFIG_HOME),
             # Hiding a folder does not hide where its links lead, such as into a repository of settings.
@@ -78,6 +78,8 @@ class Credentials:
             *_own_session_folders(),
             self._socket_folder,
         }
+        # Such a file is often switched off by a link.
+        return {path for path in paths if os.path.realpath(path) != os.devnull}
 
     def _read_settings(self) -> None:
         self.git = GitSettings()

@@ -10,24 +10,44 @@ import tempfile
 from pathlib import Path
 
 from tollgate.worker.sandbox.mounts import Mounts
+from tollgate.worker.sandbox.programs import links_to
 from tollgate.worker.sandbox.ssh_settings import account_homes
 
-# Downloads and build results that only jobs use, and the locks that guard them.
+# Downloads and build results that only jobs use.
 CACHES = (
     *(".cache", ".ccache", ".npm", ".yarn/berry/cache", ".local/share/pnpm/store", ".bun/install/cache"),
     *(".m2/repository", ".m2/wrapper", ".gradle/caches", ".gradle/wrapper", ".ivy2/cache", ".nuget/packages"),
-    *(".cargo/registry", ".cargo/git", ".cargo/.package-cache", ".cargo/.package-cache-mutate", "go/pkg"),
+    *(".cargo/registry", ".cargo/git", "go/pkg"),
 )
+# Cargo guards its caches with locks that lie outside them.
+CARGO_LOCKS = (".cargo/.package-cache", ".cargo/.package-cache-mutate")
 
 
 def give_own_home(mounts: Mounts) -> None:
-    home, homes = Path.home(), account_homes()
+    home, homes = Path.home().resolve(), {each.resolve() for each in account_homes()}
+    _prepare(home)
+    mounts.guard(homes)
+    mounts.keep_on_disk(home)
+    # Settings are often kept elsewhere, behind a link.
+    linked = (entry for entry in home.glob(".*") if entry.is_symlink() and entry.name not in CACHES)
+    mounts.guard(entry for entry in linked if entry.is_file() or entry.is_dir())
+    caches = [each / name for each in homes for name in (*CACHES, *CARGO_LOCKS)]
+    caches += [Path(name) for name in [os.environ.get("XDG_CACHE_HOME", "")] if name.startswith("/")]
+
+    def is_beyond_jobs(link: Path) -> bool:
+        return any(map(link.is_relative_to, homes)) and not any(map(link.parent.is_relative_to, caches))
+
+    # A job could point any other link at a folder that must stay protected.
+    shared = [path for path in caches if os.path.lexists(path) and all(map(is_beyond_jobs, links_to(path)))]
+    mounts.exempt(
+        path for path in (*shared, Path(tempfile.gettempdir())) if Path(os.path.realpath(path)) not in homes
+    )
+
+
+def _prepare(home: Path) -> None:
     with contextlib.suppress(OSError):
         (home / ".cache").mkdir(exist_ok=True)
-    mounts.guard(homes)
-    # Settings are often kept elsewhere, behind a link.
-    mounts.guard(entry for entry in home.glob(".*") if entry.is_symlink())
-    mounts.freeze_entries(home)
-    shared = [*(each / name for each in homes for name in CACHES), Path(tempfile.gettempdir())]
-    shared += [Path(name) for name in [os.environ.get("XDG_CACHE_HOME", "")] if name.startswith("/")]
-    mounts.exempt(path for path in shared if path.resolve() != home.resolve())
+    if any((home / name).exists() for name in CACHES if name.startswith(".cargo/")):
+        for name in CARGO_LOCKS:
+            with contextlib.suppress(OSError):
+                (home / name).touch(exist_ok=False)

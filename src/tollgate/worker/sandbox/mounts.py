@@ -34,7 +34,7 @@ UNMOVABLE = ("/sys/", "/proc/")
 class Mounts:
     """The deepest path decides. For one path, the last call of `allow` does.
 
-    `stage` is a folder that no job may see. What it writes in its own folders goes into `disk`, if given.
+    `stage` is a folder that no job may see. `disk` is where `keep_on_disk` puts what the job writes.
     """
 
     def __init__(self, stage: Path, mount_points: set[str], disk: Path | None = None) -> None:
@@ -50,6 +50,8 @@ class Mounts:
         self._exempt: set[str] = set()
         self._frozen: set[str] = set()
         self._fixed_links: set[str] = set()
+        self._fixed_folders: set[str] = set()
+        self._on_disk: tuple[str, ...] = ()
 
     def allow(self, access: Access, paths: Iterable[Path]) -> None:
         self._access |= dict.fromkeys(self._existing(paths), access)
@@ -65,6 +67,14 @@ class Mounts:
     def fix_links(self, links: Iterable[Path]) -> None:
         """The job can't point them elsewhere."""
         self._fixed_links.update(map(str, links))
+
+    def fix_folders(self, paths: Iterable[Path]) -> None:
+        """The job can't put anything else in their place."""
+        self._fixed_folders.update(path for path in self._existing(paths) if path not in self._files)
+
+    def keep_on_disk(self, folder: Path) -> None:
+        """What the job writes to its copy of `folder` may be too much for memory."""
+        self._on_disk += (f"{folder}/",)
 
     def substitute(self, file: Path, text: str) -> None:
         """Shows a file of the job's own in place of `file`. Git can replace it."""
@@ -89,7 +99,9 @@ class Mounts:
         steps: list[Step] = [("stage", self._stage, ""), *self._pins(access, links)]
         steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
-            steps += [(action, path, "") for action in self._actions(path, own, around[path], path in roomy)]
+            is_large = f"{path}/".startswith(self._on_disk)
+            for action in self._actions(path, own, around[path], path in roomy):
+                steps += [("copy_on_disk" if action == "copy" and is_large else action, path, "")]
         steps += [("link", link, target) for link, target in self._links.items()]
         steps += [("fix_link", link, "") for link in links]
         for number, (file, text) in enumerate(self._texts.items()):
@@ -129,9 +141,8 @@ class Mounts:
             ):
                 self._freeze(folder, inherited)
         # Only root can copy a folder that has a mount in it, such as a container's volume for a cache.
-        frozen = tuple(f"{folder}/" for folder in self._frozen)
         for folder in sorted({each for path in self._mount_points for each in _parents(path)}):
-            if folder.startswith(frozen) and self._access_to(folder) == Access.COPY:
+            if f"{folder}/".startswith(self._on_disk) and self._access_to(folder) == Access.COPY:
                 self._freeze(folder, Access.COPY)
         # A copy does not show what is mounted in it, and a read-only folder leaves that writable.
         for path in self._mount_points - access.keys():
@@ -144,9 +155,13 @@ class Mounts:
                 with contextlib.suppress(FileNotFoundError):
                     if entry.is_symlink():
                         self._links[entry.path] = str(Path(entry).readlink())
-                    elif not entry.name.endswith(".lock") and entry.path not in self._access:
+                    elif entry.path not in self._access and not self._is_draft_of_hidden(entry.path):
                         self.allow(inherited, [Path(entry)])
             self._access[folder] = Access.OWN
+
+    def _is_draft_of_hidden(self, path: str) -> bool:
+        """Git writes a file anew under that name."""
+        return self._access.get(path.removesuffix(".lock")) in EMPTIED
 
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
         is_file = path in self._files
@@ -169,6 +184,7 @@ class Mounts:
         """Renaming a parent of a protected path would take it out from under the next job's mounts."""
         protected = [*links, *(path for path in access if access[path] != Access.WRITE)]
         parents = {parent for path in protected for parent in _parents(path)}
+        parents |= {each for path in self._fixed_folders for each in (path, *_parents(path))}
         movable = [
             each.split("/")[1:] for each in parents - self._mount_points if not each.startswith(UNMOVABLE)
         ]

@@ -86,13 +86,12 @@ class _Mounter:
         self._made = 0
         self._sealed: list[str] = []
         self._disk: Path | None = None
-        self._own: list[str] = []
         # A home may have more entries than a process may usually open.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         # The paths as they are on the machine, before any mount covers them.
         self._originals: dict[str, str] = {}
         for path in {path for _, path, _ in steps}:
-            with contextlib.suppress(FileNotFoundError, PermissionError):
+            with contextlib.suppress(OSError):
                 self._originals[path] = f"/proc/self/fd/{os.open(path, os.O_PATH)}"
 
     def run(self) -> None:
@@ -117,7 +116,7 @@ class _Mounter:
         _make_read_only("empty")
 
     def use_disk(self, folder: str) -> None:
-        """Keeps what the job writes in its `own` folders there. Its other copies are in memory."""
+        """For `own` and `copy_on_disk`, which otherwise use memory."""
         self._disk = self._original(folder)
 
     def expose(self, top: str) -> None:
@@ -153,7 +152,6 @@ class _Mounter:
         (made := self._new_name(self._disk)).mkdir()
         made.chmod(self._original(folder).stat().st_mode)
         _bind(str(made), folder)
-        self._own.append(f"{folder}/")
 
     def put(self, file: str, text: str = "") -> None:
         """In a folder of the job's own."""
@@ -181,27 +179,33 @@ class _Mounter:
 
     def copy(self, path: str) -> None:
         original = self._original(path)
-        places = [self._disk, None] if path.startswith(tuple(self._own)) else [None]
         if _is_easy_to_copy(original):
             self._cover(path, original.read_bytes()).chmod(original.stat().st_mode)
-        elif not (original.is_dir() and any(self._overlay(path, disk) for disk in places)):
+        elif not self._overlay(path, None):
             # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
             self.read(path)
 
-    def _overlay(self, folder: str, disk: Path | None) -> bool:
+    def copy_on_disk(self, path: str) -> None:
         """Some file systems can't hold the changes, such as the overlay of a container."""
-        original, upper, work = self._original(folder), self._new_name(disk), self._new_name(disk)
-        options = f"lowerdir={original},upperdir={upper},workdir={work}"
-        # Or the end of each job would wait for the whole disk to be flushed.
-        options += (",volatile" if disk else "") + (",userxattr" if os.geteuid() else "")
-        try:
-            upper.mkdir()
-            work.mkdir()
-            upper.chmod(original.stat().st_mode)
-            _mount("overlay", folder, "overlay", options=options)
-        except OSError:
-            return False
-        return True
+        if not self._overlay(path, self._disk):
+            self.copy(path)
+
+    def _overlay(self, folder: str, disk: Path | None) -> bool:
+        original = self._original(folder)
+        # Only root may have an overlay rename a folder that was there before.
+        for option in (",userxattr",) if os.geteuid() else (",redirect_dir=on", ""):
+            upper, work = self._new_name(disk), self._new_name(disk)
+            # Without `volatile`, the end of each job would wait for the whole disk to be flushed.
+            options = (
+                f"lowerdir={original},upperdir={upper},workdir={work}{option}{',volatile' if disk else ''}"
+            )
+            with contextlib.suppress(OSError):
+                upper.mkdir()
+                work.mkdir()
+                upper.chmod(original.stat().st_mode)
+                _mount("overlay", folder, "overlay", options=options)
+                return True
+        return False
 
     def blank(self, file: str) -> None:
         self._cover(file, b"").chmod(0o600)

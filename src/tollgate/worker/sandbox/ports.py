@@ -2,7 +2,8 @@
 
 The kernel shows the reaper each address that a job binds, connects to or sends to. If another job has that
 address, the call never returns: the job is stopped, and runs again once it has the address to itself. So no
-result depends on what a program would have made of a refusal.
+result depends on what a program would have made of a refusal. A lock on a job's own copy of a file in the
+home would exclude nobody, so that counts as an address too.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
@@ -14,11 +15,14 @@ import math
 import os
 import re
 import select
+import signal
 import socket
 import struct
 import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from tollgate.worker.sandbox.claims import PORTS, Claims, name_of
 
@@ -34,11 +38,12 @@ class _Calls(NamedTuple):
     bind: int
     connect: int
     sendto: int
+    flock: int
 
 
 _BY_PROCESSOR = {
-    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44),
-    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206),
+    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 73),
+    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 32),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
 _LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -57,29 +62,65 @@ _SOCKETS = {
     b"UDPv6": (socket.AF_INET6, socket.SOCK_DGRAM),
 }
 _libc = ctypes.CDLL(None)
+T = TypeVar("T")
 
 
 class Address(NamedTuple):
     # As `Claims` knows it.
     name: int
     family: int
-    # For a Unix socket, its path.
+    # For a Unix socket or a lock, its path.
     host: str
 
     def __str__(self) -> str:
-        return f"port {self.name}" if self.name < PORTS else f"the socket {self.host!a}"
+        kind = "socket" if self.family else "lock"
+        return f"port {self.name}" if self.name < PORTS else f"the {kind} {self.host!a}"
 
 
 class AddressWatch:
-    """Answers for the calls of one job. `listeners` are from `listen_to_calls`."""
+    """Answers for the calls of one job, which `start` starts."""
 
-    def __init__(self, listeners: list[int], claims: Claims) -> None:
-        self.listeners = listeners
+    def __init__(self, claims: Claims, home: Path | None) -> None:
+        self.listeners: list[int] = []
         # The first that another job had. This job must then be stopped, and has no result.
         self.taken: Address | None = None
         self._claims = claims
+        self._home = home
         # When to look again at each that the job has called, soonest first.
         self._called: dict[Address, float] = {}
+        self._socket_files: set[int] = set()
+        # The kernel numbers a job's calls in turn, so a gap is one that a signal has cut short.
+        self._last_id: int | None = None
+        self._missed_a_call = False
+        # The filter stays on this thread, the job's parent, which makes the first and the last call.
+        self._thread = ThreadPoolExecutor(1)
+
+    def start(self, launch: Callable[[], T], *, clients: bool) -> T:
+        """Without `clients`, only what the job binds or locks is watched."""
+        self.listeners = self._thread.submit(_listen_to_calls, clients).result()
+        self._mark()
+        return self._thread.submit(launch).result()
+
+    def close(self) -> None:
+        for listener in self.listeners:
+            os.close(listener)
+        self._thread.shutdown()
+
+    def missed_a_call(self) -> bool:
+        """A signal can end a call that waits for its answer. Python then takes a `connect` for made."""
+        self._mark()
+        return self._missed_a_call
+
+    def lost_a_socket_file(self) -> bool:
+        """Most servers delete the file before they bind it, and so before they can be stopped."""
+        return any(map(self._claims.was_wanted_by_another, self._socket_files))
+
+    def _mark(self) -> None:
+        if self.listeners:
+            call: Future[None] = self._thread.submit(_make_idle_call)
+            while not call.done():
+                select.select(self.listeners, [], [], 0.001)
+                self.answer()
 
     @property
     def due(self) -> float:
@@ -100,22 +141,40 @@ class AddressWatch:
             self._check_server(address)
 
     def _answer(self, listener: int) -> None:
-        assert _CALLS
         # The caller may be interrupted or die at any moment.
         with contextlib.suppress(OSError):
             fcntl.ioctl(listener, _RECEIVE, call := bytearray(80))
             id, thread_id, number, descriptor, *arguments = struct.unpack_from("QI4xi12x6Q", call)
-            place = arguments[3:] if number == _CALLS.sendto else arguments[:2]
             with contextlib.suppress(OSError, ValueError, OverflowError):
-                if address := _read_address(thread := Path("/proc", str(thread_id)), *place):
-                    if number == _CALLS.bind:
-                        self._bind(address, thread / f"fd/{descriptor}")
-                    else:
-                        self._check_server(address)
-                        self._called.pop(address, None)
-                        self._called[address] = time.monotonic() + RECHECK_SECONDS
-            if not self.taken:
+                self._judge(Path("/proc", str(thread_id)), number, descriptor, arguments)
+            # The reaper's own call must return in any case.
+            if not self.taken or Path(f"/proc/self/task/{thread_id}").exists():
                 fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
+            self._missed_a_call |= self._last_id not in (None, id - 1)
+            self._last_id = id
+
+    def _judge(self, thread: Path, number: int, descriptor: int, arguments: list[int]) -> None:
+        assert _CALLS
+        if number == _CALLS.flock:
+            self._lock(thread / f"fd/{descriptor}")
+        elif address := _read_address(thread, *(arguments[3:] if number == _CALLS.sendto else arguments[:2])):
+            if number == _CALLS.bind:
+                self._bind(address, thread / f"fd/{descriptor}")
+            else:
+                self._check_server(address)
+                self._called.pop(address, None)
+                self._called[address] = time.monotonic() + RECHECK_SECONDS
+
+    def _lock(self, file: Path) -> None:
+        if not self._home or not (path := file.readlink()).is_relative_to(self._home):
+            return
+        *folders, _ = path.relative_to(self._home).parts or ("",)
+        # A tool's lock in its own hidden folder guards files that are as much the job's own.
+        is_a_tools = folders and folders[0].startswith(".") and not any("lock" in each for each in folders)
+        if not is_a_tools and _is_own_copy(file, path):
+            address = Address(name_of(b"lock " + bytes(path)), socket.AF_UNSPEC, str(path))
+            if not self._claims.bind(address.name, 0, address.family, 0, address.host):
+                self.taken = self.taken or address
 
     def _bind(self, address: Address, its_socket: Path) -> None:
         protocol = os.getxattr(its_socket, "system.sockprotoname").rstrip(b"\0")
@@ -124,27 +183,38 @@ class AddressWatch:
         family, kind = _SOCKETS.get(protocol, (socket.AF_UNIX, 0))
         if not self._claims.bind(address.name, its_socket.stat().st_ino, family, kind, address.host):
             self.taken = self.taken or address
+        elif family == socket.AF_UNIX and address.host.startswith("/"):
+            self._socket_files.add(address.name)
 
     def _check_server(self, address: Address) -> None:
         if self._claims.is_served_by_another(address.name) and _is_this_machines(address):
             self.taken = self.taken or address
 
 
-def listen_to_calls() -> list[int]:
-    """Has this process and its descendants wait for an answer at each address. Empty if the kernel can't."""
+def _make_idle_call() -> None:
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    _libc.bind(-1, None, 0)
+    signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
+
+
+def _listen_to_calls(clients: bool) -> list[int]:
+    """Has this thread and what it starts wait for an answer at each address. Empty if the kernel can't."""
     if not _CALLS or _LINUX < (5, 5):
         return []
+    notify, allow = (_RETURN, 0, 0, _NOTIFY), (_RETURN, 0, 0, _ALLOW)
     program = [
-        *((_LOAD, 0, 0, _PROCESSOR), (_JUMP_IF_EQUAL, 0, 7, _CALLS.processor)),
-        *(
-            (_LOAD, 0, 0, _NUMBER),
-            (_JUMP_IF_EQUAL, 4, 0, _CALLS.bind),
-            (_JUMP_IF_EQUAL, 3, 0, _CALLS.connect),
-        ),
-        # A plain `send` is a `sendto` with an address of length 0.
-        *((_JUMP_IF_EQUAL, 0, 3, _CALLS.sendto), (_LOAD, 0, 0, _SIXTH_ARGUMENT), (_JUMP_IF_EQUAL, 1, 0, 0)),
-        *((_RETURN, 0, 0, _NOTIFY), (_RETURN, 0, 0, _ALLOW)),
+        (_LOAD, 0, 0, _PROCESSOR),
+        (_JUMP_IF_EQUAL, 1, 0, _CALLS.processor),
+        allow,
+        (_LOAD, 0, 0, _NUMBER),
     ]
+    for number in (_CALLS.bind, _CALLS.flock, *([_CALLS.connect] if clients else [])):
+        program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
+    if clients:
+        # A plain `send` is a `sendto` with an address of length 0.
+        program += [(_JUMP_IF_EQUAL, 0, 3, _CALLS.sendto), (_LOAD, 0, 0, _SIXTH_ARGUMENT)]
+        program += [(_JUMP_IF_EQUAL, 1, 0, 0), notify]
+    program.append(allow)
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in program))
     flags = _SPEC_ALLOW | _NEW_LISTENER | (_WAIT_KILLABLE if _LINUX >= (5, 19) else 0)
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
@@ -169,6 +239,15 @@ def _read_address(thread: Path, start: int, length: int) -> Address | None:
             port, family, socket.inet_ntop(family, raw[8:24] if family == socket.AF_INET6 else raw[4:8])
         )
     return None
+
+
+def _is_own_copy(file: Path, path: Path) -> bool:
+    """An overlay may give a file the inode of the machine's, but never its folder's device."""
+    folder = path if file.is_dir() else path.parent
+    try:
+        return not (file.parents[1] / "root" / folder.relative_to("/")).samefile(folder)
+    except FileNotFoundError:
+        return True
 
 
 def _socket_file(thread: Path, name: str) -> Address:

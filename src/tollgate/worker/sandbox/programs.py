@@ -56,7 +56,7 @@ def account_programs() -> Programs:
     inside = tuple(f"{folder}/" for folder in installed)
     targets = {Path(real) for real in map(os.path.realpath, shortcuts) if not real.startswith(inside)}
     bins = {target.parent for target in targets if target.parent.name == "bin"}
-    links = {link for path in (*paths, *shortcuts, Path(sys.executable), home) for link in _links_to(path)}
+    links = {link for path in (*paths, *shortcuts, Path(sys.executable), home) for link in links_to(path)}
     linked = _changeable([*targets, *bins, *(folder.with_name("lib") for folder in bins)])
     return Programs(installed, {link for link in links if not str(link).startswith(inside)}, linked)
 
@@ -82,13 +82,16 @@ def _links_in(folder: Path) -> Iterator[os.DirEntry[str]]:
         yield from (entry for entry in entries if entry.is_symlink() and os.access(entry, os.X_OK))
 
 
-def _links_to(path: Path, most: int = 40) -> Iterator[Path]:
+def links_to(path: Path, most: int = 40) -> Iterator[Path]:
     """Each link that the kernel follows on its way there, if this account could replace it."""
     for step in (path, *path.parents):
         if most and os.path.islink(step):  # noqa: PTH114
-            link = step.parent.resolve() / step.name
+            link = Path(os.path.realpath(step.parent), step.name)
             yield from [link] if os.access(link.parent, os.W_OK) else []
-            yield from _links_to(link.parent / link.readlink(), most - 1)
+            yield from links_to(link.parent / link.readlink(), most - 1)
+            # Others may lead to its folder.
+            yield from links_to(step.parent, most - 1) if link != step else ()
+            return
 
 
 def _git_installation() -> Path:

@@ -39,7 +39,7 @@ from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
 from tollgate.worker.sandbox.home import give_own_home
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
-from tollgate.worker.sandbox.programs import account_programs, own_programs
+from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
 ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
@@ -220,6 +220,9 @@ class Sandbox:
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
         mounts.allow(Access.HIDDEN, [claims_file().parent])
         mounts.allow(Access.WRITE, self._isolation.show)
+        # A link in place of one would show the next job whatever it leads to.
+        mounts.fix_folders(self._isolation.show)
+        mounts.fix_links(link for path in self._isolation.show for link in links_to(path.absolute()))
         mounts.allow(Access.READ, shared)
         return mounts
 

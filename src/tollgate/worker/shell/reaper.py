@@ -17,12 +17,12 @@ import socket
 import subprocess
 import sys
 import time
+from functools import partial
 from pathlib import Path
-from typing import Any
 
-from tollgate.worker.sandbox.claims import Claims
+from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
 from tollgate.worker.sandbox.namespaces import furnish, line_to_init
-from tollgate.worker.sandbox.ports import AddressWatch, listen_to_calls
+from tollgate.worker.sandbox.ports import AddressWatch
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
 # the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output.
@@ -31,7 +31,8 @@ WAIT, RUN, ALIVE, KILL = b"w", b"r", b"a", b"k"
 GO = b"g"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"
-# Followed by the address's name, a space, and the address in words.
+# Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
+# count. After this one, nothing does.
 TAKEN = b"t"
 MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
@@ -120,36 +121,28 @@ def kill_all(job: int) -> None:
             time.sleep(0.002)
 
 
-def start(
-    given: dict[str, Any], its_input: socket.socket, output: int
-) -> tuple[subprocess.Popen[bytes], list[int]]:
-    """Also returns the listener to its calls, if it is isolated and the kernel has one."""
-    ours, theirs = socket.socketpair()
-    with ours:
-        with its_input, theirs:
-            job = subprocess.Popen(
-                [*given["launcher"], *SHELL, given["command"], given["check"]],
-                stdin=its_input.fileno(),
-                stdout=output,
-                stderr=output,
-                cwd=given["cwd"],
-                env=given["env"],
-                start_new_session=True,
-                preexec_fn=(lambda: socket.send_fds(theirs, [b"."], listen_to_calls()))
-                if given["steps"]
-                else None,
-            )
-        return job, socket.recv_fds(ours, 1, 1)[1]
-
-
-def run(worker: Worker, claims: Claims, order: int, output: int) -> bytes:
+def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: int) -> bytes:
     line, its_input = line_to_init()
-    with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as descriptors:
+    with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
-        job, listeners = start(given, its_input, output)
-        for descriptor in (output, *listeners):
-            descriptors.callback(os.close, descriptor)
-        addresses = AddressWatch(listeners, claims)
+        stack.callback(os.close, output)
+        home = given["env"].get("HOME")
+        addresses = stack.enter_context(
+            contextlib.closing(AddressWatch(claims, home and Path(home).resolve()))
+        )
+        launch = partial(
+            subprocess.Popen,
+            [*given["launcher"], *SHELL, given["command"], given["check"]],
+            stdin=its_input.fileno(),
+            stdout=output,
+            stderr=output,
+            cwd=given["cwd"],
+            env=given["env"],
+            start_new_session=True,
+        )
+        with its_input:
+            is_watched = given["steps"] and widest_name != MACHINE
+            job = addresses.start(launch, clients=widest_name < EVERY_ADDRESS) if is_watched else launch()
         try:
             if given["steps"]:
                 # The launcher itself may call an address, as a look-up of an account does.
@@ -165,8 +158,19 @@ def run(worker: Worker, claims: Claims, order: int, output: int) -> bytes:
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
         if addresses.taken:
-            return TAKEN + f"{addresses.taken.name} {addresses.taken}".encode()
-        return ending if ending == INTERRUPTED or line.recv(1) else NOT_STARTED
+            return (
+                TAKEN + f"{addresses.taken.name} another job on this machine has {addresses.taken}".encode()
+            )
+        if ending != INTERRUPTED and not line.recv(1):
+            return NOT_STARTED
+        if addresses.lost_a_socket_file():
+            return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
+        if widest_name < EVERY_ADDRESS and addresses.missed_a_call():
+            return (
+                ending
+                + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
+            )
+        return ending
 
 
 def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> bytes:
@@ -178,7 +182,7 @@ def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: flo
         worker.line.send(GO)
         while not (descriptors := worker.wait(math.inf)):
             pass
-        return run(worker, claims, *descriptors)
+        return run(worker, claims, max(names, default=0), *descriptors)
     return INTERRUPTED
 
 

@@ -11,12 +11,12 @@ from pathlib import Path
 
 import psutil
 
-from tollgate.packs.faults import MachineFault, TreeFault
+from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Assignment, Disturbed, LogSink, Runner, Verdict
-from tollgate.worker.sandbox.claims import MACHINE
+from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import reaper
 from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
@@ -31,7 +31,7 @@ DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
 # More than a pipe and the reader's buffers hold.
 MOST_UNREAD_BYTES = 4 * 2**20
-# A job that meets its neighbours at more addresses than this runs alone on the machine.
+# A job that meets its neighbours at more addresses than this gets every address to itself.
 MOST_RESERVED_ADDRESSES = 2
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
@@ -95,6 +95,8 @@ class ShellRunner(Runner):
         try:
             verdict = await self._run_to_verdict(print_output)
             room.look()
+            if not verdict.passed and (disk := await room.other_full_disk()):
+                raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
             if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
                 self._needs = [MACHINE]
                 if room.ran_out:
@@ -163,13 +165,16 @@ class ShellRunner(Runner):
             await race(self._read_the_rest(reading), stop.wait())
             if reading.done():
                 reading.result()
-        if ending.startswith(reaper.TAKEN):
-            name, _, address = ending.removeprefix(reaper.TAKEN).decode().partition(" ")
+        ending, (name, _, doubt) = ending[:1], ending[1:].decode().partition(" ")
+        has_ended = ending in (reaper.PASSED, reaper.FAILED) or stop.is_set()
+        passed = ending == reaper.PASSED and not watch.failed
+        if ending == reaper.TAKEN or (doubt and has_ended and not passed):
             needs = [*self._needs, int(name)]
-            self._needs = needs if len(needs) <= MOST_RESERVED_ADDRESSES else [MACHINE]
-            raise Disturbed(f"another job on this machine has {address}")
-        if ending in (reaper.PASSED, reaper.FAILED) or stop.is_set():
-            return ending == reaper.PASSED and not watch.failed
+            is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs) < EVERY_ADDRESS
+            self._needs = needs if is_narrow else [max(*needs, EVERY_ADDRESS)]
+            raise Disturbed(doubt)
+        if has_ended:
+            return passed
         fault, why = CUT_SHORT[ending]
         raise fault(why)
 
