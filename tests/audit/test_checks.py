@@ -180,6 +180,23 @@ def fails_a_change_whose_control_failed_too(story):
     story.reject(a, story.build(a, outcome="failed"), control=control, note="")
 
 
+@caught_by("control")
+def fails_a_change_whose_last_control_ended_before_the_deciding_build(story):
+    first = story.build(a := story.approve(), outcome="failed")
+    control, last = (story.build(kind="main", subject=a) for _ in range(2))
+    deciding = story.build(like=first, outcome="failed")
+    story.reject(a, deciding, control=control, first_failure=first, last_control=last, note="")
+
+
+@caught_by("control")
+def fails_a_change_that_had_not_failed_before_its_control(story):
+    control = story.build(kind="main", subject=(a := story.approve()))
+    first = story.build(a, outcome="failed")
+    deciding = story.build(like=first, outcome="failed")
+    last = story.build(kind="main", subject=a)
+    story.reject(a, deciding, control=control, first_failure=first, last_control=last, note="")
+
+
 @caught_by("passed")
 def lands_on_a_scout(story):
     a = story.approve()

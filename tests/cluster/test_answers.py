@@ -91,19 +91,24 @@ def test_search_finds_a_title_an_author_a_commit_and_an_id_in_pages(gate):
 
 def test_flakes_lists_the_flaky_test_and_not_the_broken_one_and_the_report_adds_up(gate, tmp_path):
     project, flaked = gate.project, shlex.quote(str(tmp_path / "flaked"))
-    twice = f"(mkdir {flaked}-1 || mkdir {flaked}-2) 2>&-"
-    gate.job = f"sleep 0.3; test -e shop/cart && {twice} && echo FAILED test_clock && exit 1; {gate.job}"
+    unmended = f"test ! -e {flaked}"
+    gate.job = f"sleep 0.3; test -e shop/cart && {unmended} && echo FAILED test_clock && exit 1; {gate.job}"
     api = gate.up("--workers", 4, "--policy", "classic", settings=NAMES_TESTS)
     assert gate.json("flakes") == [] and "Nothing has ended" in gate.cli("report").stdout
     bad = api.approve(project.branch("bad", {"broken": "FAILED test_real\n"}))
     assert api.endings(bad) == ["failed"]
     unlucky = api.approve(project.branch("cart", {"shop/cart": "1\n"}))
     assert api.endings(unlucky) == ["failed"] and gate.json("flakes") == []
+    failures = sum(
+        each["kind"] == "chain" and each["state"] == "failed"
+        for each in api.get(f"/v1/changes/{unlucky}/story")["builds"]
+    )
+    (tmp_path / "flaked").touch()
     gate.cli("retry", unlucky, "--wait")
 
     (flake,) = gate.json("flakes")
-    assert (flake["test"], flake["failures"], flake["since_change"]) == ("test_clock", 2, unlucky)
-    assert flake["proven"] and flake["wasted_runs"] == 2
+    assert (flake["test"], flake["failures"], flake["since_change"]) == ("test_clock", failures, unlucky)
+    assert flake["proven"] and flake["wasted_runs"] == failures > 1
     assert flake["worker_seconds"] >= 0.6 and flake["wait_seconds"] >= 0.3
     assert f"change {unlucky}" in gate.cli("flakes").stdout
 

@@ -36,8 +36,8 @@ async def test_a_flake_costs_the_builds_on_top_and_the_second_try(history):
     assert (flake.wasted_runs, flake.worker_seconds, flake.wait_seconds) == (3, 3 * 2 * 100, 3 * 100)
 
 
-def fail_by_two_flakes() -> Story:
-    """A's builds fail after 100 and 300 seconds, and its verdict comes after 600. B and C stay queued."""
+def fail_by_flakes() -> Story:
+    """A fails after 100, 300 and 600 seconds, and its verdict comes after 700. B and C stay queued."""
     gate = Story("classic")
     gate.approve(*"ABC")
     for seconds in (100, 200):
@@ -45,12 +45,15 @@ def fail_by_two_flakes() -> Story:
         gate.fails("A", test="test_clock")
     gate.wait(300)
     gate.passes("-A")
+    gate.fails("A", test="test_clock")
+    gate.wait(100)
+    gate.passes("-A")
     gate.expect(failed="A", queued="BC")
     return gate
 
 
 async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(history):
-    gate = fail_by_two_flakes()
+    gate = fail_by_flakes()
     unlucky = gate.ids["A"]
     gate.withdraw("B")
     gate.withdraw("C")
@@ -59,14 +62,14 @@ async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(h
     gate.play()
     assert gate.change("A").state == "merged"
     (flake,) = (await history(gate).flakes(10)).flakes
-    assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 2, unlucky)
-    assert (flake.proven, flake.same_tree_passed) == (True, 2)
-    assert (flake.wasted_runs, flake.worker_seconds) == (4, 2 * (3 * 100 + 200))
-    assert flake.wait_seconds == 600 + 2 * 100
+    assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 3, unlucky)
+    assert (flake.proven, flake.same_tree_passed) == (True, 3)
+    assert (flake.wasted_runs, flake.worker_seconds) == (5, 2 * (3 * 100 + 200))
+    assert flake.wait_seconds == 700 + 2 * 100
 
 
 async def test_a_retry_that_merges_on_a_newer_main_shows_no_flake(history):
-    gate = fail_by_two_flakes()
+    gate = fail_by_flakes()
     gate.play()
     gate.approve("A")
     gate.play()

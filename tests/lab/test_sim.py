@@ -7,7 +7,7 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.cli.main import main
 from tollgate.core import rules
-from tollgate.lab.sim import Simulation, Suite, sim_config
+from tollgate.lab.sim import Delays, Simulation, Suite, sim_config
 from tollgate.lab.workloads.catalog import generate
 from tollgate.lab.workloads.workload import Approve, Defect, Fault, Header, OutsidePush, Workload
 from tollgate.policy.registry import POLICIES
@@ -135,3 +135,28 @@ def test_outages_fail_nobody_and_leave_no_crawl(outages, selective):
     report = simulation.run()
     assert (report.clean, report.failed, report.wrongly_failed) == (True, len(broken), 0)
     assert report.wait_max * 60 < 7 * RUN
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+@pytest.mark.parametrize("length", [0.15, 0.7, 1.6])
+def test_no_one_outage_fails_a_good_change_whenever_it_comes(policy, length):
+    """Checkouts take up to a run or two, so builds that start together reach the service far apart."""
+    struck = 0
+    for offset in range(40):
+        header = Header(
+            workload="test", seed=offset, workers=80, run_minutes=RUN / 60, run_spread=0.3, flake_rate=0.0
+        )
+        broken = {2: defect(0.5)} if offset % 2 else {}
+        workload = Workload(header, tuple(changes(4, 4, broken)))
+        suite = Suite(offset % 4 > 1, ((offset * RUN / 10, (offset / 10 + length) * RUN),))
+        config = sim_config(workload, Queue(policy=policy))
+        simulation = Simulation(workload, config, delays=Delays(checkout=RUN / 2), suite=suite)
+        report = simulation.run()
+        assert (report.clean, report.failed, report.wrongly_failed) == (True, len(broken), 0), offset
+        struck += any(
+            result.test == "service/up"
+            for runs in simulation.world.workers.history.values()
+            for run in runs
+            for result in run.results.values()
+        )
+    assert struck >= 10

@@ -47,11 +47,22 @@ LISTED = {
         ),
     ],
     "core/controls.py": [
-        ("a control runs the same tests", "not bases.selects_all_of(control, build) or ", ""),
-        ("a control starts first", "0 < control.started_index < build.started_index", "True"),
-        ("an old control needs an earlier failure", "> build.started_index or follows_a", "> 0 or follows_a"),
         ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
-        ("a build waits for its control", 'if build.kind != "chain":', "if True:"),
+    ],
+    "core/proof.py": [
+        ("a control follows the first failure", "control.started_index > sign.told_at", "True"),
+        ("the deciding build follows the control", "control.ended_index < failure.started_index", "True"),
+        ("the last control ends after it", "each.ended_index > build.ended_index", "True"),
+        ("a control runs the tests that failed", " and bases.selects_all_of(control, sign.build)", ""),
+        ("so does the last", "if bases.selects_all_of(each, build)", ""),
+        ("a scout must fail the same test", "self.test is None or self.test in failed_tests(build)", "True"),
+        ("no other change may have failed it", " and _has_part_of(state, each, suspect.parent or 0)", ""),
+        (
+            "a control holds what that scout did",
+            "(is_exact or _has_part_of(state, sign.build, control.candidate))",
+            "True",
+        ),
+        ("an unsteady test needs more runs", " and not any(lacking(state, suspect, failed, build))", ""),
     ],
     "core/doubt.py": [
         ("tests that main fails are a pause", "return self.widest_failed in self.failing", "return False"),
@@ -78,7 +89,7 @@ LISTED = {
         ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
         ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
         ("a second push keeps them too", "if oldest is None or oldest.depth:", "if True:"),
-        ("a promotion keeps them", "        if has_failed:", "        if False:"),
+        ("a promotion keeps them", "companion.place < overtaken", "False"),
         ("so does a failure after it", "state.companions.values() if failed.also else ()", "()"),
     ],
     "core/state.py": [

@@ -10,12 +10,12 @@ def test_the_chain_is_as_deep_as_the_pool():
     assert {build.change for build in play.chain_builds()} == set(range(1, 31))
 
 
-def test_a_break_cuts_the_chain_and_takes_two_failures():
+def test_a_break_cuts_the_chain_and_takes_the_failures_of_a_proof():
     play = Play(changes(8, 100, {3: defect(0.5)}), WIDE).until(0.6)
     assert not play.live_on_top_of(3)
     play.to_the_end()
     assert play.failed == [3]
-    assert [build.state for build in play.chain_builds() if build.change == 3] == ["failed", "failed"]
+    assert [build.state for build in play.chain_builds() if build.change == 3] == ["failed"] * 3
 
 
 def test_a_later_pass_carries_a_flake():

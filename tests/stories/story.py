@@ -136,9 +136,17 @@ class Story:
             self.shard_ends(self.run(name), 0, "failed", test)
 
     def fails_again(self, name: str) -> None:
-        """What a verdict needs after a first failure: this build fails, and its control passes."""
+        """What a verdict needs after a first failure. The second try fails too, and then the proof is run."""
         self.fails(name)
-        self.passes(f"-{name[-1]}")
+        self.is_convicted(name)
+
+    def is_convicted(self, name: str, *, hangs: bool = False) -> None:
+        """Its control passes, its next build fails, and the last control passes."""
+        control = f"-{name[-1]}"
+        self.passes(control)
+        for run in [run for run in self.workers.runs if self.name(run.build) == name]:
+            self.shard_ends(run, 0, "timeout" if hangs else "failed")
+        self.passes(control)
 
     def hangs(self, name: str) -> None:
         self.shard_ends(self.run(name), 0, "timeout")

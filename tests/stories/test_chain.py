@@ -30,7 +30,7 @@ def test_the_change_behind_a_failure_is_rebuilt_without_it(gate):
     gate.fails_again("A")
     gate.passes("B")
     gate.expect(merged="B", failed="A")
-    assert (gate.change("A").build, gate.change("A").reason) == (gate.builds("A")[1].id, "tests")
+    assert (gate.change("A").build, gate.change("A").reason) == (gate.builds("A")[2].id, "tests")
 
 
 def test_one_failed_shard_at_the_head_cancels_all_behind_it_at_once(gate):
@@ -50,7 +50,7 @@ def test_a_failure_in_the_middle_waits_for_its_verdict_and_spares_those_ahead(ga
     gate.expect(queued="ABC")
     gate.passes("A", "AC")
     gate.expect(merged="AC", failed="B")
-    assert gate.runs == 5
+    assert gate.runs == 6
 
 
 def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
@@ -63,8 +63,8 @@ def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
     gate.fails_again("B")
     gate.passes("C")
     gate.expect(merged="C", failed="AB")
-    assert gate.change("B").build == gate.builds("B")[1].id
-    assert gate.runs == 10
+    assert gate.change("B").build == gate.builds("B")[2].id
+    assert gate.runs == 12
 
 
 def test_a_second_failed_shard_restarts_nothing(gate):
@@ -75,7 +75,7 @@ def test_a_second_failed_shard_restarts_nothing(gate):
     gate.fails_again("A")
     gate.passes("B", "BC")
     gate.expect(merged="BC", failed="A")
-    assert gate.runs == 6
+    assert gate.runs == 7
 
 
 def test_the_window_bounds_the_chain_and_follows_the_verdicts(begin):

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
-from tollgate.core import bases, rules
+from tollgate.core import bases, controls, proof, rules
 from tollgate.core.control_planner import RETRY_SECONDS
 from tollgate.core.model import Base
 from tollgate.core.policy import Idle
@@ -30,58 +30,114 @@ def fail(gate, build):
     return build
 
 
-def test_the_own_build_goes_to_the_pool_only_once_its_control_has_started(gate):
-    world = gate.world
-    gate.planner.suspect(own := candidate(gate, "A"), 0)
-    world.merge(own.id)
-    world.step()
-    assert [gate.name(build) for build in world.leader.unreleased] == ["-A"]
+def ends(gate, build, outcome="passed", test=None):
+    run = gate.workers.history[build.id][0]
+    for shard in run.unfinished if outcome == "passed" else [0]:
+        gate.shard_ends(run, shard, outcome, test)
+    return build
+
+
+def control(gate, names, base=None):
+    """The story starts it, so that the rules are tested whatever the core would have started."""
+    tested, state = candidate(gate, names), gate.world.state
+    gate.planner.controls.start_round(tested, 0, base or bases.of_chain_build(state, tested, 1), 1)
+    build = state.builds[state.next_build - 1]
     gate.settle()
-    assert gate.running == ["-A", "A"]
+    return build
 
 
-def test_a_control_that_had_ended_shows_nothing_about_a_first_failure(gate):
-    own = suspect(gate, "A")
-    gate.passes("-A")
-    gate.planner.cancel(own, "no longer suspected")
-    assert not reject(gate, fail(gate, start(gate, "A")))
+def verdict(gate, names):
+    return rules.verdict(gate.world.state, candidate(gate, names), machines=4)
 
 
-def test_a_control_on_a_newer_base_may_have_skipped_the_test(gate, monkeypatch):
-    old_main = Base(0, gate.origin.main)
-    landing = start(gate, "A")
-    gate.passes("A")
-    gate.planner.land([landing])
+@pytest.mark.parametrize(
+    ("order", "is_proof"),
+    [
+        ("1 1 c c 2 l 2 l", True),
+        ("1 1 c c 2 2 l l", True),
+        ("1 1 c l c 2 2 l", True),
+        ("1 c 1 c 2 l 2 l", False),
+        ("1 1 c 2 c l 2 l", False),
+        ("1 1 c c 2 l l 2", False),
+        ("c c 1 1 2 l 2 l", False),
+    ],
+)
+def test_a_verdict_needs_a_failure_a_pass_and_a_failure_in_turn_and_a_pass_after_them(gate, order, is_proof):
+    """A build starts at its first mention, and ends at its second. B is not first, so the core adds none."""
+    builds = {}
+    for name in order.split():
+        if name in builds:
+            ends(gate, builds[name], "failed" if name.isdigit() else "passed")
+        else:
+            builds[name] = start(gate, "AB") if name.isdigit() else control(gate, "AB")
+    assert bool(verdict(gate, "AB")) == is_proof
+
+
+def convict(gate, names, test=None, **bases):
+    """All of a proof but its first failure."""
+    ends(gate, control(gate, names, bases.get("between")))
+    ends(gate, start(gate, names), "failed", test)
+    ends(gate, control(gate, names, bases.get("last")))
+    return verdict(gate, names)
+
+
+@pytest.mark.parametrize(
+    ("scout", "named", "prefix", "is_proof"),
+    [
+        ("C", "t", "AC", True),
+        ("AC", "t", "ABC", True),
+        ("C", "other", "AC", False),
+        ("C", None, "AC", False),
+        ("BC", "t", "AC", False),
+    ],
+)
+def test_a_scout_is_the_first_failure_only_if_it_fails_that_test_and_no_other_change_can_have(
+    gate, scout, named, prefix, is_proof
+):
+    ends(gate, start(gate, scout, "scout"), "failed", named)
+    assert bool(convict(gate, prefix, "t" if named else None)) == is_proof
+
+
+@pytest.mark.parametrize(("prefix", "is_proof"), [("AC", True), ("BC", False)])
+def test_a_control_on_another_prefix_counts_if_it_holds_what_the_first_failure_did(gate, prefix, is_proof):
+    ends(gate, start(gate, "AC", "scout"), "failed", "t")
+    ends(gate, control(gate, prefix))
+    ends(gate, start(gate, "ABC"), "failed", "t")
+    ends(gate, control(gate, "ABC"))
+    assert bool(verdict(gate, "ABC")) == is_proof
+
+
+@pytest.mark.parametrize("which", ["between", "last"])
+def test_a_control_on_a_newer_base_may_have_skipped_the_test(gate, which):
+    ends(gate, start(gate, "ABC"), "failed")
+    gate.planner.land([ends(gate, start(gate, "A"))])
     gate.settle()
-    suspect(gate, "B")
-    monkeypatch.setattr(bases, "of_chain_build", lambda *_: old_main)
-    failure = fail(gate, start(gate, "B"))
-    gate.passes("-B")
-    assert not reject(gate, failure)
+    assert not convict(gate, "BC", **{which: Base(1, gate.origin.main)})
+
+
+def make_red(gate):
+    while not gate.paused:
+        gate.wait(RETRY_SECONDS)
+        gate.fails("-A")
 
 
 def test_a_control_from_before_a_red_spell_shows_nothing_after_it(gate):
     fail(gate, start(gate, "A"))
+    (before,) = gate.builds("-A")
     gate.passes("-A")
-    fail(gate, start(gate, "", "main"))
-    while not gate.paused:
-        gate.wait(RETRY_SECONDS)
-        gate.fails("-A")
+    make_red(gate)
     gate.wait(RETRY_SECONDS)
     gate.passes("-A")
-    assert not gate.paused and not reject(gate, fail(gate, start(gate, "A")))
+    assert not gate.paused and before not in controls.of(gate.world.state, candidate(gate, "A"))
+    assert not reject(gate, fail(gate, start(gate, "A")))
 
 
 def test_nobody_is_blamed_while_main_is_red(gate):
-    own = suspect(gate, "B")
-    fail(gate, start(gate, "B"))
-    gate.passes("-B")
-    fail(gate, suspect(gate, "A"))
-    gate.fails("-A")
-    gate.wait(RETRY_SECONDS)
-    gate.fails("-A", "-A", "-A")
-    gate.promote("B")
-    assert gate.paused and own.live and not rules.verdict(gate.world.state, candidate(gate, "B"), 4)
+    ends(gate, start(gate, "AB"), "failed")
+    assert convict(gate, "AB")
+    fail(gate, start(gate, "A"))
+    make_red(gate)
+    assert not verdict(gate, "AB")
 
 
 def test_a_short_pool_spends_no_control_on_a_suspect_whose_build_may_yet_pass(gate):
@@ -92,20 +148,37 @@ def test_a_short_pool_spends_no_control_on_a_suspect_whose_build_may_yet_pass(ga
     assert gate.running == ["-A", "A"]
 
 
-def test_one_flaked_control_does_not_show_that_the_tests_fail_without_the_change(gate):
-    gate.planner.suspect(candidate(gate, "B"), 1)
-    gate.planner.suspect(candidate(gate, "A"), 0, copies=2)
-    gate.planner.suspect(candidate(gate, "C"), 2)
-    gate.settle()
-    builds = [start(gate, "A") for _ in range(3)]
-    gate.passes("-B", "-C")
-    gate.fails("-A")
-    assert not any(reject(gate, build) for build in [fail(gate, each) for each in builds])
+def test_a_test_that_has_failed_a_control_needs_more_failures_and_as_many_passes(gate):
+    ends(gate, start(gate, "AB"), "failed", "coin")
+    ends(gate, control(gate, "AB"))
+    ends(gate, control(gate, "AB"), "failed", "coin")
+    rounds = next(count for count in range(1, 20) if convict(gate, "AB", "coin"))
+    assert rounds >= 5 and sum(each.state == "passed" for each in gate.builds("-B")) >= 5
 
 
-def test_a_suspect_on_main_that_is_not_first_may_have_a_failed_control(gate):
-    builds = [suspect(gate, "B"), start(gate, "B"), start(gate, "B")]
-    gate.fails("-B")
-    for build in builds:
-        fail(gate, build)
-    assert suspect(gate, "B").live
+def test_a_flake_of_another_test_does_not(gate):
+    ends(gate, start(gate, "AB"), "failed", "own")
+    ends(gate, control(gate, "AB"), "failed", "coin")
+    assert convict(gate, "AB", "own")
+
+
+def test_so_does_one_that_has_often_failed_good_trees(gate):
+    for _ in range(3):
+        ends(gate, start(gate, "C", "scout"), "failed")
+    ends(gate, start(gate, "C", "scout"))
+    ends(gate, start(gate, "AB"), "failed")
+    assert not convict(gate, "AB")
+    assert any(convict(gate, "AB") for _ in range(proof.MOST_FAILURES))
+
+
+def test_the_last_control_is_timed_to_end_just_after_the_deciding_build(gate):
+    first = start(gate, "AB")
+    gate.wait(100)
+    fail(gate, first)
+    fail(gate, suspect(gate, "AB"))
+    gate.wait(100)
+    gate.passes("-B")
+    suspect(gate, "AB")
+    assert gate.running == ["AB"]
+    gate.wait(11)
+    assert gate.running == ["-B", "AB"]

@@ -15,13 +15,15 @@ def everything_fails():
     return True
 
 
-def test_a_verdict_names_its_control_which_started_before_the_deciding_build(gate):
+def test_a_verdict_names_its_control_which_ended_before_the_deciding_build_began(gate):
     gate.approve("A")
     gate.fails("A")
     gate.fails_again("A")
-    (control,), change = gate.builds("-A"), gate.change("A")
+    (control, last), change = gate.builds("-A"), gate.change("A")
+    (rejected,) = gate.records(r.Rejected)
     assert (change.state, change.control, change.note) == ("failed", control.id, "")
-    assert control.started_index < gate.world.state.builds[change.build].started_index
+    assert (rejected.first_failure, rejected.last_control) == (gate.builds("A")[0].id, last.id)
+    assert control.ended_index < gate.world.state.builds[change.build].started_index
     assert f"Build {control.id} passed without it." in change.evidence[1]
     assert "same tests" not in " ".join(change.evidence)
 
@@ -53,7 +55,8 @@ def test_a_control_that_flakes_is_run_again(gate):
     gate.fails("A", "-A", "A")
     assert (gate.paused, gate.running) == (None, [])
     gate.wait(RETRY_SECONDS)
-    gate.fails_again("A")
+    assert gate.running == ["-A"] * 3
+    gate.play()
     assert (gate.change("A").state, gate.change("A").note) == ("failed", "")
 
 
@@ -158,10 +161,10 @@ def test_a_control_outlives_its_leader_and_the_archive(gate):
     gate.passes("-B")
     gate.world.archive_ended(100)
     gate.fail_over()
-    gate.fails("AB")
-    gate.passes("A")
+    gate.fails("AB", "AB")
+    gate.passes("A", "-B")
     gate.expect(merged="A", failed="B")
-    assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 1
+    assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 2
 
 
 def test_a_break_that_has_landed_unseen_is_no_pause_for_those_that_do_not_select_it(begin):

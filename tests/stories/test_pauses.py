@@ -84,7 +84,7 @@ def test_a_failure_waits_for_its_control(gate):
     gate.passes("A")
     gate.fails("AB")
     gate.expect(merged="A", queued="B")
-    gate.passes("-B")
+    gate.is_convicted("AB")
     gate.expect(merged="A", failed="B")
 
 
@@ -105,8 +105,7 @@ def test_a_timeout_fails_a_change_only_when_it_repeats_on_another_machine(gate):
     slow = gate.run("A").seats[0].machine
     gate.hangs("A")
     assert slow not in {seat.machine for seat in gate.run("A").seats}
-    gate.hangs("A")
-    gate.passes("-A")
+    gate.is_convicted("A", hangs=True)
     gate.expect(failed="A")
     assert gate.change("A").reason == "timeout"
 
@@ -122,13 +121,12 @@ def test_timeouts_on_one_slow_machine_blame_nobody(begin):
     gate.expect(merged="A")
 
 
-def test_with_one_machine_a_second_timeout_decides(begin):
+def test_with_one_machine_a_timeout_need_not_repeat_elsewhere(begin):
     gate = begin(machines=1)
     gate.approve("A")
     gate.hangs("A")
     assert gate.running == ["-A", "A"]
-    gate.hangs("A")
-    gate.passes("-A")
+    gate.is_convicted("A", hangs=True)
     gate.expect(failed="A")
 
 

@@ -45,13 +45,19 @@ def passed(gate, names, kind="chain"):
     return build
 
 
-def failed(gate, names, kind="chain"):
-    """A build that failed just after the start of a control, which passed."""
+def failed(gate, names):
+    """A failure that comes with all that a verdict needs."""
+    build = start(gate, names)
+    for _ in range(2):
+        for run in [run for run in gate.workers.runs if gate.name(run.build) == names]:
+            gate.shard_ends(run, 0, "failed")
+        gate.planner.suspect(candidate(gate, names), 0)
+        gate.settle()
+    gate.passes(f"-{names[-1]}")
     gate.planner.suspect(candidate(gate, names), 0)
-    build = start(gate, names, kind)
-    for run in [run for run in gate.workers.runs if gate.name(run.build) == names]:
-        gate.shard_ends(run, 0, "failed")
-    gate.passes(*(name for name in gate.running if name == f"-{names[-1]}"))
+    gate.settle()
+    gate.fails(names)
+    gate.passes(f"-{names[-1]}")
     return build
 
 
@@ -134,7 +140,7 @@ def test_only_a_passed_chain_build_lands(gate):
 
 
 def test_a_void_build_stays_void_when_the_old_order_returns(gate):
-    old_pass, old_failure = passed(gate, "A"), failed(gate, "A")
+    old_failure, old_pass = failed(gate, "A"), passed(gate, "A")
     gate.promote("B")
     gate.promote("A")
     with pytest.raises(RuleViolation, match="void"):
@@ -186,7 +192,9 @@ def test_only_a_failed_chain_build_fails_a_change(gate):
     failed(gate, "A")
     cancelled = start(gate, "A")
     gate.planner.cancel(cancelled, "proposed")
-    for build in (failed(gate, "A", "scout"), passed(gate, "A"), cancelled, start(gate, "A")):
+    scout = start(gate, "A", "scout")
+    gate.fails("A")
+    for build in (scout, passed(gate, "A"), cancelled, start(gate, "A")):
         with pytest.raises(RuleViolation, match="blames nobody"):
             reject(gate, build)
 

@@ -87,7 +87,8 @@ def job_base(run: Run):
     """`origin/BRANCH` and `TOLLGATE_BASE` are the commit of main that the build is on, below HEAD.
 
     A control may get an older base, or one that the gate made, to select the tests of a build that failed.
-    So may a scout after a failure, and then also a chain build whose own base is an outside push.
+    So may a scout after a failure, and then also a chain build whose own base is an outside push. So may a
+    chain build that leaves out an earlier change, or in which two changes touch one file.
     """
     failures = (report["at"] for report in run.jobs if report["outcome"] not in ("started", "pass"))
     first_failure = min(failures, default=inf)
@@ -122,10 +123,27 @@ def _is_made(report: dict, index: int | None) -> bool:
 def _may_be_made(run: Run, kind: str, build: dict | None, began: float, first_failure: float) -> bool:
     if kind != "chain":
         return kind == "main" or began > first_failure
+    if build and _hides_a_path(run, build):
+        return True
     # To a restored gate, the landings that it has lost are such a push. Not every build was read.
     is_restored = any(each["replaced"] < began for each in run.outages("store"))
     pushes = [commit for commit, push in run.outside.items() if push["sent"] < began]
     return began > first_failure and (is_restored or bool(build["base"] in pushes if build else pushes))
+
+
+def _hides_a_path(run: Run, build: dict) -> bool:
+    """Whether its plain diff may lack a path of a change that was queued ahead of it on that base."""
+    held = [run.changes[id] for id in (*build["ahead"], build["change"]) if id in run.changes]
+    paths = [path for change in held for path in run.files(change["commit"])]
+    if len(paths) > len(set(paths)) or build["base"] not in run.index:
+        return True
+    since, ids = run.came[run.index[build["base"]]][0], {change["id"] for change in held}
+    promoted = {id for call in run.promotes for id in run.promoted(call)}
+    return any(
+        id not in ids and (id < max(ids) or id in promoted or promoted & ids) and run.ending(id)[1] > since
+        for id, change in run.changes.items()
+        if run.index.get(change["merged_as"], inf) > run.index[build["base"]]
+    )
 
 
 def _counts(build: dict) -> range:

@@ -229,6 +229,10 @@ class _Checker:
             return
         if not (control := self._build(event["control"])) or not build.candidate:
             return
+        if event.get("last_control"):
+            self._proof(event, build, control, what)
+            return
+        # Format 3 asked only that the control began first, and did not always need it to pass.
         planned = control.planned
         same_tests = planned["subject"] == event["change"] and control.landed_by_base <= build.landed_by_base
         without_it = planned["candidate"] == build.candidate.parent
@@ -241,6 +245,34 @@ class _Checker:
         runs = {each.planned["build"] for each in build.candidate.failures}
         says_so = control.state == "failed" and event["note"] and len(runs) >= LEAST_RUNS_WITHOUT_CONTROL
         self._require("control", control.state == "passed" or says_so, f"{what}, whose control did not pass")
+
+    def _proof(self, event: Event, build: Build, control: Build, what: str) -> None:
+        first, last = self._build(event["first_failure"]), self._build(event["last_control"])
+        if not (first and last and build.candidate):
+            return
+        for passed, failed in ((control, first), (last, build)):
+            same_tests = (
+                passed.planned["subject"] == event["change"]
+                and passed.landed_by_base <= failed.landed_by_base
+            )
+            self._require(
+                "control", same_tests and passed.state == "passed", f"{what}, whose control did not pass"
+            )
+        without_it = last.planned["candidate"] == build.candidate.parent
+        self._require("control", without_it, f"{what}, but its last control was on another prefix")
+        steps = [
+            first.started,
+            control.started,
+            *control.endings[:1],
+            build.started,
+            *build.endings[:1],
+            *last.endings[:1],
+        ]
+        order = [step["index"] if step else 0 for step in steps]
+        in_turn = first.change in (None, event["change"]) and all(order) and order == sorted(order)
+        self._require(
+            "control", in_turn, f"{what}, but not after a failure and a pass, and before another pass"
+        )
 
     def _unbuildable(self, aborts: list[Event], what: str) -> None:
         passed_on = self._history.passed_on

@@ -28,7 +28,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
             if record.symptom.test:
-                apply_bases.bind(state, state.builds[record.build])
+                _note_failure(state, state.builds[record.build], record.symptom.test)
         case r.Extended():
             _extend(state, record)
         case r.Assembled():
@@ -219,10 +219,11 @@ def _promote(state: State, record: r.Promoted) -> None:
         return
     state.progress_at = record.at
     first = min(0, state.changes[state.queue[0]].place) - count
-    for place, id in enumerate(record.changes, start=first):
+    places = {id: place for place, id in enumerate(record.changes, start=first)}
+    apply_bases.promoting(state, places)
+    for id, place in places.items():
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
-    apply_bases.promoted(state, record.changes)
     # A gate that takes over gets its promotions before it first reads main.
     if state.main:
         _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
@@ -410,13 +411,19 @@ def _count_attempt(state: State, build: Build) -> None:
 def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     build.results.append(result)
     if result.outcome != "passed":
-        apply_bases.bind(state, build)
+        _note_failure(state, build, result.test)
     else:
         # A job that tests only what changed has nothing to do on main.
         if result.silence is not None and build.kind != "main":
             state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
         if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
             state.proven_at[machine] = max(state.proven_at[machine], build.started_index)
+
+
+def _note_failure(state: State, build: Build, test: str | None) -> None:
+    if test:
+        build.named_at.setdefault(test, state.index)
+    apply_bases.bind(state, build)
 
 
 def _end_build(state: State, record: r.BuildEnded) -> None:
@@ -433,6 +440,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     if build.state == "passed":
         state.last_pass_index = state.index
         if not build.only:
+            apply_doubt.note_good_run(state, None)
             apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
     if build.kind == "main" and build.candidate == state.root_id:
         apply_doubt.main_tested(state, build)

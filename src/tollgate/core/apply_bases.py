@@ -1,6 +1,7 @@
 """The transitions of what the state knows about bases. Only `apply` calls these, and `bases` reads them."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 
 from tollgate.core import bases
 from tollgate.core.model import EVERYTHING, Base, Build, Change, Companion, SlowLanding, Span
@@ -61,14 +62,14 @@ def _keep_base(state: State, change: int, base: Base) -> None:
     state.failed_bases[change] = min(base, state.failed_bases.get(change, base))
 
 
-def promoted(state: State, changes: Sequence[int]) -> None:
-    """A change that has failed takes along the paths of those that it overtakes."""
-    has_failed = any(id in state.failed_bases for id in changes)
+def promoting(state: State, places: Mapping[int, int]) -> None:
+    """Before these changes get these places. One that has failed takes along the paths that it overtakes."""
+    overtaken = max((state.changes[id].place for id in places if id in state.failed_bases), default=-math.inf)
     for id, companion in state.companions.items():
-        if has_failed:
-            companion.place = None
-        elif id in changes and companion.place is not None:
-            companion.place = state.changes[id].place
+        if companion.place is not None and companion.place < overtaken:
+            companion.place, companion.since = None, state.next_build
+        elif companion.place is not None and id in places:
+            companion.place = places[id]
 
 
 def change_left(state: State, change: Change) -> None:

@@ -6,6 +6,8 @@ from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
+KEPT_GOOD_RUNS = 100
+
 
 def main_tested(state: State, build: Build) -> None:
     """A build of today's main has ended."""
@@ -18,7 +20,7 @@ def main_tested(state: State, build: Build) -> None:
         _failed(state, build)
     # If a test merely fails often, some of the controls that began together pass, and so does the head.
     is_settled = not any(
-        each.live and each.subject == build.subject and each.planned_at == build.planned_at
+        each.live and each.subject == build.subject and each.planned_at >= build.planned_at
         for each in controls.of_main(state)
     )
     if not doubt.is_grave:
@@ -98,6 +100,14 @@ def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
         if same_tests and build.failure and not build.excused and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
                 _mark(state, struck)
+            is_alike = controls.width(build) == controls.width(passed)
+            if is_alike and build.reason == "tests" and not build.flaked:
+                build.flaked = True
+                note_good_run(state, build.failure.test or "")
+
+
+def note_good_run(state: State, failed_test: str | None) -> None:
+    state.good_runs = [*state.good_runs[1 - KEPT_GOOD_RUNS :], failed_test]
 
 
 def _mark(state: State, build: Build) -> None:

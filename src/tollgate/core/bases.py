@@ -12,7 +12,7 @@ An old base also keeps a slow change's tests in the run after it has landed. So 
 failure, or a build that may yet fail, calls for it.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 
 from tollgate.core.model import EVERYTHING, Base, Build, Candidate, Change, Companion, Purpose, Span
 from tollgate.core.state import State
@@ -35,7 +35,7 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     otherwise the next build could hardly ever carry a flake.
     """
     carried = _carried(state, candidate, max_carry)
-    may_bind = (each for each in _that_may_bind(state, candidate, max_carry) if not state.is_slow(each))
+    may_bind = (each for each in {*_that_may_bind(state, candidate, max_carry)} if not state.is_slow(each))
     base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base, *may_bind]))
     nearest = next((build for each in carried for build in state.chain_builds(each) if build.live), None)
     # Near the front of a long chain, a flake that nothing can carry holds up all the rest.
@@ -110,14 +110,11 @@ def companions(state: State, candidate: Candidate, base_depth: int) -> list[tupl
 
 def selects_all_of(build: Build, other: Build) -> bool:
     """Whether its diff shows all that the other's does, apart from their changes."""
-    return shows(build, other.base_depth, other.also)
+    return build.base_depth <= other.base_depth and shows(build.also, other.also)
 
 
-def shows(build: Build, base_depth: int, also: Iterable[Span]) -> bool:
-    shown = {span.new for span in build.also}
-    return build.base_depth <= base_depth and (
-        EVERYTHING in build.also or all(each.new in shown for each in also)
-    )
+def shows(spans: Sequence[Span], others: Sequence[Span]) -> bool:
+    return EVERYTHING in spans or {span.new for span in spans}.issuperset(span.new for span in others)
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:

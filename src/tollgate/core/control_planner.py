@@ -1,11 +1,11 @@
 """Starts the controls. A policy only says whom it suspects, and `controls` says what a control shows."""
 
 from bisect import bisect_left
-from enum import IntEnum
 
 from msgspec.structs import replace
 
 from tollgate.core import bases, controls
+from tollgate.core.controls import Width
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Change, Purpose, Span
 from tollgate.core.pauses import Pauses
@@ -17,17 +17,6 @@ COPY_AT = (16, 128)
 EARLY_ROUNDS = 2
 # After a control has failed on main, a short outage gets this long to end.
 RETRY_SECONDS = 5.0
-
-
-class _Width(IntEnum):
-    """What a control's diff shows besides the suspect's tests. A pass of any of them counts.
-
-    A job may fail a made diff for want of something, such as a news file, which a wider one has.
-    """
-
-    NOTHING = 0
-    LAST_LANDINGS = 1
-    EVERYTHING = 2
 
 
 class ControlPlanner:
@@ -48,17 +37,22 @@ class ControlPlanner:
         # A clock that went back must not put it off.
         return due if now < due <= now + RETRY_SECONDS else now
 
+    def holds_up(self, suspect: Candidate) -> int:
+        """How many changes wait for its verdict, of those that the pool could build."""
+        state = self._state
+        behind = len(state.queue) - state.position(state.changes[suspect.change or 0])
+        return min(behind, self._pauses.workers // self._shards)
+
     def start_round(self, suspect: Candidate, priority: int, base: Base, copies: int | None) -> None:
         state = self._state
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
-        holds_up = min(len(state.queue) - state.position(change), self._pauses.workers // self._shards)
         ended = [each for each in controls.of(state, suspect) if each.state in ("passed", "failed")]
         passed = (each for each in reversed(state.builds_of(ahead)) if each.subject == change.id)
-        width = next((_width(each) for each in passed if each.state == "passed"), _Width.NOTHING)
-        widths = [width] * (copies or 1 + bisect_left(COPY_AT, holds_up))
+        width = next((controls.width(each) for each in passed if each.state == "passed"), Width.NOTHING)
+        widths = [width] * (copies or 1 + bisect_left(COPY_AT, self.holds_up(suspect)))
         is_in_doubt = change is state.head and change.id in state.doubt.failing
         if is_in_doubt or (ended and all(each.state == "failed" for each in ended)):
-            widths = list(_Width)
+            widths = list(Width)
         also = bases.also_shown(state, suspect, base)
         for width in widths:
             self._start(
@@ -72,14 +66,14 @@ class ControlPlanner:
         """
         state, base = self._state, bases.of_main(self._state)
         if change is None:
-            self._start(state.root, None, FIRST, why, base, (), _Width(state.root.depth > 0))
+            self._start(state.root, None, FIRST, why, base, (), Width(state.root.depth > 0))
             return
         also = tuple[Span, ...]()
         if suspect := state.child(state.root, change.id):
             base = bases.required(state, suspect, max_carry=1)
             also = bases.also_shown(state, suspect, base)
         failures = state.doubt.failing.get(change.id, 0)
-        for width in _Width if failures and state.health != "red" else [_Width(failures % len(_Width))]:
+        for width in Width if failures and state.health != "red" else [Width(failures % len(Width))]:
             self._start(state.root, change, FIRST, why, base, also, width)
 
     def check_fix(self, change: Change, passed: Build) -> None:
@@ -95,18 +89,14 @@ class ControlPlanner:
         why: str,
         base: Base,
         also: tuple[Span, ...],
-        width: _Width = _Width.NOTHING,
+        width: Width = Width.NOTHING,
         purpose: Purpose = "control",
     ) -> None:
         planned = replace(
             self._ledger.planned(tested, "main", self._shards, priority, why, base),
             purpose=purpose,
             subject=change.id if change else None,
-            also=(EVERYTHING,) if width == _Width.EVERYTHING else also,
-            with_landed=width == _Width.LAST_LANDINGS,
+            also=(EVERYTHING,) if width == Width.EVERYTHING else also,
+            with_landed=width == Width.LAST_LANDINGS,
         )
         self._ledger.begin(planned)
-
-
-def _width(control: Build) -> _Width:
-    return _Width.EVERYTHING if EVERYTHING in control.also else _Width(control.with_landed)

@@ -1,19 +1,31 @@
 """Tells a broken change from a broken main or test system.
 
 A *control* runs a suspect's tests without the suspect: it builds the tree just ahead of it, on a base that
-differs in the suspect's paths. It starts just before the suspect's own build, so an outage that fails that
-build fails the control too:
+differs in the suspect's paths.
 
-    a first failure  ──x
-    control               ├──────────── passes
-    own build              ├──x                      this failure is the verdict
-
-These are questions about the state. `Planner.suspect` starts the builds, and `rules` demands them.
+`proof` says which of them a verdict needs, `trial` when they start, and `rules` demands them.
 """
 
-from tollgate.core import bases
-from tollgate.core.model import Build, Candidate, Change
+from enum import IntEnum
+
+from tollgate.core.hangs import is_excused
+from tollgate.core.model import EVERYTHING, Build, Candidate, Change
 from tollgate.core.state import State
+
+
+class Width(IntEnum):
+    """What a control's diff shows besides the suspect's tests. A pass of any of them counts.
+
+    A job may fail a made diff for want of something, such as a news file, which a wider one has.
+    """
+
+    NOTHING = 0
+    LAST_LANDINGS = 1
+    EVERYTHING = 2
+
+
+def width(control: Build) -> Width:
+    return Width.EVERYTHING if EVERYTHING in control.also else Width(control.with_landed)
 
 
 def of(state: State, suspect: Candidate) -> list[Build]:
@@ -27,6 +39,12 @@ def of(state: State, suspect: Candidate) -> list[Build]:
     ]
 
 
+def on_any_prefix(state: State, suspect: Candidate) -> list[Build]:
+    tried = filter(None, map(state.candidates.get, state.changes[suspect.change or 0].candidates))
+    by_prefix = {each.parent: each for each in tried if each.parent in state.candidates}
+    return [build for each in by_prefix.values() for build in of(state, each) if build.job == state.job]
+
+
 def of_main(state: State) -> list[Build]:
     """Every build of today's main alone, whoever's tests it runs."""
     return [build for build in state.builds_of(state.root) if build.kind == "main"]
@@ -38,60 +56,35 @@ def first_failing(state: State) -> Change | None:
     return min(failing, key=lambda change: change.place, default=None)
 
 
-def stands_beside(state: State, control: Build, build: Build) -> bool:
-    """Whether the control's pass rules out that an outage failed this build. Either may still be live."""
-    if not bases.selects_all_of(control, build) or not (control.live or control.state == "passed"):
-        return False
-    if build.state == "waiting":
-        return control.id < build.id and can_serve_again(state, control, build.base_depth)
-    if not 0 < control.started_index < build.started_index:
-        return False
-    return control.live or control.ended_index > build.started_index or follows_a_failure(state, control)
-
-
-def follows_a_failure(state: State, control: Build) -> bool:
-    """If so, and it passed, then one outage can't explain that failure and a later one."""
-    suspect = state.child(state.candidates[control.candidate], control.subject or 0)
-    failed = (build for build in (state.chain_builds(suspect) if suspect else ()) if build.failure)
-    return any(build.started_index < control.started_index for build in failed)
-
-
-def can_serve_again(state: State, control: Build, base_depth: int) -> bool:
-    """Whether it would stand beside a build that was planned now."""
-    is_sound = control.live or (control.state == "passed" and follows_a_failure(state, control))
-    return is_sound and control.base_depth <= base_depth
-
-
-def passed_beside(state: State, build: Build) -> Build | None:
-    """The control that passed the tests which this build failed."""
-    passed = (each for each in of(state, state.candidates[build.candidate]) if each.state == "passed")
-    return next((control for control in passed if stands_beside(state, control, build)), None)
-
-
 def has_passed_copy(state: State, control: Build) -> bool:
     """Whether a control of the same round has passed on another diff."""
     return any(
         each.state == "passed"
         and (each.subject, each.planned_at) == (control.subject, control.planned_at)
-        and (each.also, each.with_landed) != (control.also, control.with_landed)
+        and width(each) != width(control)
         for each in state.builds_of(state.candidates[control.candidate])
     )
+
+
+def was_only_slow(state: State, build: Build) -> bool:
+    """Whether it was stopped as hung, though a pass of a change or of today's main has been as silent."""
+    failure = build.failure
+    if failure is None or failure.silence is None:
+        return False
+    silences = [
+        result.silence or 0.0
+        for main in state.builds_of(state.root)
+        for result in main.results
+        if result.shard == failure.shard and result.outcome == "passed"
+    ]
+    if passes := state.passes.get(failure.shard):
+        silences.append(passes.longest_silence)
+    return is_excused(failure.silence, max(silences, default=0.0))
 
 
 def runs_tests(control: Build) -> bool:
     """Bare main has an empty diff, so a job that tests only what changed passes it whatever is wrong."""
     return control.subject is not None or control.with_landed
-
-
-def holds_back(state: State, build: Build) -> bool:
-    """Whether this build must wait for controls to start, since it would decide nothing before them."""
-    if build.kind != "chain":
-        return False
-    ahead = state.candidates[state.candidates[build.candidate].parent or 0]
-    return any(
-        each.state == "waiting" and each.kind == "main" and each.id < build.id and runs_tests(each)
-        for each in state.builds_of(ahead)
-    )
 
 
 def is_needed(state: State, control: Build) -> bool:
@@ -104,16 +97,18 @@ def is_needed(state: State, control: Build) -> bool:
     suspect = state.child(ahead, change.id)
     if suspect is None or suspect.broken or state.passed(suspect):
         return False
-    own = state.chain_builds(suspect)
-    if any(passed_beside(state, build) for build in own if build.live or build.id > control.id):
-        return False
-    return any(build.live or (build.id > control.id and build.state != "cancelled") for build in own)
+    # After a scout's failure, a pass on this prefix also serves any other that the change ends up on.
+    scouts = (each for each in state.builds_of(change) if each.kind == "scout" and each.binds)
+    return any(each.live or each.binds for each in (*state.chain_builds(suspect), *scouts))
 
 
 def may_decide(state: State, control: Build) -> bool:
     """Whether a verdict may yet rest on this ended build of main, so that it must stay in the state."""
     change = state.changes.get(control.subject or 0)
-    if change is None or change.state != "queued" or state.candidates[control.candidate].void:
+    if change is None or change.state != "queued":
         return False
     # A red main is tested again without end.
-    return control.state == "passed" or (control.state == "failed" and not control.excused)
+    is_open = (
+        control.state == "failed" and not control.excused and not state.candidates[control.candidate].void
+    )
+    return control.state == "passed" or is_open

@@ -237,7 +237,6 @@ class Gate:
 
     def pool_changed(self, live_workers: int, machines: int) -> None:
         self.pauses.pool_counted(live_workers, machines)
-        self._ledger.live_workers = live_workers
 
     def hang_limit(self, shard: int) -> HangLimit:
         passes = self.state.passes.get(shard)
@@ -395,13 +394,15 @@ class Gate:
         if not self.pauses.may_build:
             return []
         leave_slow_bases(self._ledger, planner)
-        main_health.watch_main(state, planner, self.pauses)
+        main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
             wake_at = self.policy.plan(planner)
         self._retry_stranded(unobserved)
         self._ledger.cancel_needless_controls()
         # The policy may have ended the head, or cancelled a build that its verdict needs.
-        return [wake_at, main_health.watch_main(state, planner, self.pauses)]
+        if state.index > watched:
+            main_due = main_health.watch_main(state, planner, self.pauses)
+        return [wake_at, main_due, planner.resume_suspects()]
 
     def _retry_stranded(self, records: Sequence[r.Record]) -> None:
         """A policy may count on a carrier without knowing that its base is too new."""

@@ -2,7 +2,6 @@
 
 import functools
 import heapq
-import math
 from collections.abc import Callable
 from itertools import takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
@@ -15,7 +14,7 @@ from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
-from tollgate.core.rules import RuleViolation, was_only_slow
+from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
 
 # A build that is lost this often is retried ever more slowly.
@@ -37,11 +36,6 @@ class Ledger:
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
         self._delayed: list[tuple[float, int]] = []
-        self.live_workers = 0
-        # The builds that wait for their controls to start. In a short pool the less urgent ones wait too, or
-        # they would take the workers meanwhile.
-        self._held: set[int] = set()
-        self._held_priority = math.inf
         # The subject of each live control, and the subjects whose controls may no longer be needed.
         self._subjects = {build.id: build.subject for build in state.live() if build.subject}
         self._unsettled: set[int | None] = set(self._subjects.values())
@@ -162,10 +156,6 @@ class Ledger:
 
     def dispatch_due(self) -> float | None:
         """Returns when the next delayed build is due."""
-        held = [self.state.builds[id] for id in sorted(self._held & self.state.live_builds)]
-        self._held, self._held_priority = set(), math.inf
-        for waiting in sorted(held, key=lambda each: each.priority):
-            self._dispatch_now(waiting)
         # One that is due later than any delay is long was put off by a clock that went back.
         while self._delayed and not self.now < self._delayed[0][0] <= self.now + MAX_RETRY_SECONDS:
             build = self.state.builds.get(heapq.heappop(self._delayed)[1])
@@ -174,11 +164,6 @@ class Ledger:
         return self._delayed[0][0] if self._delayed else None
 
     def _dispatch_now(self, build: Build) -> None:
-        gives_way = build.priority > self._held_priority and self.workers_wanted > self.live_workers
-        if controls.holds_back(self.state, build) or (gives_way and build.kind != "main"):
-            self._held.add(build.id)
-            self._held_priority = min(self._held_priority, build.priority)
-            return
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
         machines = (
@@ -218,7 +203,7 @@ class Ledger:
         if build.kind == "main":
             factor = RETRY_TIMEOUT_FACTOR ** (1 + max(state.doubt.failing.values(), default=0))
         else:
-            excused = sum(was_only_slow(state, other) for other in state.builds_of(candidate))
+            excused = sum(controls.was_only_slow(state, other) for other in state.builds_of(candidate))
             factor = candidate.patience * RETRY_TIMEOUT_FACTOR**excused
         return min(factor, MOST_TIMEOUT_FACTOR)
 

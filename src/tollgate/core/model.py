@@ -96,7 +96,7 @@ class Change(Approval, kw_only=True):
     ended_at: float | None = None
     # The deciding build.
     build: int | None = None
-    # If that failed its tests: the build that ran the same tests without the change.
+    # If that failed its tests: the build that passed without the change, after an earlier failure.
     control: int | None = None
     reason: Reason | None = None
     merged_as: str | None = None
@@ -212,7 +212,7 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     patience: int = 1
     # The oldest base of the chain builds of it, or on top of it, that have failed or still may.
     oldest_base: Base | None = None
-    # Fix searches with a lower id lack paths that a failed build of its change showed, so they can't land it.
+    # Builds with a lower id lack paths that a failed build of its change showed, so they can't land it.
     lands_from: int = 0
     builds: list[int] = field(default_factory=list)
 
@@ -275,6 +275,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     with_landed: bool = False
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
+    # It failed, and its tree turned out good. `State.good_runs` has counted it.
+    flaked: bool = False
     planned_at: float
     state: BuildState = "waiting"
     # Which try at its tree this is, from 1. Set once the tree is known.
@@ -288,6 +290,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     began: dict[int, float | None] = field(default_factory=dict)
     results: list[ShardResult] = field(default_factory=list)
     symptoms: list[Symptom] = field(default_factory=list)
+    # For each test that it has named as failed: the index of the record that first did.
+    named_at: dict[str, int] = field(default_factory=dict)
     ended_at: float | None = None
     ended_index: int = 0
     reason: Reason | None = None

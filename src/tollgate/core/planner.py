@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import bases, controls, lost_builds, rules
+from tollgate.core import bases, controls, rules
 from tollgate.core import records as r
 from tollgate.core.control_planner import ControlPlanner
 from tollgate.core.effects import Assemble, Push, ReadMain
@@ -14,14 +14,15 @@ from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing, Purpose
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
+from tollgate.core.trial import Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
 MAX_STEPS_PER_PUSH = 500
 # The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
 MAX_PULL_REQUESTS_PER_PUSH = 20
-# In a pool of fewer builds than this, a suspect's running build must go wrong before it gets a control.
-SHORT_POOL = 8
+# The last control of a suspect that holds up more changes than this may start before its deciding build.
+HURRY_FROM = 16
 
 
 class Planner:
@@ -37,6 +38,8 @@ class Planner:
         self._pass_began = 0
         self._main_is_fresh = False
         self._reading_main = False
+        # By candidate: when to call `suspect` again, and with which priority and copies.
+        self._put_off: dict[int, tuple[float, int, int | None]] = {}
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._pass_began, self._main_is_fresh = self._state.index, main_is_fresh
@@ -76,6 +79,11 @@ class Planner:
     def failures(self, candidate: Candidate) -> list[Build]:
         """The failed builds that could reject the candidate's change, oldest first."""
         return rules.failures(self._state, candidate, self._pauses.machines)
+
+    @fatal_errors
+    def is_proven(self, candidate: Candidate) -> bool:
+        """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
+        return rules.verdict(self._state, candidate, self._pauses.machines) is not None
 
     @fatal_errors
     def extend(self, parent: Candidate, change: Change) -> Candidate:
@@ -135,45 +143,58 @@ class Planner:
 
     @fatal_errors
     def suspect(self, candidate: Candidate, priority: int, copies: int | None = None) -> float | None:
-        """Starts what a verdict on this candidate's change needs and lacks: a control, then its own build.
+        """Starts what a verdict on this candidate's change needs and lacks: its own builds, and controls.
 
         Call it for as long as the change is expected to fail, and before any `start` on the candidate.
-        With `copies`, it keeps that many controls running until one passes. Each that it adds comes with
-        another build of the change, since a control shows nothing about a build that started before it.
+        With `copies`, it keeps that many controls running whenever one is needed.
         Returns when to call it again, if it has put something off.
         """
         state = self._state
         rules.check_start(state, candidate, "chain", (), self.shards)
+        self._put_off.pop(candidate.id, None)
         failed = self.failures(candidate)
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
-        own = [*failed, *(each for each in state.chain_builds(candidate) if each.live)]
-        # No control helps to judge a tree that has yet to run, and each would bring one more build.
-        if own and not failed and lost_builds.aborts(state, candidate, "chain"):
-            return None
-        earlier = controls.of(state, candidate)
-        has_trouble = any(build.failure or build.symptoms for build in state.chain_builds(candidate))
-        if own and not (has_trouble or earlier) and self.capacity < SHORT_POOL:
-            return None
-        for build in (*earlier, *own):
+        for build in (*controls.of(state, candidate), *state.chain_builds(candidate)):
             if build.state == "waiting" and build.priority > priority:
                 self.prioritize(build, priority)
-        beside = [
-            each for each in earlier if any(controls.stands_beside(state, each, build) for build in own)
-        ]
-        if len(beside) >= (copies or 1) or not all(each.live for each in beside):
-            return None
-        if candidate.parent == state.root_id and rules.verdict(state, candidate, self._pauses.machines):
-            return None
         base = bases.of_chain_build(state, candidate, self.max_carry)
-        also = bases.also_shown(state, candidate, base)
-        able = (each for each in earlier if bases.shows(each, base.depth, also))
-        if beside or not any(controls.can_serve_again(state, each, base.depth) for each in able):
-            if (due := self.controls.next_round_at(candidate)) != self.now:
-                return due
-            self.controls.start_round(candidate, priority, base, copies and copies - len(beside))
-        self.start(candidate, "chain", priority, "It is expected to fail, and this build decides it")
+        in_a_hurry = self.controls.holds_up(candidate) > HURRY_FROM
+        needs = Trial(state, candidate, failed, base, self.now).needs(in_a_hurry=in_a_hurry)
+        due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
+        for _ in range(needs.builds):
+            self.start(candidate, "chain", priority, "It is expected to fail, and this build decides it")
+        return due if needs.controls_first else self._start_controls(candidate, needs, priority, copies)
+
+    def _start_controls(
+        self, candidate: Candidate, needs: Needs, priority: int, copies: int | None
+    ) -> float | None:
+        wanted = needs.controls and max(needs.controls, copies or 1)
+        if not needs.base or needs.serving >= wanted:
+            return None
+        if (due := self.controls.next_round_at(candidate)) is None:
+            return None
+        if (due := max(due, needs.controls_at)) > self.now:
+            self._put_off[candidate.id] = (due, priority, copies)
+            return due
+        count = wanted - needs.serving if copies or wanted > 1 else None
+        self.controls.start_round(candidate, priority, needs.base, count)
         return None
+
+    def resume_suspects(self) -> float | None:
+        """Starts what `suspect` has put off, unless the policy has. Returns when more is due."""
+        state = self._state
+        for id, (due, priority, copies) in list(self._put_off.items()):
+            candidate = state.candidates.get(id)
+            if not candidate or candidate.void or candidate is state.root:
+                del self._put_off[id]
+            elif due <= self.now:
+                del self._put_off[id]
+                if any(
+                    each.live for each in (*state.chain_builds(candidate), *controls.of(state, candidate))
+                ):
+                    self.suspect(candidate, priority, copies)
+        return min((due for due, _, _ in self._put_off.values()), default=None)
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:
@@ -182,10 +203,10 @@ class Planner:
 
     @fatal_errors
     def cancel_above(self, candidate: Candidate, why: str) -> None:
-        """Cancels every chain build on top of `candidate`, but not its own."""
+        """Cancels every chain build and control on top of `candidate`, but not its own."""
         for above in self._state.subtree(candidate):
             if above is not candidate:
-                for build in self._state.chain_builds(above):
+                for build in (*self._state.chain_builds(above), *controls.of(self._state, above)):
                     self.cancel(build, why)
 
     @fatal_errors
@@ -214,7 +235,7 @@ class Planner:
     def reject(self, build: Build) -> bool:
         """Fails the head of the queue, of which this is a failure. False: not now, so propose it again.
 
-        The deciding build may be a later one, that ran beside a control.
+        The deciding build may be another one: see `proof`.
         """
         state, pauses = self._state, self._pauses
         if state.landing is not None:
@@ -250,6 +271,9 @@ class Planner:
 
 
 def _rejection(now: float, change: Change, verdict: rules.Verdict, main: str) -> r.Rejected:
-    build, control = verdict
-    note = build.note if build.reason == "conflict" else ""
-    return r.Rejected(now, change.id, build.id, main, control.id if control else None, note)
+    build, proof = verdict
+    if proof:
+        return r.Rejected(
+            now, change.id, build.id, main, proof.control.id, "", proof.first.id, proof.last_control.id
+        )
+    return r.Rejected(now, change.id, build.id, main, note=build.note if build.reason == "conflict" else "")

@@ -144,9 +144,12 @@ class Rejected(Fact, frozen=True):
     build: int
     # The origin's main, read for this verdict.
     main: str
-    # The build that ran the same tests without the change.
+    # The build that passed without the change, after `first_failure` and before `build`.
     control: int | None = None
     note: str = ""
+    first_failure: int | None = None
+    # Another pass without the change, which ended after `build`.
+    last_control: int | None = None
 
 
 class Explained(Fact, frozen=True):

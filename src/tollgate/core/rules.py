@@ -6,10 +6,10 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core import controls
+from tollgate.core import controls, proof
 from tollgate.core import lost_builds as losses
-from tollgate.core.hangs import is_excused
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
+from tollgate.core.proof import Proof
 from tollgate.core.state import State
 
 
@@ -92,29 +92,13 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         build
         for build in state.chain_builds(candidate)
         if build.state == "failed" and not build.excused
-        if not was_only_slow(state, build)
+        if not controls.was_only_slow(state, build)
         if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
     hung_on = [machine for build in failed if (machine := hung_machine(build))]
     if len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines):
         return failed
     return [build for build in failed if build.reason != "timeout"]
-
-
-def was_only_slow(state: State, build: Build) -> bool:
-    """Whether it was stopped as hung, though a pass of a change or of today's main has been as silent."""
-    failure = build.failure
-    if failure is None or failure.silence is None:
-        return False
-    silences = [
-        result.silence or 0.0
-        for main in state.builds_of(state.root)
-        for result in main.results
-        if result.shard == failure.shard and result.outcome == "passed"
-    ]
-    if passes := state.passes.get(failure.shard):
-        silences.append(passes.longest_silence)
-    return is_excused(failure.silence, max(silences, default=0.0))
 
 
 def hung_machine(build: Build) -> str | None:
@@ -139,7 +123,7 @@ class Verdict(NamedTuple):
     """A failure that neither main nor an outage can explain."""
 
     build: Build
-    control: Build | None = None
+    proof: Proof | None = None
 
 
 def verdict(state: State, head: Candidate, machines: int, test: str | None = None) -> Verdict | None:
@@ -152,7 +136,7 @@ def verdict(state: State, head: Candidate, machines: int, test: str | None = Non
     if aborted := [build for build in failed if build.reason == "unbuildable"]:
         is_confirmed = all(losses.is_confirmed(state, build, machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
-    for build in sorted(failed, key=lambda each: (each.failure and each.failure.test) != test):
-        if control := controls.passed_beside(state, build):
-            return Verdict(build, control)
-    return None
+    found = proof.find(
+        state, head, sorted(failed, key=lambda each: (each.failure and each.failure.test) != test)
+    )
+    return Verdict(found.deciding, found) if found else None

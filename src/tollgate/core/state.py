@@ -102,6 +102,8 @@ class State(Struct, kw_only=True):
     blame_from: int = 0
     # How many builds have ever been excused.
     excused: int = 0
+    # The last runs of trees that turned out good: None for a pass, or else the failed test, which may be "".
+    good_runs: list[str | None] = field(default_factory=list)
     # The end of the last pass.
     last_pass_index: int = 0
 
@@ -224,8 +226,7 @@ class State(Struct, kw_only=True):
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
         failed = self.failed_bases.get(candidate.change or 0)
-        is_whole = build.purpose != "fix_search" or build.id >= candidate.lands_from
-        return is_whole and (failed is None or build.base_depth <= failed.depth)
+        return build.id >= candidate.lands_from and (failed is None or build.base_depth <= failed.depth)
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""

@@ -79,6 +79,9 @@ class Attempt:
     with_landed: bool
     # How many records came before its start.
     started: int = 0
+    ended: int = 0
+    # The same for the first word of each failed test. None stands for a failure of any.
+    failed: dict[str | None, int] = field(default_factory=dict)
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
@@ -344,6 +347,8 @@ class Referee:
     def _on_symptom_seen(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live" and build.workers, f"a late symptom changed build {build.id}")
+        if test := record["symptom"]["test"]:
+            build.failed.setdefault(test, self._records)
 
     def _on_shard_ended(self, record: Json) -> None:
         build, result = self.builds[record["build"]], record["result"]
@@ -351,6 +356,8 @@ class Referee:
         real = (result["shard"], result["outcome"]) in self._outcomes(build)
         promise(4, real, f"build {build.id} took a result that is not its own")
         build.outcomes.add((result["shard"], result["outcome"]))
+        if result["outcome"] != "passed":
+            build.failed = {None: self._records, result.get("test"): self._records} | build.failed
         if build.kind == "chain" and result["outcome"] != "passed":
             self._failures[build.path.last].append(build)
         elif result["outcome"] != "passed":
@@ -359,7 +366,7 @@ class Referee:
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live", f"build {build.id} ended twice")
-        build.state, build.reason = record["state"], record["reason"]
+        build.state, build.reason, build.ended = record["state"], record["reason"], self._records
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
@@ -444,15 +451,31 @@ class Referee:
         self._end(id, "failed")
 
     def _check_control(self, change: int, build: Attempt, record: Json) -> None:
-        control = self.builds.get(record["control"])
-        promise(3, control, f"an outage may have failed change {change}: it has no control")
-        assert control
-        same_tests = control.subject == change and self._holds_diff_of(control, build)
-        promise(
-            3, same_tests and control.path is self._landed, f"build {control.id} is no control for {change}"
+        first, control, last = (
+            self.builds.get(record[each]) for each in ("first_failure", "control", "last_control")
         )
-        promise(3, 0 < control.started < build.started, f"control {control.id} began after the failed build")
-        promise(3, control.state == "passed", f"the tests of {change} fail without it too")
+        promise(
+            3, first and control and last, f"an outage may have failed change {change}: it has no control"
+        )
+        assert first and control and last
+        ahead = set(first.path) - {change}
+        is_own = first.kind != "main" and first.path.last == change and ahead <= set(build.path)
+        promise(3, is_own and ahead <= set(control.path), f"another change may have failed build {first.id}")
+        alike = [
+            at
+            for test, at in first.failed.items()
+            if test in build.failed and (test or first.path is build.path)
+        ]
+        in_turn = alike and min(alike) < control.started and control.ended < build.started
+        promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
+        promise(3, last.ended > build.ended, f"an outage may be going on since build {last.id}")
+        promise(3, last.path is self._landed, f"build {last.id} is not main without change {change}")
+        for passed, failed in ((control, first), (last, build)):
+            same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
+            promise(
+                3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}"
+            )
+            promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
 
     def _check_reason(self, change: int, build: Attempt) -> None:
         origin = self._origin

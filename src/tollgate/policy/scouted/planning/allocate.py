@@ -154,7 +154,8 @@ class Allocator:
             return
         position, last = self._overdue[-1]
         waiting = (each for each in state.live() if each.kind != "scout" and max(each.priority, 0) < position)
-        if is_starved or any(map(self._is_starved, waiting)):
+        # The head's own may be the hang that decides it.
+        if position and (is_starved or any(map(self._is_starved, waiting))):
             planner.cancel(last, "a change ahead of it needs its workers")
 
     def _is_starved(self, build: Build) -> bool:
@@ -195,6 +196,8 @@ class Allocator:
             is_decisive = link.likely * link.chance >= tuning.control_copies_at
             planner.suspect(candidate, link.position, (self._copies(link) if is_decisive else 1) + late)
             wanted = verdicts.failures_wanted(planner, round.beliefs, round.odds, tuning, link)
+            if wanted and not planner.is_proven(candidate):
+                wanted = max(wanted - 1, not planner.failures(candidate))
             wanted = wanted and max(wanted, min(self._copies(link), tuning.suspect_copies))
             why = "It is expected to fail, and this build decides it"
         live = [build for build in self._state.chain_builds(candidate) if build.live]

@@ -1,0 +1,156 @@
+"""What fails a change by its tests: runs with it and without it, in an order that no one outage explains.
+
+    first failure    ──x
+    control              ├──────── passes
+    deciding build                 ├──x
+    last control                   ├──────── passes
+
+One outage can't strike both failures and spare the control between them. The last control shows that no
+second one is still going on. Only the order of records counts, and no clock.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from tollgate.core import bases, controls
+from tollgate.core.model import Build, Candidate
+from tollgate.core.state import State
+
+# A test is unsteady if it has failed a control of this suspect, or this share of the last runs of good trees.
+UNSTEADY_SHARE = 0.05
+# A service that has just begun to come and go shows only in the very last of them.
+RECENT_RUNS = 12
+# That share counts so many passes more, and each of the suspect's own controls as so many runs.
+ASSUMED_PASSES, OWN_CONTROL_WEIGHT = 16, 10
+# An unsteady test must fail so often that chance alone would do it this seldom.
+BY_CHANCE = 1e-5
+MOST_FAILURES = 12
+TESTS_OF_A_BUILD = 2
+
+
+class Sign(NamedTuple):
+    """A failure that can only be the suspect's own, or nobody's."""
+
+    build: Build
+    # The record that told of it.
+    told_at: int
+    # The deciding build must fail this test too. None: any failure will do.
+    test: str | None
+
+    def is_repeated_by(self, build: Build) -> bool:
+        return self.test is None or self.test in failed_tests(build)
+
+
+class Proof(NamedTuple):
+    first: Build
+    control: Build
+    deciding: Build
+    last_control: Build
+
+
+def failed_tests(build: Build) -> set[str]:
+    return {each.test for each in (build.failure, *build.symptoms) if each and each.test}
+
+
+def signs(state: State, suspect: Candidate) -> list[Sign]:
+    """A build of another tree counts if it names the test, and holds no change that the suspect's lacks."""
+    builds = [
+        each
+        for each in state.builds_of(state.changes[suspect.change or 0])
+        if (each.named_at or each.failure) and not each.excused and each.job == state.job
+        if not controls.was_only_slow(state, each) and _has_part_of(state, each, suspect.parent or 0)
+    ]
+    ended = [each for each in builds if each.candidate == suspect.id and each.failure and not each.live]
+    tests = Counter(test for each in builds for test in each.named_at)
+    # Once most builds agree on a test, a failure of another is more likely a flake, and no verdict to show.
+    agreed = {test for test, count in tests.items() if count > max(1, len(builds) / 2)}
+    found = [] if agreed else [Sign(each, each.ended_index, None) for each in ended]
+    for build in builds:
+        own = (test for test in build.named_at if test in agreed or not agreed)
+        commonest = sorted(own, key=lambda test: -tests[test])[:TESTS_OF_A_BUILD]
+        found += (Sign(build, build.named_at[test], test) for test in commonest)
+    return found
+
+
+def _has_part_of(state: State, build: Build, other: int) -> bool:
+    """Whether that candidate holds all that is ahead of the build's change."""
+    ahead = state.candidates[build.candidate].parent or 0
+    if ahead == other:
+        return True
+    (base, part), (other_base, whole) = (_since(state, each, build.base_depth) for each in (ahead, other))
+    return base == other_base and part <= whole
+
+
+def _since(state: State, tip: int, depth: int) -> tuple[int | None, set[int | None]]:
+    """The candidate's ancestor at that depth, and the changes from there on."""
+    path = list(state.lineage(state.candidates[tip], depth))
+    return path[-1].parent if path else tip, {each.change for each in path}
+
+
+def followed(state: State, suspect: Candidate, found: Sequence[Sign]) -> Iterator[tuple[Sign, Build]]:
+    """Each sign with each control, on any prefix, that began after it and has passed or still may."""
+    for control in controls.on_any_prefix(state, suspect) if found else ():
+        for sign in found if control.live or control.state == "passed" else ():
+            is_later = control.state == "waiting" or control.started_index > sign.told_at
+            same_tests = is_later and bases.selects_all_of(control, sign.build)
+            is_exact = control.candidate == suspect.parent
+            if same_tests and (is_exact or _has_part_of(state, sign.build, control.candidate)):
+                yield sign, control
+
+
+def repeats(sign: Sign, control: Build, failure: Build) -> bool:
+    is_between = control.state == "passed" and control.ended_index < failure.started_index
+    return is_between and sign.is_repeated_by(failure)
+
+
+def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding: Build) -> tuple[int, int]:
+    """How many more failures of the suspect, and passes without it, an unsteady test calls for."""
+    if deciding.reason != "tests" or not deciding.failure:
+        return 0, 0
+    test, own = deciding.failure.test or "", controls.of(state, suspect)
+    passed = [each for each in own if each.state == "passed"]
+    # A control that fails only on a narrower or wider diff says nothing of chance.
+    widths = set(map(controls.width, passed))
+    flakes = sum(
+        each.failure is not None
+        and not each.excused
+        and controls.width(each) in widths
+        and (not test or test in (failed_tests(each) or {test}))
+        for each in own
+    )
+    own_runs = OWN_CONTROL_WEIGHT * (flakes + len(passed)) if flakes else 0
+    shares = [
+        (runs.count(test) + OWN_CONTROL_WEIGHT * flakes) / (len(runs) + ASSUMED_PASSES + own_runs)
+        for runs in (state.good_runs, state.good_runs[-RECENT_RUNS:])
+    ]
+    if (share := max(shares)) < UNSTEADY_SHARE and not flakes:
+        return 0, 0
+    needed = min(math.ceil(math.log(BY_CHANCE, share)), MOST_FAILURES)
+    # What failed a control may as well have failed one of the suspect's builds.
+    return max(0, needed + flakes - len(failed)), max(0, needed - len(passed))
+
+
+def find(state: State, suspect: Candidate, failed: Sequence[Build]) -> Proof | None:
+    """`failed` are its failures that count, with the best to cite first."""
+    passed = [each for each in controls.of(state, suspect) if each.state == "passed"]
+    pairs = None
+    for build in failed:
+        later = (each for each in passed if each.ended_index > build.ended_index)
+        last = next((each for each in later if bases.selects_all_of(each, build)), None)
+        if last is None:
+            continue
+        pairs = _clearest_first(state, suspect) if pairs is None else pairs
+        pair = next((pair for pair in pairs if repeats(*pair, build)), None)
+        if pair and not any(lacking(state, suspect, failed, build)):
+            return Proof(pair[0].build, pair[1], build, last)
+    return None
+
+
+def _clearest_first(state: State, suspect: Candidate) -> list[tuple[Sign, Build]]:
+    """Those on the suspect's exact prefix."""
+    pairs = followed(state, suspect, signs(state, suspect))
+    return sorted(
+        pairs, key=lambda pair: (pair[1].candidate != suspect.parent, pair[0].build.candidate != suspect.id)
+    )

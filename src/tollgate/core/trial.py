@@ -1,0 +1,119 @@
+"""Says which builds a suspect's proof still needs, and when to start them. See `proof`."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tollgate.core import bases, controls, proof
+from tollgate.core.model import Base, Build, Candidate, Span
+from tollgate.core.proof import Sign
+from tollgate.core.state import State
+
+# The last control is timed to end this share of a run after the deciding build.
+MARGIN = 0.1
+# For an unsteady test: at most so many builds with the suspect at once, and as many without.
+MOST_AT_ONCE = 6
+PROMPT_TRIES = 2
+
+
+class Needs(NamedTuple):
+    # Builds of the suspect, to start now.
+    builds: int = 0
+    # The live controls that will serve, and how many it takes at least. With 0, none is wanted.
+    serving: int = 0
+    controls: int = 0
+    # When to start those that it lacks, and on which base.
+    controls_at: float = 0.0
+    base: Base | None = None
+    # In a short pool they run in turn. The first control must end before a build, and the last one after.
+    controls_first: bool = False
+
+
+class Trial:
+    """`failed` are the suspect's failures that count, and `base` is what its next build would get."""
+
+    def __init__(
+        self, state: State, suspect: Candidate, failed: Sequence[Build], base: Base, now: float
+    ) -> None:
+        self._state, self._suspect, self._failed, self._base, self._now = state, suspect, failed, base, now
+        self._also = bases.also_shown(state, suspect, base)
+        self._live = [each for each in state.chain_builds(suspect) if each.live]
+        self._controls = controls.of(state, suspect)
+
+    def needs(self, *, in_a_hurry: bool) -> Needs:
+        """In a hurry, the last control may start before the deciding build, so as to end just after it."""
+        state, suspect = self._state, self._suspect
+        signs = [each for each in proof.signs(state, suspect) if self._can_be_covered(each.build)]
+        pairs = list(proof.followed(state, suspect, signs))
+        for build in self._failed:
+            if any(proof.repeats(*pair, build) for pair in pairs) and self._can_be_covered(build):
+                return Needs() if proof.find(state, suspect, self._failed) else self._after(build)
+        pairs = [pair for pair in pairs if not self._is_refuted(*pair)]
+        if passed := [pair for pair in pairs if pair[1].state == "passed"]:
+            return self._deciding(*min(passed, key=lambda pair: pair[1].ended_index))
+        # A second try is a flake's chance to pass, without waiting for the control.
+        tries = sum(each.failure is not None and not each.excused for each in state.chain_builds(suspect))
+        builds = int(not self._live and (tries < PROMPT_TRIES or not signs))
+        if not signs:
+            return Needs(builds)
+        running = [pair for pair in pairs if pair[1].state == "running"]
+        if in_a_hurry and running and (run := state.trend.run_seconds):
+            sign, control = min(running, key=lambda pair: pair[1].started_index)
+            if self._now < (passes_at := (control.started_at or 0) + run):
+                early = self._last_control(sign, passes_at, run)._replace(builds=builds)
+                if early.controls_at > (control.started_at or 0) + MARGIN * run / 2:
+                    return early
+        base = min(self._base, max(Base.of(each.build) for each in signs))
+        return Needs(
+            builds, len({control.id for _, control in pairs}), 1, self._now, base, controls_first=True
+        )
+
+    def _can_be_covered(self, build: Build) -> bool:
+        """Whether a control that was planned now could show all that it did, on no needlessly slow base."""
+        base = Base.of(build)
+        is_quick = base >= self._base or not self._state.is_slow(base)
+        return is_quick and bases.shows(self._also, build.also)
+
+    def _is_refuted(self, sign: Sign, control: Build) -> bool:
+        """The suspect has since failed twice, but not so. Once may be a flake."""
+        later = (each for each in self._failed if each.started_index > control.ended_index)
+        return control.state == "passed" and sum(not sign.is_repeated_by(each) for each in later) > 1
+
+    def _deciding(self, sign: Sign, control: Build) -> Needs:
+        later = [each for each in self._live if not 0 < each.started_index < control.ended_index]
+        if not later and self._is_in_doubt():
+            return Needs(0, self._serving(self._base.depth, self._also), 1, self._now, self._base)
+        starts_at = min((min(each.started_at or self._now, self._now) for each in later), default=self._now)
+        return self._last_control(sign, starts_at, control.seconds)._replace(builds=int(not later))
+
+    def _last_control(self, sign: Sign, deciding_starts_at: float, run: float) -> Needs:
+        # A job that goes on after a failed test takes a whole run.
+        fails_after = sign.build.seconds if sign.build.failure else run
+        just_in_time = deciding_starts_at + fails_after - run
+        serving = self._serving(self._base.depth, self._also, min(just_in_time, self._now))
+        return Needs(0, serving, 1, just_in_time + MARGIN * max(run, fails_after), self._base)
+
+    def _after(self, deciding: Build) -> Needs:
+        failures, passes = proof.lacking(self._state, self._suspect, self._failed, deciding)
+        builds = 0 if self._is_in_doubt() else max(0, min(failures, MOST_AT_ONCE) - len(self._live))
+        has_last = any(
+            each.state == "passed"
+            and each.ended_index > deciding.ended_index
+            and bases.selects_all_of(each, deciding)
+            for each in self._controls
+        )
+        wanted = max(min(passes, MOST_AT_ONCE), not has_last or self._is_in_doubt())
+        serving = self._serving(deciding.base_depth, deciding.also)
+        return Needs(builds, serving, wanted, self._now, min(self._base, Base.of(deciding)))
+
+    def _is_in_doubt(self) -> bool:
+        """Its last control failed, so a failure now would prove little."""
+        ended = [each for each in self._controls if each.state in ("passed", "failed")]
+        last = max(ended, key=lambda each: each.ended_index, default=None)
+        return bool(last and last.state == "failed" and not controls.has_passed_copy(self._state, last))
+
+    def _serving(self, base_depth: int, also: Sequence[Span], begun_from: float = 0.0) -> int:
+        return sum(
+            each.live and each.base_depth <= base_depth and bases.shows(each.also, also)
+            for each in self._controls
+            if each.started_at is None or each.started_at >= begun_from
+        )
