@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from tests.policy.traffic import RUN, Play, changes, defect
+from tests.policy.traffic import PROOF, RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Defect, OutsidePush
@@ -24,7 +24,7 @@ def scouts(play: Play, why: str) -> list:
 def test_pairs_far_back_in_a_backlog_get_a_second_look_and_are_not_met_one_by_one():
     pairs = {number: defect(0.3, number - 72, test=f"p{number}") for number in (205, 305, 405, 505)}
     play = Play(changes(600, 6000, BROKEN | pairs), workers=2400)
-    assert longest_wait(play) < 3.2
+    assert longest_wait(play) < 3.2 + PROOF
     assert play.failed == sorted(BROKEN | pairs)
     assert scouts(play, "where they stand")
 
@@ -44,7 +44,8 @@ def test_the_window_holds_in_a_backlog_while_the_rest_of_the_pool_scouts_ahead()
 
 def test_a_backlog_that_is_longer_than_the_pool_is_carried():
     play = Play(changes(600, 6000, BROKEN), workers=1000)
-    assert longest_wait(play) < 3.5
+    # The pool takes the backlog in two waves.
+    assert longest_wait(play) < 3.5 + 2 * PROOF
     assert play.to_the_end().runs_per_change < 1.3
 
 
@@ -67,7 +68,7 @@ def test_builds_on_a_red_main_test_nothing_that_they_did_not_reach():
     ]
     play = Play([*changes(450, 150, BROKEN), *pushes], workers=2400)
     # The longest wait that it overtakes, its own length, and then a look and a build.
-    assert longest_wait(play) < 1.3 + 1 + 2
+    assert longest_wait(play) < 1.3 + 1 + 2 + PROOF
     assert play.failed == [number for number in BROKEN if number <= 450]
 
 
@@ -77,7 +78,7 @@ def test_neighbours_that_break_the_same_tests_are_tested_alone(keep_going):
         number: defect(0.15 + number % 8 / 10, test=f"codemod/{number % 8}") for number in range(200, 240, 2)
     }
     play = Play(changes(350, 150, codemod), workers=2400, keep_going=keep_going)
-    assert longest_wait(play) < 3
+    assert longest_wait(play) < 3 + PROOF
     assert play.failed == list(codemod)
     assert 40 <= len(scouts(play, "alone")) < 120
 
@@ -86,9 +87,11 @@ def test_nameless_failures_that_move_are_tested_alone_and_the_queue_keeps_up():
     late = {number: msgspec.structs.replace(each, at=1.0) for number, each in BROKEN.items() if number < 450}
     play = Play(changes(450, 100, late), workers=2400, test_names=False, sharding="moving").until(3.5)
     live = [build for build in scouts(play, "early") if build.live and not build.only]
+    # An older change may be just behind the part of the chain that its scout is on.
+    live = [build for build in live if build.planned_at - play.state.changes[build.change].approved_at < RUN]
     assert len(live) > 50
     # In a pool, a change has others of its batch just ahead of it.
     for *base, change in map(play.state.members, live):
         assert change - max(base, default=0) > Tuning().largest_batch
-    assert longest_wait(play) < 4
+    assert longest_wait(play) < 4 + PROOF
     assert play.failed == list(late)

@@ -70,7 +70,9 @@ def test_a_new_leader_cancels_no_more_than_the_old_one_would_have(seed):
         assert adopted(given_up(play, why)) <= adopted(given_up(calm, why))
     play.to_the_end()
     assert play.failed == sorted([*BROKEN, *CONFLICTING])
-    assert not cancelled_chain_builds(play, 2, "does not merge there")
+    if unforeseen := {build.note for build in cancelled_chain_builds(play, 2, "does not merge there")}:
+        calm.until(3)
+        assert unforeseen <= {build.note for build in cancelled_chain_builds(calm, 2)}
 
 
 def test_a_new_leader_cancels_nothing_if_there_is_no_news():

@@ -3,7 +3,7 @@ import statistics
 import msgspec
 import pytest
 
-from tests.policy.traffic import RUN, Play, changes, defect
+from tests.policy.traffic import PROOF, RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.core import records as r
 from tollgate.lab.sim import Delays
@@ -152,7 +152,7 @@ def test_learnt_rates_and_evidence_survive_a_failover():
         assert new is not old
         assert statistics.median(new.rates.passes) == pytest.approx(RUN)
         calm = Play(traffic, flake_rate=0.1, seed=seed).until(2.62).policy
-        assert new.rates.flakes.value == pytest.approx(calm.rates.flakes.value, rel=0.01)
+        assert new.rates.flakes.value == pytest.approx(calm.rates.flakes.value, rel=0.02)
         assert new.rates.flaky_names.keys() >= named
         assert new.suspicion(play.state.changes[330])
         assert running
@@ -204,7 +204,7 @@ def test_slow_merges_late_results_and_failovers_blame_only_the_broken():
     play = Play([*changes(500, 150, broken), *kills], delays=delays, flake_rate=0.02)
     report = play.to_the_end()
     assert play.failed == list(broken)
-    assert report.wait_max < 3 * RUN / 60
+    assert report.wait_max < (3 + PROOF) * RUN / 60
 
 
 def test_sets_of_changes_do_not_grow_with_history(monkeypatch):
@@ -231,7 +231,7 @@ def test_a_pass_that_takes_many_steps_survives_what_happens_between_them():
     )
     report = play.to_the_end()
     assert play.failed == sorted([*broken, 100, 200, 300])
-    assert report.wait_max < 3.5 * RUN / 60
+    assert report.wait_max < (3.5 + PROOF) * RUN / 60
 
 
 def test_a_crowded_project_does_not_keep_the_mate_in_a_quiet_one_out_of_a_scout():

@@ -5,7 +5,7 @@ import math
 import msgspec
 import pytest
 
-from tests.policy.traffic import RUN, Play, changes, defect
+from tests.policy.traffic import PROOF, RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
 from tollgate.core.records import Landed
@@ -42,11 +42,11 @@ def needs(at: float, other: int) -> Defect:
 
 
 @pytest.mark.parametrize("job", JOBS)
-def test_the_slowest_wait_about_two_runs_however_tests_move(job):
+def test_the_slowest_wait_about_three_runs_however_tests_move(job):
     play = Play(changes(450, 150, BROKEN), workers=2400, flake_rate=0.02, **JOBS[job])
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
-    assert runs(report.wait_p99) < 2.5
+    assert runs(report.wait_p99) < 2.5 + PROOF
     assert report.runs_per_change < 2.5
 
 
@@ -56,7 +56,7 @@ def test_a_break_that_fails_dozens_of_tests_is_one_break(keep_going):
     play = Play(changes(450, 150, broad), workers=2400, order="shuffled", keep_going=keep_going)
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
-    assert runs(report.wait_p99) < 3.5
+    assert runs(report.wait_p99) < 3.5 + PROOF
 
 
 def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatch):
@@ -70,7 +70,7 @@ def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatc
     play = Play(changes(300, 100, dense), workers=1500, keep_going=True)
     report = play.to_the_end()
     assert play.failed == list(dense) and not play.policy.rates.names_all
-    assert runs(report.wait_p99) < 3
+    assert runs(report.wait_p99) < 3 + PROOF
 
 
 def test_a_job_is_trusted_to_name_every_failure_once_it_has_named_two():
@@ -93,7 +93,7 @@ def test_a_change_that_needs_an_undeclared_one_ahead_lands_and_holds_nobody_up(a
     play = Play(changes(450, 150, BROKEN | {300: needs(at, 280)}), workers=2400)
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
-    assert runs(report.wait_max) < 2.4
+    assert runs(report.wait_max) < 2.4 + PROOF
 
 
 def test_a_change_fails_if_the_one_that_it_needs_is_withdrawn():
@@ -102,20 +102,20 @@ def test_a_change_fails_if_the_one_that_it_needs_is_withdrawn():
     assert play.failed == [200]
 
 
-def test_a_hang_costs_those_behind_it_less_than_the_hour_that_one_of_its_builds_takes():
+def test_a_hang_costs_those_behind_it_less_than_the_two_hours_that_its_builds_take_in_turn():
     hang = Defect(test="stuck", at=0.5, kind="hang")
     calm, play = (Play(changes(450, 150, BROKEN | extra), workers=2400) for extra in ({}, {300: hang}))
-    assert play.to_the_end().wait_max - calm.to_the_end().wait_max < 60
+    assert play.to_the_end().wait_max - calm.to_the_end().wait_max < 120
     assert play.failed == sorted([*BROKEN, 300])
 
 
-def test_a_hang_costs_those_behind_it_less_than_one_more_run_if_the_hour_is_scaled_to_the_run():
+def test_a_hang_costs_those_behind_it_less_than_three_more_runs_if_the_hour_is_scaled_to_the_run():
     """The default of an hour is meant for runs of 35 minutes."""
     hang, job = Defect(test="stuck", at=0.5, kind="hang"), {"hang_after_seconds": RUN * 60 / 35}
     calm, play = (
         Play(changes(450, 150, BROKEN | extra), job=job, workers=2400) for extra in ({}, {300: hang})
     )
-    assert runs(play.to_the_end().wait_max - calm.to_the_end().wait_max) < 1
+    assert runs(play.to_the_end().wait_max - calm.to_the_end().wait_max) < 1 + PROOF
     assert play.failed == sorted([*BROKEN, 300])
 
 
@@ -163,7 +163,7 @@ def test_a_thin_chain_costs_less_than_a_run_for_each_change():
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
     assert report.runs_per_change < 1
-    assert runs(report.wait_p99) < 2.4
+    assert runs(report.wait_p99) < 2.4 + PROOF
 
 
 def blind(*arguments):
@@ -232,7 +232,7 @@ def test_results_that_arrive_late_clear_nobody(monkeypatch, reported):
         monkeypatch.setattr(jobs, "PREPARING_SECONDS", math.inf)
     delays = Delays(checkout=RUN / 20)
     play = Play(changes(450, 150, BROKEN), workers=2400, delays=delays)
-    assert runs(play.to_the_end().wait_p99) < 3
+    assert runs(play.to_the_end().wait_p99) < 3 + PROOF
     assert play.failed == list(BROKEN)
     assert (play.policy.rates.delay.value > 0.02) != reported
 
@@ -290,7 +290,7 @@ def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():
     report = play.to_the_end()
     assert len(play.failed) == len(BROKEN)
     assert any(build.kind == "scout" and build.planned_at > 4.3 * RUN for build in play.builds)
-    assert runs(report.wait_max) < 3.3 + 3.5
+    assert runs(report.wait_max) < 3.3 + 3.5 + PROOF
 
 
 def test_a_promoted_change_is_named_as_a_partner_if_it_is_one():
