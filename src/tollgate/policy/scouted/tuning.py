@@ -225,8 +225,8 @@ class Tuning:
     partner_named_at: float = 0.99
 
     # The window, in places for each build that the pool can run: its start, and the least that it shrinks to.
-    window_places: float = 2.0
-    least_places: float = 1.0
+    window_places: float = 3.5
+    least_places: float = 2.0
     # So many more let a small pool carry changes.
     spare_places: int = 64
     # It shrinks when this share of the chain's worker time is thrown away, and this share of the pool's.
