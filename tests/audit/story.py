@@ -81,8 +81,8 @@ class Story:
         method = "squash" if self.squash else "merge"
         self.record("configured", job=job, shards=2, merge_method=method, root=self.root)
 
-    def end_on_origin(self, change: int, state: str) -> None:
-        ending = {"change": {"id": change, "commit": self.commits[change], "state": state}}
+    def end_on_origin(self, change: int, state: str, **more: Any) -> None:
+        ending = {"change": {"id": change, "commit": self.commits[change], "state": state} | more}
         endings = self.commit({}, message=f"Endings\n\n{json.dumps([ending])}")
         fence = self.commit({}, endings, message=f"Fence\n\n{json.dumps({'endings': endings})}")
         self.git.run("update-ref", "refs/tollgate/branches/main/@fence", fence)
@@ -92,16 +92,24 @@ class Story:
         self.move_main(self.commit(self.files, self.main))
         self.tell("push", 0, {"commit": self.main}, 200)
 
-    def approve(self, edits: dict[str, str] | None = None, on: int | None = None) -> int:
+    def approve(self, edits: dict[str, str] | None = None, on: int | None = None, merging: str = "") -> int:
         id = len(self.commits) + 1
         self.edits[id] = self.edits.get(on or 0, {}) | (edits or {f"file{id}": "new"})
         files, parent = {"readme": "first"} | self.edits[id], self.commits.get(on or 0, self.first)
-        commit = self.commits[id] = self.commit(files, parent, message=f"change {id}")
+        commit = self.commits[id] = self.commit(
+            files, parent, *filter(None, [merging]), message=f"change {id}"
+        )
         self.git.run("update-ref", f"refs/changes/{id}", commit)
         self.record(
             "approved", approval={"id": id, "commit": commit, "key": f"c{id}", "needs": [on] * bool(on)}
         )
         self.tell("approve", id, {"commit": commit}, 201, id=id, seq=id)
+        return id
+
+    def approve_again(self, change: int) -> int:
+        id = len(self.commits) + 1
+        self.edits[id], self.commits[id] = self.edits[change], self.commits[change]
+        self.record("approved", approval={"id": id, "commit": self.commits[id], "key": f"c{id}"})
         return id
 
     def plan(

@@ -259,6 +259,96 @@ def squashes_away_a_childs_undoing_of_its_parent(story):
     story.land(story.build(child, files={"readme": "second"}), child)
 
 
+def squashed(story, *edits):
+    """Those changes land as squashes, each built on the one before."""
+    story.squash, on = True, None
+    story.configure("job")
+    for each in edits:
+        story.merge(on := story.approve(each, on=on))
+    return on
+
+
+def revert_outside(story):
+    story.files = {"readme": "first"}
+    story.move_main(story.commit(story.files, story.main, message="Revert"))
+
+
+@caught_by("content")
+def drops_work_that_was_reverted_and_approved_again(story):
+    feature = squashed(story, {"feature": "new"})
+    revert_outside(story)
+    story.land(
+        story.build(
+            again := story.approve({"fix": "mended"}, on=feature), files=story.files | {"fix": "mended"}
+        ),
+        again,
+    )
+
+
+@caught_by("content")
+def drops_work_that_was_put_back_after_merging_its_revert(story):
+    feature = squashed(story, {"feature": "new"})
+    revert_outside(story)
+    again = story.approve({"fix": "mended"}, on=feature, merging=story.main)
+    story.land(story.build(again, files=story.files | {"fix": "mended"}), again)
+
+
+@caught_by("content")
+def loses_a_childs_edit_after_the_method_was_switched(story):
+    parent = squashed(story, {"readme": "second"})
+    story.squash = False
+    story.configure("job")
+    story.land(story.build(child := story.approve({"readme": "first"}, on=parent), files=story.files), child)
+
+
+@caught_by("once")
+def lands_one_commit_as_two_changes(story):
+    story.merge(a := story.approve())
+    story.merge(story.approve_again(a))
+
+
+@caught_by("once")
+def squashes_one_commit_as_two_changes(story):
+    story.merge(story.approve_again(squashed(story, {"feature": "new"})))
+
+
+@caught_by("once")
+def gives_a_recovered_builds_id_again(story):
+    told = {"id": (a := story.approve()), "commit": story.commits[a], "state": "failed", "build": 1}
+    story.record("restored", next_change=2, next_build=1)
+    story.record("recovered", change=a, ending={"change": told})
+    story.record("caught_up")
+    story.merge(story.approve())
+
+
+@caught_by("once")
+def recovers_a_build_over_one_of_its_own(story):
+    told = {
+        "id": (a := story.approve()),
+        "commit": story.commits[a],
+        "state": "failed",
+        "build": story.build(a),
+    }
+    story.record("restored", next_change=2, next_build=2)
+    story.record("recovered", change=a, ending={"change": told, "build": {"id": 1, "planned_at": 0.5}})
+
+
+@caught_by("unexplained")
+def pushes_with_nothing_on_record_long_after_a_restore(story):
+    story.record("restored", next_change=1, next_build=1)
+    story.record("caught_up")
+    story.merge(story.approve())
+    pushes_with_nothing_on_record(story)
+    story.push_outside()
+
+
+@caught_by("unexplained")
+def pushes_a_landing_a_second_time(story):
+    story.merge(story.approve())
+    message = story.git.line("log", "-1", "--format=%B", "main")
+    story.set_main(story.commit(story.files, story.main, message=message))
+
+
 @caught_by("unexplained")
 def pushes_with_nothing_on_record(story):
     story.merge(story.approve())
@@ -555,5 +645,5 @@ def test_the_command_audits_a_saved_run(tmp_path, doctor, status):
 
 def test_a_folder_that_is_no_saved_run_is_refused(tmp_path):
     result = CliRunner().invoke(main, ["audit", "--run", str(tmp_path)])
-    assert result.exit_code == 1
+    assert result.exit_code == 2
     assert "has no events.jsonl" in result.output

@@ -1,15 +1,17 @@
 """A work tree that holds only one commit's `.gitattributes`, which is all that a merge reads there."""
 
+import contextlib
+import os
 import tempfile
 import weakref
 from collections.abc import Iterator, Sequence
-from os import fsdecode
 from pathlib import Path
 
 from tollgate.audit.shell import Git
 from tollgate.runtime.folders import remove_folder
 
 EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
+LONGEST_PATH = 4095
 
 
 class AttributeTree:
@@ -27,8 +29,9 @@ class AttributeTree:
             if changes and place:
                 yield slice(first, place)
                 first = place
-            for summary, path in changes:
-                self._write(Path(fsdecode(path)), *summary.decode().split()[1:4:2])
+            # Deletions come first.
+            for summary, path in sorted(changes, key=lambda change: not change[0].endswith(b"D")):
+                self._write(Path(os.fsdecode(path)), *summary.decode().split()[1:4:2])
             self._commit = commits[place]
         if commits:
             yield slice(first, len(commits))
@@ -48,11 +51,24 @@ class AttributeTree:
         return changes
 
     def _write(self, path: Path, mode: str, blob: str) -> None:
-        if ".." in path.parts or path.is_absolute():
+        if ".." in path.parts or path.is_absolute() or len(bytes(path)) > LONGEST_PATH:
             return
-        file = self._folder / path
-        file.unlink(missing_ok=True)
-        # Git does not follow a link of that name.
-        if mode.startswith("100"):
-            file.parent.mkdir(parents=True, exist_ok=True)
-            file.write_bytes(self._git.run("cat-file", "blob", blob))
+        # With the folder's own path before it, one that git can open might be too long.
+        root = os.open(self._folder, os.O_RDONLY)
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(path, dir_fd=root)
+            # Git does not follow a link of that name.
+            if mode.startswith("100"):
+                for folder in reversed(path.parents):
+                    with contextlib.suppress(FileExistsError):
+                        os.mkdir(folder, dir_fd=root)
+                with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=root), "wb") as file:
+                    file.write(self._git.run("cat-file", "blob", blob))
+                return
+            # A file may take the name of a folder that is now empty.
+            with contextlib.suppress(OSError):
+                for folder in path.parents:
+                    os.rmdir(folder, dir_fd=root)
+        finally:
+            os.close(root)

@@ -81,7 +81,7 @@ async def read_live(
     ref = f"refs/heads/{branch}"
     access = sign_in(_located(origin), credentials)
     heads = Git.create(scratch / "empty", access).lines("ls-remote", "--heads", "--", access.url, ref)
-    events = [event async for page in read_events(client, 0) for event in page]
+    events = await _untrimmed(client, [event async for page in read_events(client, 0) for event in page])
     git = copy_origin(origin, scratch, credentials)
     main = tip(git, branch)
     earlier_main = next((head.split()[0] for head in heads if head.split()[1] == ref), main)
@@ -90,10 +90,21 @@ async def read_live(
     return Evidence(events, git, main, earlier_main, branch=branch)
 
 
+async def _untrimmed(client: Client, events: list[Event]) -> list[Event]:
+    """If retention overtook the reading, what came before that gap is left out."""
+    gaps = [at for at in range(1, len(events)) if events[at]["index"] != events[at - 1]["index"] + 1]
+    if not gaps:
+        return events
+    oldest = (await client.get("/v1/events", after=0, limit=1))["events"][0]["index"]
+    return events[max((at for at in gaps if events[at]["index"] <= oldest), default=0) :]
+
+
 def copy_origin(origin: str, folder: Path, credentials: tuple[str, str] | None = None) -> Git:
     """`origin` is a URL, or the path of a repository or a bundle."""
     copy, access = folder / "origin.git", sign_in(_located(origin), credentials)
-    Git.create(folder / "empty", access).run("clone", "--quiet", "--mirror", "--", access.url, str(copy))
+    Git.create(folder / "empty", access).run(
+        "clone", "--quiet", "--mirror", "--template=", "--", access.url, str(copy)
+    )
     return Git(copy)
 
 

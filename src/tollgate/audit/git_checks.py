@@ -7,26 +7,31 @@ from functools import cached_property
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import History, Merge
+from tollgate.audit.merge_checks import GONE, MergeChecks, Squash
 from tollgate.audit.origin import Commit, Origin
-from tollgate.audit.record_checks import TRIMMED
 
 REWOUND = "someone rewound main"
 RESTORED = "the records were lost in a restore"
-MANY_MERGES = 200
-GONE = "the approved commit is no longer on the origin or on record"
+DRY_RUN = "the gate was in a dry run, so the origin tells of another"
+FOREIGN = "a commit that someone pushed has the trailers of a copy, or of another gate"
 
 
 class GitChecks:
     def __init__(self, evidence: Evidence, history: History, findings: Findings) -> None:
         self._origin = origin = Origin(evidence.git)
-        self._evidence = evidence
-        self._history = history
+        self._evidence, self._history, self._findings = evidence, history, findings
         self._require = findings.require
         self._skip = findings.skip
         self._line = origin.line(evidence.main, history.first_main or evidence.main)
-        # Only an ending is checked against its commit, so a long queue costs nothing here.
-        ended = (id for id, change in history.changes.items() if change.state != "queued")
-        self._approved = origin.present(filter(None, map(history.commit_of, ended)))
+        self._told = origin.endings(evidence.branch)
+        # By id and approved commit: what the record or the origin says that each change was merged as.
+        self._merged_as: dict[tuple[str, ...], str | None] = {
+            (str(told["id"]), told["commit"]): told.get("merged_as") for told in self._told
+        }
+        for id, change in history.changes.items():
+            if change.merged_as and change.build:
+                self._merged_as[str(id), history.commit_of(id) or ""] = change.merged_as
+        self._landings = origin.commits(filter(None, self._merged_as.values()))
         # The index of the last record that found main without what it had held before.
         self._rewound_at = max(
             (index for index, was, now in history.outside_moves if was and not origin.holds(now, was)),
@@ -41,8 +46,10 @@ class GitChecks:
             if commit := commits.get(merge.commit):
                 self._shape(merge, commit)
                 merges.append((merge, commit))
-        self._contents(merges)
-        self._endings()
+        squashes = list(self._squashes())
+        with self._origin.with_second_parents(squashes) as grafted:
+            MergeChecks(self._origin, grafted, squashes, self._history, self._findings).run(merges)
+            self._arrivals(grafted)
         self._endings_on_origin()
         self._main_line()
         self._outside_pushes()
@@ -76,51 +83,41 @@ class GitChecks:
             parents = set(others) <= set(approved) and all(held)
         self._require("commit", parents, f"the parents of {name} are not main and the approved commits")
 
-    def _contents(self, merges: list[tuple[Merge, Commit]]) -> None:
-        """A tree may have passed and still be a wrong merge, which undoes or drops someone's work."""
-        known = []
-        for merge, commit in merges:
-            approved = [self._history.commit_of(id) or "" for id in merge.step["changes"]]
-            if commit.parents and approved and self._approved.issuperset(approved):
-                known.append((merge, commit, approved))
-            else:
-                self._skip(GONE)
-        if sum(len(approved) for *_, approved in known) > MANY_MERGES:
-            self._origin.index(self._evidence.main)
-        plain = self._origin.merge_series([(commit.parents[0], approved) for _, commit, approved in known])
-        stacked = self._stacked()
-        for (merge, commit, approved), tree in zip(known, plain, strict=True):
-            if tree != commit.tree or (merge.squashed and approved[0] in stacked):
-                tree = self._origin.merge_after_squashes(commit.parents[0], approved)
-            what = (
-                f"commit {commit.id[:12]} is not what git gives for main plus changes {merge.step['changes']}"
-            )
-            self._require("content", tree == commit.tree, what)
+    def _squashes(self) -> Iterator[Squash]:
+        """Anyone can copy a trailer. It counts on the commit that its change is known to have merged as."""
+        commits = dict(self._landings)
+        if self._history.trimmed:
+            # The first release left no endings on the origin.
+            commits |= self._origin.line(self._history.first_main or self._evidence.main, None)
+        commits |= self._origin.commits(merge.commit for merge in self._history.merges)
+        single = [each for each in commits.values() if len(each.parents) == len(each.changes) == 1]
+        present = self._origin.present(each.changes[0][-1] for each in single)
+        for each in single:
+            if each.changes[0][-1] in present and self._merged_as.get(each.changes[0], each.id) == each.id:
+                yield each, each.changes[0][-1]
 
-    def _stacked(self) -> set[str]:
-        approvals = filter(None, (change.approval for change in self._history.changes.values()))
-        return {each["commit"] for each in approvals if each.get("needs") or len(each.get("covers", ())) > 1}
-
-    def _endings(self) -> None:
-        for change in self._history.changes.values():
-            ending, commit = change.ending, self._history.commit_of(change.id)
-            if ending and ending["type"] == "arrived" and commit:
-                self._arrival(change.id, commit, ending["merged_as"], ending["index"])
-            elif ending and ending["type"] == "recovered" and commit and change.merged_as:
-                self._arrival(change.id, commit, change.merged_as, ending["index"])
-            elif ending and ending["type"] == "rejected":
-                build = self._history.builds.get(ending["build"])
-                if build and build.candidate and build.candidate.broken == "conflict":
-                    check = self._beyond_approval if ending.get("note") else self._conflict
-                    check(change.id, commit, ending["main"])
+    def _arrivals(self, grafted: Origin) -> None:
+        # The ending of a squash reaches the origin a moment after it.
+        named = {each[-1] for landed in self._line.values() for each in landed.changes}
+        for id, change in self._history.changes.items():
+            ending, commit, merged_as = change.ending, self._history.commit_of(id), change.merged_as
+            if not (ending and ending["type"] in ("arrived", "recovered") and commit and merged_as):
+                continue
+            if self._on_main(merged_as, ending["index"], f"change {id}"):
+                own = self._landings[merged_as].changes if merged_as in self._landings else []
+                held = commit in named or (str(id), commit) in own or grafted.holds(merged_as, commit)
+                self._require("on-main", held, f"change {id} is said to be in {merged_as[:12]}, and is not")
 
     def _endings_on_origin(self) -> None:
         """The origin's copy is newer than the record, so it may also tell of later changes and endings."""
+        if self._history.dry_run:
+            self._skip(DRY_RUN)
+            return
         changes = self._history.changes
         approved = [id for id, change in changes.items() if change.approval]
         first = min(approved, default=0) if self._history.trimmed else 0
         on_record = range(first, max(approved, default=0) + 1)
-        for told in self._origin.endings(self._evidence.branch):
+        for told in self._told:
             id, change = told["id"], changes.get(told["id"])
             if change and change.state != "queued" and self._history.commit_of(id) == told["commit"]:
                 what = f"the origin says that change {id} was {told['state']}, and the record {change.state}"
@@ -135,64 +132,65 @@ class GitChecks:
         others = set(self._origin.gated_branches()) - {self._evidence.branch}
         return {told.get("merged_as", "") for branch in others for told in self._origin.endings(branch)}
 
-    def _arrival(self, id: int, commit: str, merged_as: str, index: int) -> None:
-        if self._on_main(merged_as, index, f"change {id}"):
-            named = (each[-1] for landed in self._line.values() for each in landed.changes)
-            held = self._origin.holds(merged_as, commit) or commit in named
-            self._require("on-main", held, f"change {id} is said to be in {merged_as[:12]}, and is not")
-
-    def _conflict(self, id: int, commit: str | None, main: str) -> None:
-        if commit and commit in self._approved and self._origin.present([main]):
-            real = self._origin.merge_after_squashes(main, [commit]) is None
-            self._require("conflict", real, f"change {id} was failed for a conflict, but merges cleanly")
-        else:
-            self._skip(GONE)
-
-    def _beyond_approval(self, id: int, commit: str | None, main: str) -> None:
-        """Compared with main, it must hold a commit that its approval lacked, or that main has had before."""
-        history = self._history
-        if not (commit and commit in self._approved and self._origin.present([main])):
-            self._skip(GONE)
-            return
-        merged = (each.approval for each in history.changes.values() if each.merged_as and each.approval)
-        had = history.reached.union(*(approval.get("covers", ()) for approval in merged))
-        approval = history.changes[id].approval or {}
-        more = set(self._origin.beyond(main, commit)) - (set(approval.get("covers", ())) - had)
-        # Or main has lost the change that it was to follow.
-        if (first := history.changes.get(approval.get("after", 0))) and first.merged_as:
-            more |= set() if self._origin.holds(main, first.merged_as) else {first.merged_as}
-        if not more and (history.trimmed or history.restores):
-            self._skip(TRIMMED)
-        else:
-            what = f"change {id} was failed for bringing other commits than were approved, but brings none"
-            self._require("conflict", more, what)
-
     def _main_line(self) -> None:
         history = self._history
-        explained = {merge.commit for merge in history.merges} | {history.first_main}
+        explained = {merge.commit for merge in history.merges}
         pending = {str(step["build"]) for landing in history.intents.values() for step in landing["steps"]}
         lost = set(self._landed_in_lost_records())
-        settled = self._origin.line(self._evidence.earlier_main, history.first_main or self._evidence.main)
-        for commit in settled.values():
-            if commit.id in lost and commit.build:
+        settled = self._origin.ancestors(self._evidence.earlier_main)
+        beside = self._origin.ancestors(history.dry_until) if history.dry_until else frozenset()
+        landings = Counter[str]()
+        for commit in (each for each in self._line.values() if each.build):
+            if commit.id in explained:
+                pass
+            elif history.dry_run or commit.id in beside:
+                self._skip(DRY_RUN)
+                continue
+            elif not self._is_this_gates(commit):
+                self._skip(FOREIGN)
+                continue
+            landings.update(id for id, *_ in commit.changes)
+            if commit.id in lost:
                 self._skip(RESTORED)
-            elif commit.build and (commit.id in explained or commit.id not in self._landed_by_other_gates):
+            elif commit.id in settled:
                 known = commit.id in explained or commit.build in pending
                 what = f"commit {commit.id[:12]} names build {commit.build}, but no landing on record made it"
                 self._require("unexplained", known, what)
-        own = (c for c in self._line.values() if c.id in explained or c.id not in self._landed_by_other_gates)
-        landings = Counter(id for commit in own for id, *_ in commit.changes)
         for id, count in landings.items():
             change = history.changes.get(int(id)) if id.isdecimal() else None
             self._require("once", count == 1, f"change {id} is on main {count} times")
             if change and change.state in ("failed", "withdrawn"):
                 self._require("once", False, f"change {id} is on main, though it was {change.state}")
 
+    def _is_this_gates(self, commit: Commit) -> bool:
+        """A cherry-pick, a rewritten history and another gate's landing all have trailers too."""
+        if commit.id in self._landed_by_other_gates:
+            return False
+        for named in commit.changes:
+            original = self._merged_as.get(named)
+            if original == commit.id:
+                return True
+            if not (named[0].isdecimal() and self._history.commit_of(int(named[0])) == named[-1]):
+                continue
+            if original is None:
+                return not self._committers or commit.committer in self._committers
+            # The gate would not land a change again because main has lost it.
+            return commit.committer in self._committers and self._origin.holds(commit.id, original)
+        return False
+
+    @cached_property
+    def _committers(self) -> set[str]:
+        named = (self._landings.get(id or "") for id in self._merged_as.values())
+        return {each.committer for each in named if each and each.build}
+
     def _landed_in_lost_records(self) -> Iterator[str]:
-        for restore in self._history.restores:
-            moves = [move for move in self._history.outside_moves if move[0] > restore["index"]]
-            if moves and self._origin.present([moves[0][2]]):
-                yield from self._origin.line(moves[0][2], moves[0][1])
+        history = self._history
+        for change in history.changes.values() if history.restores else ():
+            if change.merged_as and change.ending and change.ending["type"] != "landed":
+                yield change.merged_as
+        for was, now in history.moves_at_restores:
+            if self._origin.present([now]):
+                yield from self._origin.line(now, was)
 
     def _outside_pushes(self) -> None:
         seen = [(index, commit) for index, _, commit in self._history.outside_moves]

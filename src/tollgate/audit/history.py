@@ -117,6 +117,14 @@ class History:
         self.restores: list[Event] = []
         # Until the gate has caught up after a restore, it answers nobody.
         self.catching_up = False
+        # Main as the old copy had it, and as it was found before anything else was decided.
+        self.moves_at_restores: list[tuple[str | None, str]] = []
+        self._is_just_restored = False
+        # From a dry run's pause to the next landing, and main at that landing.
+        self.dry_run = False
+        self.dry_until: str | None = None
+        # The builds that decided changes whose endings came from the origin.
+        self.recovered_builds: set[int] = set()
 
     def apply(self, event: Event) -> None:
         if handler := getattr(self, f"_on_{event['type']}", None):
@@ -147,6 +155,9 @@ class History:
 
     def _on_main_moved(self, event: Event) -> None:
         self.outside_moves.append((event["index"], self.main, event["commit"]))
+        if self._is_just_restored:
+            self.moves_at_restores.append((self.main, event["commit"]))
+        self._is_just_restored = False
         self._see_main(event["commit"])
         self.paused_over = self.paused_over or None
         self._begin_era(event["root"], event["tree"])
@@ -156,7 +167,7 @@ class History:
 
     def _on_restored(self, event: Event) -> None:
         self.restores.append(event)
-        self.catching_up = True
+        self.catching_up = self._is_just_restored = True
 
     def _on_caught_up(self, event: Event) -> None:
         self.catching_up = False
@@ -165,6 +176,7 @@ class History:
         told = event["ending"]["change"]
         self.changes.setdefault(told["id"], Change(told["id"], told))
         self._end(told["id"], told["state"], event, told.get("build"), told.get("merged_as"))
+        self.recovered_builds.add(told.get("build") or 0)
 
     def _on_approved(self, event: Event) -> None:
         id = event["approval"]["id"]
@@ -240,6 +252,9 @@ class History:
     def _on_landing_intended(self, event: Event) -> None:
         self.intents[event["landing"]["id"]] = event["landing"]
         self.first_main = self.first_main or event["landing"]["base"]
+        if self.dry_run:
+            self.dry_until = event["landing"]["base"]
+        self.dry_run = self._is_just_restored = False
 
     def _on_landing_cancelled(self, event: Event) -> None:
         self.intents.pop(event["landing"], None)
@@ -279,6 +294,7 @@ class History:
         # A record of format 1 has only the sentence.
         of_format_1 = not event.get("kind") and (event["reason"] or "").startswith("too few workers")
         self.short_of_workers = event.get("kind") == "too_few_workers" or of_format_1
+        self.dry_run |= event.get("kind") == "dry_run"
 
     def _see_main(self, commit: str) -> None:
         self.main, self.first_main = commit, self.first_main or commit

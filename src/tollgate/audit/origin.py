@@ -2,7 +2,8 @@
 
 import tempfile
 import time
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,7 @@ from tollgate.base.errors import TollgateError
 _GATES, _FENCE = "refs/tollgate/branches/", "/@fence"
 _TRAILER = "%(trailers:key={},valueonly,unfold,separator=%x2C)"
 _FORMAT = "--format=" + "%x00".join(
-    ("%H %T %P", *map(_TRAILER.format, ("Tollgate-Change", "Tollgate-Build")))
+    ("%H %T %P", "%cn <%ce>", *map(_TRAILER.format, ("Tollgate-Change", "Tollgate-Build")))
 )
 
 
@@ -24,6 +25,7 @@ class Commit(NamedTuple):
     id: str
     tree: str
     parents: list[str]
+    committer: str
     # From its trailers: each change's id and commit, and the build's id.
     changes: list[tuple[str, ...]]
     build: str
@@ -33,20 +35,39 @@ class Origin:
     def __init__(self, git: Git) -> None:
         self._git, self._attributes = git, AttributeTree(git)
 
+    @contextmanager
+    def with_second_parents(self, seconds: Sequence[tuple[Commit, str]]) -> Iterator["Origin"]:
+        """The same repository, in which git takes each of those commits to have that further parent."""
+        with tempfile.NamedTemporaryFile(prefix="tollgate-audit-") as grafts:
+            grafts.write(_lines(f"{commit.id} {commit.parents[0]} {second}" for commit, second in seconds))
+            grafts.flush()
+            yield Origin(Git(self._git.folder, grafts=Path(grafts.name))) if seconds else self
+
     def present(self, ids: Iterable[str]) -> set[str]:
         answers = self._git.lines("cat-file", "--batch-check", feed=_lines(ids))
         return {answer.split()[0] for answer in answers if answer.split()[1] == "commit"}
 
     def commits(self, ids: Iterable[str]) -> dict[str, Commit]:
-        """Those of `ids` that the origin has."""
-        present = self.present(ids)
-        return self._log("--no-walk=unsorted", "--stdin", feed=_lines(present)) if present else {}
+        """Those of `ids` that the origin has, in that order."""
+        present = self.present(wanted := list(dict.fromkeys(ids)))
+        feed = _lines(id for id in wanted if id in present)
+        return self._log("--no-walk=unsorted", "--stdin", feed=feed) if present else {}
 
     def line(self, tip: str, since: str | None) -> dict[str, Commit]:
         """The first-parent line of `tip`, newest first, without what `since` holds."""
-        return self._log(
-            "--first-parent", tip, *([f"^{since}"] if since and self.present([since]) else []), "--"
+        older = self.ancestors(since) if since else frozenset()
+        return self.commits(
+            id for id in self._git.lines("rev-list", "--first-parent", tip, "--") if id not in older
         )
+
+    def ancestors(self, commit: str) -> frozenset[str]:
+        """With itself. Git's own `A..B` goes by dates, and is wrong where those are out of order."""
+        return frozenset(self.graph([commit]))
+
+    def graph(self, tips: Iterable[str]) -> dict[str, list[str]]:
+        """The parents of every commit that those lead to."""
+        rows = self._git.lines("rev-list", "--parents", "--stdin", feed=_lines(self.present(tips)))
+        return {id: parents for id, *parents in map(str.split, rows)}
 
     def gated_branches(self) -> list[str]:
         refs = self._git.lines("for-each-ref", "--format=%(refname)", _GATES)
@@ -62,9 +83,12 @@ class Origin:
         except msgspec.DecodeError as error:
             raise TollgateError(f"the origin's fence for {branch} can't be read: {error}") from None
 
-    def beyond(self, tip: str, commit: str) -> list[str]:
-        """The commits of `commit` that `tip` lacks. Where dates are out of order, there may be more."""
-        return self._git.lines("rev-list", f"{tip}..{commit}")
+    def beyond(self, tip: str, commit: str) -> frozenset[str]:
+        """The commits of `commit` that `tip` lacks."""
+        return self.ancestors(commit) - self.ancestors(tip)
+
+    def are_related(self, one: str, other: str) -> bool:
+        return self._git.attempt("merge-base", one, other).returncode == 0
 
     def holds(self, tip: str, commit: str) -> bool:
         return self._git.attempt("merge-base", "--is-ancestor", commit, tip).returncode == 0
@@ -110,25 +134,19 @@ class Origin:
             tips = dict(zip(unfinished, self._commit_each(unfinished.values()), strict=True))
         return trees
 
-    def merge_after_squashes(self, onto: str, commits: Sequence[str]) -> str | None:
-        """One series, in which a commit that was squashed into `onto` counts as its ancestor. It is slow."""
-        tree: str | None = self._git.line("rev-parse", f"{onto}^{{tree}}")
-        for commit in commits:
-            if hidden := self._squashed_ancestors(onto, commit):
-                (onto,) = self._commit_each([(str(tree), onto, *sorted(hidden))])
-            if not (tree := self.merge_each([(onto, commit)])[0]):
-                return None
-            (onto,) = self._commit_each([(tree, onto, commit)])
-        return tree
-
-    def _squashed_ancestors(self, onto: str, commit: str) -> set[str]:
-        if not (ancestors := set(self._git.lines("rev-list", f"{onto}..{commit}")) - {commit}):
-            return set()
-        landed = self.present(
-            change[-1] for each in self.line(onto, commit).values() for change in each.changes
+    def lack_all_of(self, pairs: Sequence[tuple[str, Commit]]) -> list[bool]:
+        """For each tree and commit: whether undoing that commit's edits in the tree would change nothing."""
+        parents = self.commits(commit.parents[0] for _, commit in pairs)
+        before = [parents[commit.parents[0]].tree for _, commit in pairs]
+        ours = self._commit_each([(tree, commit.id) for tree, commit in pairs])
+        theirs = self._commit_each(
+            [(tree, commit.id) for tree, (_, commit) in zip(before, pairs, strict=True)]
         )
-        # A squashed sibling has brought in the commits that the two share.
-        return ancestors.intersection(self._git.lines("rev-list", "--stdin", f"^{onto}", feed=_lines(landed)))
+        merged = self.merge_each(list(zip(ours, theirs, strict=True)))
+        return [
+            undone == tree and was != commit.tree
+            for undone, was, (tree, commit) in zip(merged, before, pairs, strict=True)
+        ]
 
     def _commit_each(self, commits: Collection[tuple[str, ...]]) -> list[str]:
         """Each is given as a tree and its parents."""
@@ -143,11 +161,13 @@ class Origin:
 
     def _log(self, *arguments: str, feed: bytes = b"") -> dict[str, Commit]:
         commits = {}
-        for line in self._git.run("log", "--no-show-signature", _FORMAT, *arguments, feed=feed).splitlines():
-            head, changes, build = line.decode(errors="replace").split("\0")
+        for line in self._git.run("log", "--no-show-signature", _FORMAT, *arguments, feed=feed).split(b"\n")[
+            :-1
+        ]:
+            head, committer, changes, build = line.decode(errors="replace").split("\0")
             id, tree, *parents = head.split()
             named = [tuple(change.split()[:2]) for change in changes.split(",") if change]
-            commits[id] = Commit(id, tree, parents, named, build)
+            commits[id] = Commit(id, tree, parents, committer, named, build)
         return commits
 
 

@@ -52,6 +52,10 @@ class _Checker:
             self._require("record", follows, f"record {event['index']} comes after record {self._index}")
         self._index = event["index"]
         self._enough_workers(event)
+        if event["type"] == "planned":
+            id = event["build"]
+            fresh = id not in self._history.builds and id not in self._history.recovered_builds
+            self._require("once", fresh, f"the id of build {id} was given out again")
         match event["type"]:
             case "elected":
                 epoch, before = event["epoch"], self._history.epoch
@@ -69,6 +73,7 @@ class _Checker:
                 self._require("record", self._history.catching_up or self._history.trimmed, what)
                 if event["change"] in self._history.changes:
                     self._still_queued(event["change"])
+                self._recovered_build(event["ending"])
             # A probe for a partner is on an earlier main. It is a scout, so it can decide nothing.
             case "planned" if self._history.main and (event["kind"], event.get("purpose")) != PROBE:
                 self._base(event)
@@ -98,6 +103,11 @@ class _Checker:
         was_main = history.era.landed_by.get(planned["base"]) == len(history.era.landed) - since
         on_main = was_main if since else planned["base"] == history.main
         self._require("same-base", on_main, f"build {planned['build']} names a base that was not main")
+
+    def _recovered_build(self, ending: Event) -> None:
+        if (told := ending.get("build")) and (own := self._history.builds.get(told["id"])):
+            same = told["planned_at"] == own.planned["at"]
+            self._require("once", same, f"the id of build {told['id']} was given out again")
 
     def _approval(self, approval: Event) -> None:
         id, key = approval["id"], approval["key"]
@@ -138,10 +148,13 @@ class _Checker:
         """Those that came from the shard's own seat, for the build's own tree."""
         workers = [seat["worker"] for seat in build.started["seats"]] if build.started else []
         seats = dict(zip(_shards(build), workers, strict=False))
+        # After an edit of the jobs, main's tree is known only from an earlier record.
+        if any_tree := build.tree is None and self._history.trimmed:
+            self._skip(TRIMMED)
         return [
             result
             for result in (event["result"] for event in build.results)
-            if seats.get(result["shard"]) == result["worker"] and result["tree"] == build.tree
+            if seats.get(result["shard"]) == result["worker"] and (any_tree or result["tree"] == build.tree)
         ]
 
     def _intent(self, landing: Event) -> None:

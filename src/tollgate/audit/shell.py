@@ -15,12 +15,28 @@ _ENVIRONMENT = {
     **{f"GIT_{who}_NAME": "audit" for who in ("AUTHOR", "COMMITTER")},
     **{f"GIT_{who}_EMAIL": "audit@localhost" for who in ("AUTHOR", "COMMITTER")},
 }
+_NO_SETTINGS = {"GIT_CONFIG_GLOBAL": os.devnull, "GIT_CONFIG_NOSYSTEM": "1", "GIT_ATTR_NOSYSTEM": "1"}
+# Variables that say how to reach a host.
+_TRANSPORT = ("GIT_SSH", "GIT_SSL", "GIT_ASKPASS", "GIT_PROXY", "GIT_EXEC_PATH", "GIT_CONFIG_")
+_OPTIONS = ("-c", "gc.auto=0", "-c", f"core.attributesFile={os.devnull}", "-c", "fetch.fsckObjects=false")
 
 
 class Git:
-    def __init__(self, folder: Path, access: SignIn | None = None) -> None:
+    """The account's own settings count only with `access`, for reaching a host. They would change merges."""
+
+    def __init__(self, folder: Path, access: SignIn | None = None, grafts: Path | None = None) -> None:
         self.folder = folder.resolve()
-        self._environment = _ENVIRONMENT | (access.environment if access else {})
+        kept = _TRANSPORT if access else ("GIT_EXEC_PATH",)
+        self._environment = {
+            **{
+                name: value
+                for name, value in os.environ.items()
+                if name[:4] != "GIT_" or name.startswith(kept)
+            },
+            **_ENVIRONMENT,
+            **(access.environment if access else _NO_SETTINGS),
+            **({"GIT_GRAFT_FILE": str(grafts)} if grafts else {}),
+        }
 
     @classmethod
     def create(cls, folder: Path, access: SignIn | None = None) -> Self:
@@ -32,11 +48,11 @@ class Git:
     def attempt(self, *arguments: str, feed: bytes = b"") -> subprocess.CompletedProcess[bytes]:
         try:
             return subprocess.run(
-                ["git", "-c", "gc.auto=0", "--git-dir=.", *arguments],
+                ["git", *_OPTIONS, "--git-dir=.", *arguments],
                 cwd=self.folder,
                 input=feed,
                 capture_output=True,
-                env=os.environ | self._environment,
+                env=self._environment,
                 timeout=TIMEOUT_SECONDS,
             )
         except subprocess.TimeoutExpired:

@@ -12,10 +12,14 @@ from tollgate.base.config import CONFIG_FILE, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, find_gate
 from tollgate.cli.options import FOLDER, json_option
-from tollgate.cli.output import print_json, print_table, progress, say
+from tollgate.cli.output import one_line, print_json, print_table, progress, say
 from tollgate.forge.registry import git_credentials
 
 MOST_SHOWN = 50
+
+
+class CouldNotRun(click.ClickException):
+    exit_code = 2
 
 
 @click.command()
@@ -47,7 +51,32 @@ def audit(
     worker_logs: tuple[Path, ...],
     as_json: bool,
 ) -> None:
-    """Check the five promises from the gate's record and from git itself. Exits 1 on a breach."""
+    """Check the five promises from the gate's record and from git itself.
+
+    Exits 1 on a breach, and 2 if it could not run.
+    """
+    try:
+        findings = _audit(folder, repo, config_file, branch, run, worker_logs)
+    except Exception as error:
+        expected = isinstance(error, TollgateError | OSError)
+        raise CouldNotRun(one_line(error if expected else f"the audit failed: {error!r}")) from None
+    if as_json:
+        counts = {"checked": dict(findings.checked), "unchecked": dict(findings.unchecked)}
+        print_json({"violations": len(findings.breaches), "breaches": findings.breaches, **counts})
+    else:
+        print_findings(findings)
+    if findings.breaches:
+        raise SystemExit(1)
+
+
+def _audit(
+    folder: Path | None,
+    repo: str | None,
+    config_file: Path | None,
+    branch: str | None,
+    run: Path | None,
+    worker_logs: tuple[Path, ...],
+) -> Findings:
     if run and (folder or repo or config_file):
         raise TollgateError("--run brings its own record and origin: leave out --dir, --repo and --config")
     with tempfile.TemporaryDirectory(prefix="tollgate-audit-") as scratch, progress() as show:
@@ -61,13 +90,9 @@ def audit(
         seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
         show(f"checking {len(seen.events)} records")
         _, findings = checks.audit(seen)
-    if as_json:
-        counts = {"checked": dict(findings.checked), "unchecked": dict(findings.unchecked)}
-        print_json({"violations": len(findings.breaches), "breaches": findings.breaches, **counts})
-    else:
-        print_findings(findings)
-    if findings.breaches:
-        raise SystemExit(1)
+    if not seen.ran:
+        findings.skip("no worker's log was found: see --worker-logs")
+    return findings
 
 
 def print_findings(findings: Findings) -> None:

@@ -13,6 +13,7 @@ from typing import IO
 from tollgate.audit.shell import Git
 from tollgate.base.errors import TollgateError
 from tollgate.lab.workloads.workload import Approve, Header, OutsidePush, Workload, file_path, marker_path
+from tollgate.runtime.git_auth import SignIn
 
 EPOCH = 1_700_000_000
 FIRST = "refs/bench/first"
@@ -24,7 +25,8 @@ class Repository:
     """The authors' copy. The gate only sees what is pushed from here."""
 
     def __init__(self, folder: Path, workload: Workload) -> None:
-        self.git = Git.create(folder)
+        # It pushes to a gate's origin, with the account's own settings.
+        self.git = Git.create(folder, SignIn("", {}, {}))
         self.workload = workload
         with self._importing() as stream:
             _write_first(stream, workload.header)

@@ -1,0 +1,140 @@
+"""Checks that each landing and each conflict is what git gives for the approved commits.
+
+A squash counts as a merge of its approved commit. Git is told that by grafts, and finds the bases itself.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from tollgate.audit.findings import Findings
+from tollgate.audit.history import History, Merge
+from tollgate.audit.origin import Commit, Origin
+from tollgate.audit.record_checks import TRIMMED
+
+GONE = "the approved commit is no longer on the origin or on record"
+MANY_MERGES = 200
+# Of the squashed changes that a landing is built on, so many are looked for in it.
+MOST_SQUASHES = 50
+
+Squash = tuple[Commit, str]
+
+
+class Landing(NamedTuple):
+    merge: Merge
+    commit: Commit
+    approved: list[str]
+
+    def __str__(self) -> str:
+        return f"commit {self.commit.id[:12]} of changes {self.merge.step['changes']}"
+
+
+class MergeChecks:
+    """`grafted` is `plain` with each of `squashes` as a merge."""
+
+    def __init__(
+        self, plain: Origin, grafted: Origin, squashes: Sequence[Squash], history: History, findings: Findings
+    ) -> None:
+        self._plain, self._grafted, self._squashes = plain, grafted, squashes
+        self._history, self._require, self._skip = history, findings.require, findings.skip
+        # Only an ending is checked against its commit, so a long queue costs nothing here.
+        ended = (id for id, change in history.changes.items() if change.state != "queued")
+        self._approved = plain.present(filter(None, map(history.commit_of, ended)))
+
+    def run(self, merges: Iterable[tuple[Merge, Commit]]) -> None:
+        landings = []
+        for merge, commit in merges:
+            approved = [self._history.commit_of(id) or "" for id in merge.step["changes"]]
+            if commit.parents and approved and self._approved.issuperset(approved):
+                landings.append(Landing(merge, commit, approved))
+            else:
+                self._skip(GONE)
+        if landings:
+            self._contents(landings)
+            self._once_and_whole(landings)
+        for change in self._history.changes.values():
+            if (ending := change.ending) and ending["type"] == "rejected":
+                build = self._history.builds.get(ending["build"])
+                if build and build.candidate and build.candidate.broken == "conflict":
+                    self._conflict(change.id, ending["main"], has_note=bool(ending.get("note")))
+
+    def _contents(self, landings: Sequence[Landing]) -> None:
+        """A tree may have passed and still be a wrong merge, which undoes or drops someone's work."""
+        if sum(len(each.approved) for each in landings) > MANY_MERGES:
+            self._plain.index(landings[-1].commit.id)
+        trees = self._grafted.merge_series([(each.commit.parents[0], each.approved) for each in landings])
+        for landing, tree in zip(landings, trees, strict=True):
+            what = f"{landing} is not what git gives for main plus those changes"
+            self._require("content", tree == landing.commit.tree, what)
+
+    def _once_and_whole(self, landings: Sequence[Landing]) -> None:
+        """Git merges in silence a commit that main holds, and one whose squashed parent main has undone."""
+        tips = [id for each in landings for id in (each.commit.id, *each.approved)]
+        graph, grafted = self._plain.graph(tips), self._grafted.graph(tips)
+        squashes_of: dict[str, list[Commit]] = {}
+        for squash, approved in self._squashes:
+            squashes_of.setdefault(approved, []).append(squash)
+        in_main, held, last = set[str](), set[str](), None
+        built_on: list[tuple[Landing, str, Commit]] = []
+        for landing in landings:
+            onto = landing.commit.parents[0]
+            if last and last != onto and not self._plain.holds(onto, last):
+                in_main, held = set(), set()
+            in_main.update(_walk(graph, onto, in_main))
+            held.update(_walk(grafted, onto, held))
+            last = landing.commit.id
+            for commit in landing.approved:
+                what = f"{landing} lands {commit[:12]}, which main held already"
+                if self._require("once", commit not in held, what):
+                    own = _walk(graph, commit, in_main)
+                    below = [each for id in own for each in squashes_of.get(id, ()) if each.id in in_main]
+                    built_on += ((landing, commit, squash) for squash in below[:MOST_SQUASHES])
+                    if len(below) > MOST_SQUASHES:
+                        self._skip(f"a change is built on over {MOST_SQUASHES} squashed ones")
+        lacking = self._plain.lack_all_of([(landing.commit.tree, squash) for landing, _, squash in built_on])
+        for (landing, commit, squash), lacks in zip(built_on, lacking, strict=True):
+            what = f"{landing} lacks the work that {squash.id[:12]} squashed, though {commit[:12]} has it"
+            self._require("content", not (lacks and self._offers(landing, commit, squash)), what)
+
+    def _offers(self, landing: Landing, commit: str, squash: Commit) -> bool:
+        """Whether a comparison of main with the commit shows the squashed work."""
+        sides = self._plain.commits([landing.commit.parents[0], commit]).values()
+        main_lacks, commit_lacks = self._plain.lack_all_of([(side.tree, squash) for side in sides])
+        return main_lacks and not commit_lacks and not self._plain.holds(commit, squash.id)
+
+    def _conflict(self, id: int, main: str, *, has_note: bool) -> None:
+        commit = self._history.commit_of(id)
+        if not (commit and commit in self._approved and self._plain.present([main])):
+            self._skip(GONE)
+        elif has_note:
+            self._beyond_approval(id, commit, main)
+        else:
+            # Git refuses to merge unrelated histories.
+            clean = self._grafted.are_related(main, commit) and self._grafted.merge_each([(main, commit)])[0]
+            self._require("conflict", not clean, f"change {id} was failed for a conflict, but merges cleanly")
+
+    def _beyond_approval(self, id: int, commit: str, main: str) -> None:
+        """Compared with main, it must hold a commit that its approval lacked, or that main has had before."""
+        history = self._history
+        merged = (each.approval for each in history.changes.values() if each.merged_as and each.approval)
+        had = history.reached.union(*(approval.get("covers", ()) for approval in merged))
+        approval = history.changes[id].approval or {}
+        more = set(self._plain.beyond(main, commit)) - (set(approval.get("covers", ())) - had)
+        # Or main has lost the change that it was to follow.
+        if (first := history.changes.get(approval.get("after", 0))) and first.merged_as:
+            more |= set() if self._plain.holds(main, first.merged_as) else {first.merged_as}
+        if not more and (history.trimmed or history.restores):
+            self._skip(TRIMMED)
+        else:
+            what = f"change {id} was failed for bringing other commits than were approved, but brings none"
+            self._require("conflict", more, what)
+
+
+def _walk(graph: Mapping[str, list[str]], tip: str, known: set[str]) -> Iterator[str]:
+    """`tip` and its ancestors, nearest first, but for those that are `known`."""
+    found = [tip] if tip not in known else []
+    seen = set(found)
+    for id in found:
+        yield id
+        parents = [each for each in graph.get(id, ()) if each not in known and each not in seen]
+        seen.update(parents)
+        found += parents
