@@ -50,6 +50,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 
 - [fence](fence.md): Learning whether a push happened
 - [pins](pins.md): Keeping thousands of queued commits on the origin
+- [restores](restores.md): What a restore may believe
 - [endings](endings.md): Keeping every verdict on the origin
 - [mirror](mirror.md): The coordinator's copy of the repository
 - [reading-objects](reading-objects.md): Reading the mirror without crashing on damage

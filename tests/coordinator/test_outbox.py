@@ -151,6 +151,7 @@ async def test_with_the_origin_down_an_admin_can_pause_and_other_orders_are_not_
     leader = await site.elect()
     site.farm.held = True
     _, second = [await site.approve(site.host.change(name)) for name in "AB"]
+    await leader.service.drain("machine-0", drained=True)
     away = site.host.path.rename(site.folder / "away")
     status = await leader.service.pause("a freeze")
     assert status.paused == "a freeze" and "a restore would" in " ".join(status.notices)

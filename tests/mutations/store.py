@@ -62,7 +62,6 @@ LISTED = {
             "while any(size := file.read(8)):",
         ),
         ("a backup must be whole", "            self._require_whole()\n", ""),
-        ("a backup has no gap", "batch.first_index != log.stop", "False"),
         ("data is replaced only on request", "identity and not replace", "False"),
         ("a restore waits out the lease", "    if lease:\n", "    if False:\n"),
         ("a restore needs the lease as it was", "list(zip(keys, seen, strict=True))", "[]"),

@@ -70,8 +70,6 @@ class Contents:
         if layout.log_key(0) <= key < layout.LOG_END:
             batch = decode(value, type=layout.Batch)
             log = self._log or range(batch.first_index, batch.first_index)
-            if batch.first_index != log.stop:
-                raise ValueError(f"it lacks record {log.stop}")
             self._log = range(log.start, log.stop + len(batch.records))
         elif SNAPSHOT in self._rows:
             # A save that was cut short may have left other chunks.
@@ -84,7 +82,7 @@ class Contents:
         if IDENTITY not in self._rows:
             raise ValueError("it holds no store")
         if log and log[-1] != last_index:
-            raise ValueError(f"its records end at {log[-1]}, not at {last_index}")
+            raise ValueError("some of its records are missing")
         if SNAPSHOT in self._rows:
             snapshot = decode(self._rows[SNAPSHOT], type=layout.Snapshot)
             if self._snapshot.hexdigest() != snapshot.sha256:
