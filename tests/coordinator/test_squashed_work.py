@@ -94,6 +94,15 @@ async def test_a_child_that_undoes_its_reverted_parent_too_lands(site, host):
     assert names(site) == "B"
 
 
+async def test_a_revert_that_was_resolved_by_hand_is_found(site, host):
+    await landed(site, feature := host.commit(host.first, lines(_3="mine")))
+    message = f"Revert\n\nThis reverts commit {host.main}.\n"
+    await landed(site, host.commit(host.main, lines(_3="mine", _4="theirs")))
+    await landed(site, host.commit(host.main, lines(_4="theirs"), message))
+    with pytest.raises(Conflict, match="have been undone since"):
+        await site.approve(host.change("B", feature))
+
+
 async def test_a_revert_is_found_under_many_later_edits(site, host):
     await revert(site, await landed(site, feature := host.commit(host.first, lines(_3="mine"))))
     for number in range(40):

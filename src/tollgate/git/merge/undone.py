@@ -44,7 +44,10 @@ class UndoneWork:
         """Any part that is undone counts, since the approval may be meant for that very part."""
         for base in await self._bases_off_main(forks, main):
             now = await self._again_on(main.commit, base, main)
-            if again := now if now.brought_back else await self._before_conflicts(base, main):
+            again = now if now.brought_back else await self._before_conflicts(base, main)
+            if not again and now.conflicts and await self._is_said_to_be_reverted(base, main):
+                again = _Again(now.tree, now.conflicts)
+            if again:
                 return await self._advice(commit, base, again, self._merger.start_from(main.history), main)
         return None
 
@@ -52,9 +55,8 @@ class UndoneWork:
         """Only a squash that is undone as a whole counts. Anything less is a later change's own business."""
         for base in await self._bases_off_main(forks, main):
             async for again in self._undoings(base, onto, main):
-                own = await self._mirror.ancestry.between([base], [main.commit])
-                for approved, squash in (await self._mirror.squashes.since(base, main.history)).items():
-                    if approved in own and await self._is_gone(squash, again.tree):
+                for approved, squash in (await self._squashes_of(base, main)).items():
+                    if await self._is_gone(squash, again.tree):
                         return await self._advice(commit, approved, again, onto, main)
         return None
 
@@ -67,6 +69,18 @@ class UndoneWork:
             latest, holds = await self._mirror.squashes.latest(key, main.history), self._mirror.ancestry.holds
             bases = self._bases[key] = [base for base in latest if not await holds(main.commit, base)]
         return bases
+
+    async def _squashes_of(self, base: str, main: Main) -> dict[str, str]:
+        """By approved commit: those of `base` and its ancestors that it has not merged."""
+        own = await self._mirror.ancestry.between([base], [main.commit])
+        since = await self._mirror.squashes.since(base, main.history)
+        return {approved: squash for approved, squash in since.items() if approved in own}
+
+    async def _is_said_to_be_reverted(self, base: str, main: Main) -> bool:
+        """A revert whose own conflicts were resolved by hand shows only in the message that git gives it."""
+        squashes = (await self._squashes_of(base, main)).values()
+        said = ["--fixed-strings", *(f"--grep=This reverts commit {squash}" for squash in squashes)]
+        return bool(squashes and await self._mirror.ancestry.between([main.commit], [base], *said, limit=1))
 
     async def _undoings(self, base: str, onto: Merged, main: Main) -> AsyncIterator[_Again]:
         """Where some of the work is seen to be undone: in `onto`, or on the way there."""
