@@ -158,12 +158,15 @@ async def asking_seconds(folder: Path) -> dict[int, float]:
         security=Security(tokens_dir=str(folder)),
         github=GitHub(url=server.url, repo=model.REPO, app_id=model.APP_ID),
     )
+    repo.labels["tollgate/main"] = repo.clock.stamp()
     server.rest_seconds, server.query_seconds = REST_SECONDS, QUERY_SECONDS
     async with client_session() as session:
         forge = open_forge(config, Tokens(folder), session)
+        await forge.check()
 
         async def ask(count: int) -> float:
             began = time.monotonic()
+            await forge.updated(time.time())
             assert not any(each.ruling.blocker for each in await forge.judge(range(1, count + 1)))
             return time.monotonic() - began
 

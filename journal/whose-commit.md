@@ -50,3 +50,5 @@ An independent, model-run tester attacked the first version on a real Gitea. Eac
 | A `/merge` on a doomed top was answered as queued, and then spent | A failure for a parent now spends only what came before that parent's ending. |
 | Two that had merged each other waited for good | Either may now go once the other is ready. |
 | A `/merge` of a new head was refused for good after a slow reading | The head was older than the timeline. It is now read again. |
+
+The extra listings also took the tests of GitHub's rules past the stand-in's limit of calls in a minute, which the gate had never counted. Queries now go at an even pace.

@@ -381,6 +381,26 @@ async def test_a_push_during_a_reading_does_not_leave_it_with_the_older_head(
         assert [(await forge_of(team, tmp_path, session).pull(pull.number)).head] == heads
 
 
+async def test_a_review_during_a_reading_does_not_only_dismiss_the_one_before(
+    gitea_team, tmp_path, monkeypatch
+):
+    team, filtered = gitea_team, GiteaApi.filtered
+    pull = team.open("reviewed-twice")
+    reviews = [pull.review()]
+
+    async def review_again(api, path, *more):
+        if path.endswith("/reviews") and len(reviews) == 1:
+            reviews.append(pull.review())
+        return await filtered(api, path, *more)
+
+    monkeypatch.setattr(GiteaApi, "filtered", review_again)
+    async with client_session() as session:
+        forge = forge_of(team, tmp_path, session)
+        forge._api.version = "1.25.5"
+        events = (await forge.pull(pull.number)).events
+    assert [each.dismissed for each in events if each.kind == "approval"] == [True, False]
+
+
 def test_connecting_again_forgets_no_request_that_waits(gitea_team):
     team = gitea_team
     team.require(checks=("lint",))

@@ -177,7 +177,7 @@ class GitHubTeam(Team):
 
     def require_good_conduct(self) -> None:
         assert not self.server.violations, self.server.violations[0]
-        assert not self.server.limits.breaches
+        assert not self.server.limits.breaches, self.server.limits.breaches[0]
 
     def start(self, *options: object, **settings: Any) -> None:
         self.landed_state = "closed" if settings.get("method") == "squash" else "merged"

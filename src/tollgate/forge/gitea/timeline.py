@@ -14,6 +14,7 @@ from tollgate.forge.interface import Event, ForgeError
 from tollgate.forge.timeline import commands_in_review, hidden_after
 
 OPENING_SECONDS = 2
+OPINIONS = ("APPROVED", "REQUEST_CHANGES")
 Entries = list[wire.Event | None]
 
 
@@ -23,35 +24,40 @@ async def read(api: GiteaApi, pull: wire.PullRequest) -> tuple[Entries, list[wir
     for empty_pages in (EMPTY_PAGES**power for power in range(1, 6)):
         known = await _latest_id(api, issue, pull) if api.pages_every_list else 0
         entries, reviews = await api.filtered(f"{issue}/timeline", Entries, empty_pages), []
-        shown = [each for each in entries if each]
-        if api.pages_every_list or any(each.type.startswith("review") for each in shown):
+        if api.pages_every_list or any(not each or each.type.startswith("review") for each in entries):
             reviews = await api.filtered(f"{api.repo}/pulls/{pull.number}/reviews", list[wire.Review])
+        # A review dismisses its writer's last one. That must not show without the review itself.
+        if _lacks_an_opinion(entries, reviews):
+            entries = await api.filtered(f"{issue}/timeline", Entries, empty_pages)
+        shown = [each for each in entries if each]
         # A review's own entry comes after its line comments, and a page holds at least one.
         seen = {each.review_id for each in shown}
         unseen = sum(each.comments_count for each in reviews if each.id not in seen)
         is_whole = unseen < empty_pages and known <= max((each.id for each in shown), default=0)
         if is_whole or not api.pages_every_list:
-            return await _without_harmless_nulls(api, pull, entries), reviews
+            return await _without_harmless_nulls(api, issue, entries, reviews), reviews
     raise ForgeError(f"the gate can't find the end of the timeline of #{pull.number}")
 
 
-async def _without_harmless_nulls(api: GiteaApi, pull: wire.PullRequest, entries: Entries) -> Entries:
+def _lacks_an_opinion(entries: Entries, reviews: Sequence[wire.Review]) -> bool:
+    shown = {each.review_id for each in entries if each}
+    return any(each.state in OPINIONS and each.id not in shown for each in reviews)
+
+
+async def _without_harmless_nulls(
+    api: GiteaApi, issue: str, entries: Entries, reviews: Sequence[wire.Review]
+) -> Entries:
     """A mention in a comment that was deleted leaves a null, and anyone can cause one."""
-    if None not in entries:
+    if None not in entries or _lacks_an_opinion(entries, reviews):
         return entries
-    shown: Entries = [each for each in entries if each]
-    comments = await api.all(f"{api.repo}/issues/{pull.number}/comments", list[wire.Comment])
-    reviews = await api.filtered(f"{api.repo}/pulls/{pull.number}/reviews", list[wire.Review])
-    ids, last = {each.id for each in shown if each}, entries[-1].id if entries[-1] else math.inf
-    hidden_reviews = {each.id for each in reviews if each.state in ("APPROVED", "REQUEST_CHANGES")} - {
-        each.review_id for each in shown if each
-    }
+    ids, last = {each.id for each in entries if each}, entries[-1].id if entries[-1] else math.inf
     # One that was written since the timeline was read is not hidden.
-    return (
-        entries
-        if hidden_reviews or any(each.id not in ids and each.id < last for each in comments)
-        else shown
-    )
+    if any(
+        each.id not in ids and each.id < last
+        for each in await api.all(f"{issue}/comments", list[wire.Comment])
+    ):
+        return entries
+    return [each for each in entries if each]
 
 
 async def _latest_id(api: GiteaApi, issue: str, pull: wire.PullRequest) -> int:
@@ -85,7 +91,7 @@ def _events(entry: wire.Event, reviews: Mapping[int, wire.Review]) -> Iterator[E
     )
     match entry.type:
         case "review" if review := reviews.get(entry.review_id):
-            if review.state in ("APPROVED", "REQUEST_CHANGES"):
+            if review.state in OPINIONS:
                 yield event(
                     kind="approval" if review.state == "APPROVED" else "rejection",
                     commit=review.commit_id,

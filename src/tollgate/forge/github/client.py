@@ -59,10 +59,12 @@ class Client(gidgethub.abc.GitHubAPI):
     async def _request(
         self, method: str, url: str, headers: Mapping[str, str], body: bytes = b""
     ) -> tuple[int, Mapping[str, str], bytes]:
-        sent_at = time.time()
-        async with (
-            self._landing_slots if _is_for_landing.get() else self._slots,
-            self._session.request(
+        resource: Resource = "graphql" if url == self.graphql_url else "core"
+        async with self._landing_slots if _is_for_landing.get() else self._slots:
+            if resource == "graphql":
+                await asyncio.sleep(self.limits.query_delay())
+            sent_at = time.time()
+            async with self._session.request(
                 method,
                 url,
                 headers=headers,
@@ -71,11 +73,9 @@ class Client(gidgethub.abc.GitHubAPI):
                 proxy=proxy_for(URL(url)),
                 timeout=TIMEOUT,
                 allow_redirects=False,
-            ) as response,
-        ):
-            reply = await response.read()
+            ) as response:
+                reply = await response.read()
         self.clock.note(response.headers, sent_at)
-        resource: Resource = "graphql" if url == self.graphql_url else "core"
         as_app = headers.get("authorization", "").startswith("bearer ")
         self.limits.note(None if as_app else resource, response.status, response.headers, reply)
         return response.status, response.headers, reply

@@ -27,6 +27,8 @@ class Need(IntEnum):
 CREATED_AN_HOUR = (420, 460, 500)
 CREATED_A_MINUTE = (50, 65, 75)
 WRITES_A_MINUTE = (100, 130, 160)
+# GitHub also limits the calls in a minute. An even pace keeps to that across a failover too.
+SECONDS_A_QUERY, QUERY_BURST_SECONDS = 60 / 750, 3
 # Minor calls may bring the use of a quota up to this share, evenly over its hour, from a small head start.
 MINOR_SHARE, HEAD_START = 0.45, 0.1
 PROGRESS_SHARE = 0.5
@@ -39,7 +41,7 @@ class Limits:
         self._quotas: dict[Resource, RateLimit] = {}
         self._created: deque[float] = deque()
         self._written: deque[float] = deque()
-        self._quiet_until = 0.0
+        self._quiet_until = self._next_query = 0.0
 
     @property
     def now(self) -> float:
@@ -72,6 +74,12 @@ class Limits:
             raise error("the gate has reached one of GitHub's limits, so pull requests are served late")
         self._written.extend([self.now] * writes)
         self._created.extend([self.now] * creates)
+
+    def query_delay(self) -> float:
+        """Counts a query, and gives the seconds that it should wait."""
+        now = time.monotonic()
+        self._next_query = max(self._next_query, now - QUERY_BURST_SECONDS) + SECONDS_A_QUERY
+        return max(0, self._next_query - now) if self._quotas else 0
 
     def note(self, resource: Resource | None, status: int, headers: Mapping[str, str], body: bytes) -> None:
         """`resource` is None for a call of the App itself, which has a quota of its own."""
