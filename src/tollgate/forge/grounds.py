@@ -53,9 +53,11 @@ class Grounds:
         ):
             return Finding()
         for twin in await self.judge(self._twins(pull.number, change.commit)):
-            if self._is_asked_for(twin) and not (terms.departure(twin.pull, change) or twin.ruling.refusal):
-                return Finding(pending=twin.ruling.pending, pull=twin.pull)
-            if (reset := twin.pull.last_reset) and reset.at >= int(terms.asked_at(change)):
+            if self._is_asked_for(twin) and not terms.departure(twin.pull, change):
+                if not twin.ruling.refusal:
+                    return Finding(pending=twin.ruling.pending, pull=twin.pull)
+                departure = twin.ruling.refusal
+            elif (reset := twin.pull.last_reset) and reset.at >= int(terms.asked_at(change)):
                 departure = reset.why
         return Finding(departure)
 
