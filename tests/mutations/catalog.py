@@ -1,9 +1,9 @@
 """Every mutation, with the tests that should notice it."""
 
-from tests.mutations import checkout, coordinator, core, forge, isolation, partners, pool, store
+from tests.mutations import checkout, coordinator, core, forge, isolation, partners, pool, store, tools
 
 MUTATIONS = {
     mutation: suites
-    for listed in (core, coordinator, store, pool, checkout, isolation, forge, partners)
+    for listed in (core, coordinator, store, pool, checkout, isolation, forge, partners, tools)
     for mutation, suites in listed.MUTATIONS.items()
 }

@@ -5,15 +5,18 @@ On loopback it takes a push from any process but an isolated job.
 
 import asyncio
 import contextlib
+import os
+from collections.abc import AsyncIterator
 from pathlib import Path
 
+import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from yarl import URL
 
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
-from tollgate.git.command import environment, lock_files
+from tollgate.git.command import environment, lock_files, summarize
 from tollgate.local.socket_owner import is_outside_sandboxes
 from tollgate.runtime.net import is_loopback, serve
 
@@ -91,12 +94,13 @@ class _Server:
         if kind == "advertisement":
             settings |= _UNLISTED
         env = environment(settings) | {"GIT_PROTOCOL": request.headers.get("Git-Protocol", "")}
-        async with self._slots:
+        async with self._slots, _logged(service) as stderr:
             # In its own session, so that killing the server never stops git between two refs of one push.
             process = await asyncio.create_subprocess_exec(
                 *("git", service.removeprefix("git-"), "--stateless-rpc", *options, str(self._repo)),
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
+                stderr=stderr,
                 env=env,
                 start_new_session=True,
             )
@@ -117,6 +121,18 @@ class _Server:
                 await process.stdout.read()
                 await process.wait()
         return response
+
+
+@contextlib.asynccontextmanager
+async def _logged(service: str) -> AsyncIterator[int]:
+    """Keeps git's words from the log's JSON lines. A pipe would be held open by whatever a hook leaves."""
+    file = os.memfd_create("stderr")
+    try:
+        yield file
+        if words := summarize(os.pread(file, 2**16, 0)):
+            structlog.get_logger().warning("git complained", service=service, error=words)
+    finally:
+        os.close(file)
 
 
 async def _feed(request: web.Request, stdin: asyncio.StreamWriter) -> None:

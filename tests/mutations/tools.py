@@ -1,0 +1,17 @@
+"""What keeps the operator's commands from telling an untruth."""
+
+from tests.mutations.mutation import Mutation
+
+UP, AUDIT = ["tests/cluster/test_up_and_down.py"], ["tests/audit"]
+
+MUTATIONS = {
+    Mutation(
+        "cli/launch.py", "a node waits to be on record", "if not os.read(go_ahead, 1):", "if False:"
+    ): UP,
+    Mutation("local/cluster.py", "down finds unknown nodes", " + self._unrecorded())", ")"): UP,
+    Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
+    Mutation("audit/merge_checks.py", "squashed work is not dropped", "(lacks and ", "(False and "): AUDIT,
+    Mutation(
+        "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""
+    ): AUDIT,
+}
