@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -129,6 +130,23 @@ async def test_a_dead_workers_job_is_gone_before_the_next_checkout(
         monkeypatch.setattr(Workspace, "check_out", lambda *_: asyncio.sleep(0))
         await shell_runner(tmp_path, "true", isolation).prepare()
     await until(lambda: not survivors(tmp_path), 10)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose a process's id")
+def test_a_stray_is_killed_though_it_has_the_id_of_an_earlier_process():
+    script = """import os, pathlib, psutil, subprocess
+from tollgate.worker.shell.runner import MARK, kill_strays
+with subprocess.Popen(["sleep", "0.1"]) as earlier:
+    list(psutil.process_iter())
+pathlib.Path("/proc/sys/kernel/ns_last_pid").write_text(str(earlier.pid - 1))
+command = ["/bin/sh", "-c", "echo; read line"]
+stray = subprocess.Popen(command, env={MARK: "/worker"}, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+stray.stdout.readline()
+kill_strays(pathlib.Path("/worker"))
+stray.communicate()
+print(stray.pid == earlier.pid, stray.returncode)"""
+    command = ["unshare", "--pid", "--fork", "--mount-proc", sys.executable, "-c", script]
+    assert subprocess.check_output(command) == b"True -9\n"
 
 
 async def test_a_reaper_serves_the_next_job_with_nothing_of_the_last(tmp_path, monkeypatch):

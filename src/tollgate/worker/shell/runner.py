@@ -6,7 +6,7 @@ import os
 import pwd
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import psutil
@@ -221,7 +221,8 @@ class ShellRunner(Runner):
 def kill_strays(folder: Path) -> None:
     """Kills what is left of a job of the worker in `folder`, and raises if some of it won't die."""
     deadline = time.monotonic() + KILL_SECONDS
-    while strays := [process for process in psutil.process_iter() if _marked(process, folder)]:
+    # A process shows no variables in the middle of an `exec`, so it takes two looks.
+    while strays := list(_marked(folder)) or list(_marked(folder)):
         if time.monotonic() > deadline:
             raise MachineFault(f"process {strays[0].pid} of an earlier job outlived SIGKILL")
         for process in strays:
@@ -230,8 +231,9 @@ def kill_strays(folder: Path) -> None:
         time.sleep(0.02)
 
 
-def _marked(process: psutil.Process, folder: Path) -> bool:
-    try:
-        return process.environ().get(MARK) == str(folder)
-    except (psutil.Error, OSError):
-        return False
+def _marked(folder: Path) -> Iterator[psutil.Process]:
+    # `process_iter` remembers processes, and skips one that has the id of one that it remembers.
+    for pid in psutil.pids():
+        with contextlib.suppress(psutil.Error, OSError):
+            if (process := psutil.Process(pid)).environ().get(MARK) == str(folder):
+                yield process
