@@ -1,6 +1,7 @@
 """Plays the clients' stories against a gate, reads along, and waits for the queue to drain."""
 
 import random
+import re
 import threading
 import time
 import traceback
@@ -114,7 +115,17 @@ class Recorder:
     def watch_status(self, number: int) -> None:
         """One for each coordinator, so that a silent one hides no pause."""
         while not self.stop.wait(0.5):
-            self.gate.once("GET", "/v1/status", timeout=3, url=self.gate.urls[number])
+            status, reply = self.gate.once("GET", "/v1/status", timeout=3, url=self.gate.urls[number])
+            if status == 200 and self.options.selective:
+                self.end_pause_over_an_unseen_break(reply)
+
+    def end_pause_over_an_unseen_break(self, status: dict) -> None:
+        """A `rename` may land unseen, and then stand in for a new package. The runbook withdraws that."""
+        test = (status.get("main_failure") or {}).get("test") or ""
+        if (named := re.search(r"that change (\d+) selects", status["paused"] or "")) and test.startswith(
+            "left-"
+        ):
+            self.gate.settle("DELETE", f"/v1/changes/{named[1]}", expect=(200, 409), right="approver")
 
     def watch_failures(self) -> None:
         """Reads each chain build with a failed test until it has ended, to learn when the gate knew."""

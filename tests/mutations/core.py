@@ -39,7 +39,7 @@ LISTED = {
         ("a failure under a failing main blames nobody", "not build.excused", "True"),
         ("a timeout must repeat", "len(hung_on) > 1", "hung_on"),
         ("a timeout must repeat elsewhere", "len(set(hung_on)) >= min(2, machines)", "True"),
-        ("a red main blames nobody", 'state.health == "red"', "False"),
+        ("a red main blames nobody", 'if state.health == "red":', "if False:"),
         (
             "unbuildable needs a try after its machines passed",
             "losses.is_confirmed(state, build, machines)",
@@ -89,6 +89,7 @@ LISTED = {
         ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
         ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
         ("a second push keeps them too", "if oldest is None or oldest.depth:", "if True:"),
+        ("a retry keeps them", "        _remember_failures(state, change)", "        pass"),
         ("a promotion keeps them", "companion.place < overtaken", "False"),
         ("so does a failure after it", "state.companions.values() if failed.also else ()", "()"),
     ],

@@ -10,7 +10,9 @@ from tollgate.core.main_health import likely_fix
 from tollgate.core.model import PauseKind
 from tollgate.core.pause_wording import SENTENCES
 from tollgate.core.pauses import STOPS
+from tollgate.core.planner import Planner
 from tollgate.core.requests import LandingUnderWay
+from tollgate.policy import fix_search
 
 
 def test_a_red_main_blames_nobody_and_shows_the_likely_fix(begin, policy):
@@ -396,3 +398,67 @@ def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_mac
     gate.origin.patches["A"].effect = "hangs"
     gate.play()
     gate.expect(failed="A")
+
+
+def red_for_a(begin, *policy, **settings):
+    gate = begin(*policy, **settings)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("A")
+    gate.play(rounds=6)
+    assert "main itself fails" in gate.paused
+    return gate
+
+
+@pytest.mark.parametrize("settings", [{"repo": {"merge_method": "squash"}}, {"max_carry": 1}])
+def test_a_fix_on_top_of_a_stack_lands_with_its_parent_though_nothing_else_is_carried(begin, settings):
+    gate = red_for_a(begin, **settings)
+    gate.approve("H")
+    gate.approve("F", on="H", repairs="X")
+    gate.play(rounds=3)
+    assert likely_fix(gate.world.state) is gate.change("F")
+    gate.promote("F")
+    gate.play()
+    assert gate.commits == ["X", "FH", "A"]
+
+
+def test_two_promoted_fixes_mend_a_main_that_needs_both(begin, policy):
+    gate = begin(policy)
+    for name in "XY":
+        gate.pushes_to_main(name, effect="breaks")
+    gate.approve("A")
+    gate.play(rounds=6)
+    gate.approve("F", repairs="X")
+    gate.approve("G", repairs="Y")
+    gate.play(rounds=6)
+    gate.promote("G")
+    gate.promote("F")
+    gate.play()
+    gate.expect(merged="AFG")
+
+
+def test_in_a_pool_of_one_build_the_fix_gets_its_turn(begin):
+    gate = red_for_a(begin, workers=2)
+    gate.approve("F", repairs="X")
+    for _ in range(100):
+        gate.play(rounds=1)
+    assert likely_fix(gate.world.state) is gate.change("F")
+    gate.promote("F")
+    gate.play()
+
+
+def test_a_step_of_the_search_lays_out_only_a_part_of_a_deep_stack(begin, monkeypatch):
+    gate = red_for_a(begin, workers=400)
+    world, extend, calls = gate.world, Planner.extend, []
+    monkeypatch.setattr(fix_search, "MERGES_PER_STEP", 100)
+    monkeypatch.setattr(Planner, "extend", lambda *arguments: calls.append(1) or extend(*arguments))
+    for number in range(60):
+        gate.write(f"s{number}", on=f"s{number - 1}" if number else None)
+        world.approve(f"s{number}", f"s{number}")
+    world.step()
+    assert len(calls) < 200
+    gate.settle()
+    calls.clear()
+    world.step()
+    assert not calls and len(gate.running) >= 60
+    gate.pushes_to_main("Y", repairs="X")
+    gate.play()

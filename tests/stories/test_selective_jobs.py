@@ -20,6 +20,32 @@ def test_a_change_that_breaks_the_tests_of_one_ahead_does_not_land_once_that_has
     gate.expect(merged="AC", failed="B")
 
 
+@pytest.mark.parametrize("again", ["B", "F"])
+def test_nor_does_it_when_it_is_approved_again_alone_or_under_a_fix_that_mends_nothing(begin, policy, again):
+    gate = begin(policy, selective=True)
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A", tested_with="A")
+    gate.play()
+    gate.world.archive_ended(100)
+    gate.write("F", on="B")
+    gate.approve(again)
+    gate.play()
+    assert gate.change(again).state == "failed"
+
+
+def test_a_withdrawn_change_does_not_leave_its_red_package_to_those_that_failed_with_it(begin, policy):
+    gate = begin(policy, selective=True)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.pause()
+    gate.approve("W", touches="X")
+    gate.approve(*"GH")
+    gate.fails(*(name for name in ["WG"] if name in gate.running))
+    gate.withdraw("W")
+    gate.resume()
+    gate.play()
+    gate.expect(merged="GH", withdrawn="W")
+
+
 @pytest.fixture
 def gate(begin):
     story = begin(Idle)

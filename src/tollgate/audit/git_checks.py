@@ -77,7 +77,10 @@ class GitChecks:
         self._require("commit", trailers, f"the trailers of {name} don't name its changes and its build")
         others = commit.parents[1:]
         if merge.squashed or (merge.squashed is None and not others):
-            parents = not others and len(approved) == 1
+            # The fix for a red main may bring its parents.
+            parents = not others and all(
+                self._origin.holds(str(approved[-1]), str(each)) for each in approved[:-1]
+            )
         else:
             held = (each in others or self._origin.holds(commit.id, str(each)) for each in approved)
             parents = set(others) <= set(approved) and all(held)
@@ -90,11 +93,11 @@ class GitChecks:
             # The first release left no endings on the origin.
             commits |= self._origin.line(self._history.first_main or self._evidence.main, None)
         commits |= self._origin.commits(merge.commit for merge in self._history.merges)
-        single = [each for each in commits.values() if len(each.parents) == len(each.changes) == 1]
-        present = self._origin.present(each.changes[0][-1] for each in single)
+        single = [each for each in commits.values() if len(each.parents) == 1 and each.changes]
+        present = self._origin.present(each.changes[-1][-1] for each in single)
         for each in single:
-            if each.changes[0][-1] in present and self._merged_as.get(each.changes[0], each.id) == each.id:
-                yield each, each.changes[0][-1]
+            if each.changes[-1][-1] in present and self._merged_as.get(each.changes[-1], each.id) == each.id:
+                yield each, each.changes[-1][-1]
 
     def _arrivals(self, grafted: Origin) -> None:
         # The ending of a squash reaches the origin a moment after it.

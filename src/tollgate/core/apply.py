@@ -166,6 +166,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.trend.add_approval(record.at, len(state.queue))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
+    apply_bases.approved(state, change)
     _cover(state, change)
     note_needs(state, change)
 

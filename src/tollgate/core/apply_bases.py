@@ -9,6 +9,7 @@ from tollgate.core.state import State
 
 # A straggler or a slow machine takes up to about three times as long as usual.
 SLOW_FACTOR = 4
+REMEMBERED_FAILURES = 200
 
 
 def note_base(state: State, build: Build) -> None:
@@ -36,7 +37,8 @@ def bind(state: State, failed: Build) -> None:
     _accompany(state, ahead)
     for companion in state.companions.values() if failed.also else ():
         # The change has been promoted since the build began.
-        if companion.place is not None and companion.place > own.place and companion.span in failed.also:
+        is_behind = companion.place is not None and companion.place >= own.place
+        if is_behind and bases.shows(failed.also, companion.spans):
             companion.place = None
     held = {change.id for change in ahead}
     for other in filter(None, map(state.candidates.get, own.candidates)):
@@ -55,7 +57,7 @@ def _accompany(state: State, changes: Sequence[Change]) -> None:
     for change in changes:
         if change.id not in state.companions:
             span = Span(state.main, change.commit)
-            state.companions[change.id] = Companion(span, state.next_build, change.place)
+            state.companions[change.id] = Companion((span,), state.next_build, change.place)
 
 
 def _keep_base(state: State, change: int, base: Base) -> None:
@@ -68,21 +70,57 @@ def promoting(state: State, places: Mapping[int, int]) -> None:
     for id, companion in state.companions.items():
         if companion.place is not None and companion.place < overtaken:
             companion.place, companion.since = None, state.next_build
-        elif companion.place is not None and id in places:
-            companion.place = places[id]
+        elif companion.place is not None and abs(id) in places:
+            companion.place = places[abs(id)] - (id < 0)
+
+
+def approved(state: State, change: Change) -> None:
+    """A commit that is approved again, alone or under a fix, must pass the tests that it failed."""
+    known = filter(state.failed_with.__contains__, change.covers)
+    if spans := tuple(dict.fromkeys(span for commit in known for span in state.failed_with[commit])):
+        state.companions[-change.id] = Companion(spans, state.next_build, change.place - 1)
 
 
 def change_left(state: State, change: Change) -> None:
     """Call it before the doubt forgets the change."""
+    # Main fails these tests. Left in every diff, they would keep up the pause that the withdrawal ends.
+    is_given_up = change.state == "withdrawn" and change.id in state.doubt.failing
+    if is_given_up or change.state == "merged":
+        state.failed_with.pop(change.commit, None)
+    else:
+        _remember_failures(state, change)
     state.failed_bases.pop(change.id, None)
+    for id in (change.id, -change.id):
+        if is_given_up:
+            state.companions.pop(id, None)
+        elif companion := state.companions.get(id):
+            companion.until_depth, companion.withdrawn = state.root.depth, change.state == "withdrawn"
     if not state.queue:
         state.companions.clear()
         state.landed_before_push.clear()
-    elif change.state == "withdrawn" and change.id in state.doubt.failing:
-        # Main fails these tests. Left in every diff, they would keep up the pause that the withdrawal ends.
-        state.companions.pop(change.id, None)
-    elif companion := state.companions.get(change.id):
-        companion.until_depth = state.root.depth
+
+
+def _remember_failures(state: State, change: Change) -> None:
+    failed = [each for each in state.builds_of(change) if each.kind == "chain" and each.binds]
+    if failed and (base := state.failed_bases.get(change.id)):
+        spans = [Span(base.commit, state.main, of_main=True)] * (base.commit != state.main)
+        spans += () if base.depth else state.landed_before_push
+        spans += (span for each in failed for span in each.also if span.new != change.commit)
+        state.failed_with.pop(change.commit, None)
+        if spans:
+            state.failed_with[change.commit] = tuple(dict.fromkeys(spans))
+        if len(state.failed_with) > REMEMBERED_FAILURES:
+            del state.failed_with[next(iter(state.failed_with))]
+
+
+def drop_red_companions(state: State, passed: Build, failed: Build) -> None:
+    """Drops the withdrawn companions that are all that lies between a pass of main and its next failure."""
+    for id, companion in list(state.companions.items()):
+        is_between = bases.shows(failed.also, companion.spans) and not bases.shows(
+            passed.also, companion.spans
+        )
+        if companion.withdrawn and is_between:
+            del state.companions[id]
 
 
 def forget_before(state: State, depth: int) -> None:

@@ -1,6 +1,6 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
-from tollgate.core import bases, controls, outages
+from tollgate.core import apply_bases, bases, controls, outages
 from tollgate.core.doubt import Doubt
 from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
@@ -46,6 +46,10 @@ def _failed(state: State, build: Build) -> None:
         head = state.child(state.root, state.queue[0]) if state.queue else None
         earlier = [each for each in (state.chain_builds(head) if head else ()) if each.failure]
         doubt.since = min(each.started_index for each in (build, *earlier))
+    if doubt.is_red and not controls.width(build):
+        for check in controls.checks(state, build.subject):
+            if check.state == "passed" and doubt.since < check.ended_index < build.started_index:
+                apply_bases.drop_red_companions(state, check, build)
     if EVERYTHING in build.also:
         doubt.widest_failed = build.subject
     copies = (each for each in controls.of_main(state) if each.subject == build.subject and each is not build)

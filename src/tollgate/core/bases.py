@@ -75,7 +75,7 @@ def also_shown(
     state: State, candidate: Candidate, base: Base, purpose: Purpose = "queue"
 ) -> tuple[Span, ...]:
     """What the diff of its chain build on that base shows besides its changes and the landings since."""
-    spans = [companion.span for _, companion in companions(state, candidate, base.depth)]
+    spans = [span for _, companion in companions(state, candidate, base.depth) for span in companion.spans]
     spans += (Span(state.main, change.commit) for change in new_companions(state, candidate, purpose))
     spans += () if base.depth else state.landed_before_push
     return (EVERYTHING,) if len(spans) > MOST_SPANS else tuple(spans)
@@ -142,6 +142,8 @@ def _carried(state: State, candidate: Candidate, max_carry: int) -> Iterator[Can
     """The candidate, and those just ahead that could land on its pass."""
     yield candidate
     position = state.position(state.changes[candidate.change or 0])
+    if state.health == "red":
+        max_carry = max(max_carry, candidate.depth - state.root.depth)
     for id in reversed(state.queue[max(0, position + 1 - max_carry) : position]):
         candidate = state.candidates[candidate.parent or 0]
         if candidate.change != id or state.passed(candidate):

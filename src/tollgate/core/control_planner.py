@@ -15,7 +15,7 @@ from tollgate.core.pauses import Pauses
 COPY_AT = (16, 128)
 # Controls may fail because of a change ahead, so until a suspect is the head they get only so many rounds.
 EARLY_ROUNDS = 2
-# After a control has failed on main, a short outage gets this long to end.
+# After a control has failed on main, a short outage gets this long to end, or a run if that is less.
 RETRY_SECONDS = 5.0
 
 
@@ -33,7 +33,8 @@ class ControlPlanner:
             return now
         if state.health == "red" or (failures > 1 and any(each.live for each in controls.of_main(state))):
             return None
-        due = (failed[-1].ended_at or 0) + RETRY_SECONDS if failed else now
+        wait = min(RETRY_SECONDS, state.trend.run_seconds or RETRY_SECONDS)
+        due = (failed[-1].ended_at or 0) + wait if failed else now
         # A clock that went back must not put it off.
         return due if now < due <= now + RETRY_SECONDS else now
 
@@ -75,6 +76,16 @@ class ControlPlanner:
         failures = state.doubt.failing.get(change.id, 0)
         for width in Width if failures and state.health != "red" else [Width(failures % len(Width))]:
             self._start(state.root, change, FIRST, why, base, also, width)
+        if state.health == "red" and not failures % len(Width):
+            self._check_without_withdrawn(change, base, also)
+
+    def _check_without_withdrawn(self, change: Change, base: Base, also: tuple[Span, ...]) -> None:
+        state = self._state
+        withdrawn = {span for each in state.companions.values() if each.withdrawn for span in each.spans}
+        if withdrawn.intersection(also) and not any(each.live for each in controls.checks(state, change.id)):
+            why = "tells whether main fails only the tests of withdrawn changes"
+            rest = tuple(span for span in also if span not in withdrawn)
+            self._start(state.root, change, FIRST, why, base, rest, purpose="fix_search")
 
     def check_fix(self, change: Change, passed: Build) -> None:
         """Has the red main run the tests that this change has passed."""

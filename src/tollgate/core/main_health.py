@@ -90,11 +90,21 @@ def recovers_at(state: State) -> float | None:
 def _passes_alone(state: State) -> Iterator[tuple[Change, Build]]:
     """The queued changes that pass on main with only their parents, each with that pass."""
     for change in map(state.changes.__getitem__, state.queue):
-        candidate: Candidate | None = state.root
-        for member in state.with_parents(change) if change.builds else ():
-            candidate = candidate and state.child(candidate, member.id)
-        if change.builds and candidate and (passed := state.passed(candidate)):
-            yield change, passed
+        for candidate in filter(None, map(state.candidates.get, change.candidates if change.builds else ())):
+            passed = None if candidate.void else state.passed(candidate)
+            if passed and _holds_only_parents(state, candidate):
+                yield change, passed
+
+
+def _holds_only_parents(state: State, candidate: Candidate) -> bool:
+    needed, unread = {candidate.change}, list[Change]()
+    for each in state.lineage(candidate, state.root.depth):
+        while each.change not in needed and unread:
+            needed.update(unread.pop().needs)
+        if each.change not in needed:
+            return False
+        unread.append(state.changes[each.change or 0])
+    return True
 
 
 def _since(tests: Sequence[Build], passed: Build) -> list[Build]:
@@ -102,17 +112,11 @@ def _since(tests: Sequence[Build], passed: Build) -> list[Build]:
     return [each for each in tests if each.id > passed.id and each.state not in ("cancelled", "lost")]
 
 
-def _checks(tests: Sequence[Build], change: Change) -> list[Build]:
-    """A control's wider diff may fail tests that the change never ran."""
-    return [each for each in tests if each.subject == change.id and each.purpose == "fix_search"]
-
-
 def _check_passes(state: State, planner: Planner) -> None:
     """A change may pass on a red main merely because its diff does not select the broken tests."""
-    tests = controls.of_main(state)
-    room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in tests)
+    room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in controls.of_main(state))
     for change, passed in _passes_alone(state):
-        if room >= 0 and not _checks(_since(tests, passed), change):
+        if room >= 0 and not _since(controls.checks(state, change.id), passed):
             planner.controls.check_fix(change, passed)
             room -= 1
 
@@ -127,7 +131,7 @@ def likely_fix(state: State) -> Change | None:
     always_fail = set(map(_failed_test, bare)) if MAIN in state.doubt.failing else set()
     for change, passed in _passes_alone(state):
         later = _since(tests, passed)
-        checked = {each.state for each in _checks(later, change)}
+        checked = {each.state for each in _since(controls.checks(state, change.id), passed)}
         still_fails = any(each.state == "failed" and _failed_test(each) in always_fail for each in later)
         if "passed" not in checked and ("failed" in checked or still_fails):
             return change

@@ -166,13 +166,15 @@ EVERYTHING = Span("", "")
 class Companion(Struct, gc=False):
     """A change whose paths a chain build behind it has shown. They may have selected a test that failed."""
 
-    span: Span
+    spans: tuple[Span, ...]
     # The first build that was planned with this known.
     since: int
     # The builds of the changes behind this place show it. None: those of all changes.
     place: int | None
     # Once it has left the queue: the depth of the last base whose builds show it.
     until_depth: int | None = None
+    # Then no control has shown that main passes its tests.
+    withdrawn: bool = False
 
 
 class SlowLanding(Struct, frozen=True, gc=False):

@@ -85,6 +85,9 @@ class Planner:
         """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
         return rules.verdict(self._state, candidate, self._pauses.machines) is not None
 
+    def may_land_together(self, changes: Sequence[int]) -> bool:
+        return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
+
     @fatal_errors
     def extend(self, parent: Candidate, change: Change) -> Candidate:
         """`parent` plus `change`: the one that exists, or a new one. Nothing is merged until it is needed."""

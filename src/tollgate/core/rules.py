@@ -78,12 +78,21 @@ def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tupl
         require(path and path[0].parent == onto.id, "the build is not on top of what lands before it")
         changes = state.queue[landed : landed + len(path)]
         require([each.change for each in path] == changes, "a landing may not pass a queued change")
-        require(len(changes) <= max_carry, "too many changes for one commit")
+        require(
+            len(changes) <= max_carry or mends_as_a_stack(state, changes), "too many changes for one commit"
+        )
         require(all(state.can_land(build, each) for each in path), "a build that ran more tests has failed")
         assert candidate.tree is not None
         steps.append(Step(build.id, candidate.tree, tuple(changes)))
         onto, landed = candidate, landed + len(path)
     return tuple(steps)
+
+
+def mends_as_a_stack(state: State, changes: Sequence[int]) -> bool:
+    """The parents of a red main's fix fail without it. Its commit holds theirs, so one squash lands all."""
+    *parents, fix = map(state.changes.__getitem__, changes)
+    have_failed = all(each.id in state.failed_bases for each in parents)
+    return state.health == "red" and have_failed and {each.commit for each in parents}.issubset(fix.covers)
 
 
 def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:

@@ -89,8 +89,10 @@ class State(Struct, kw_only=True):
     failed_bases: dict[int, Base] = field(default_factory=dict)
     # What had landed since those bases when main moved from outside. A base of depth 0 shows it.
     landed_before_push: list[Span] = field(default_factory=list)
-    # By change id.
+    # By change id. Its negative holds what an earlier change of the same commits failed with.
     companions: dict[int, Companion] = field(default_factory=dict)
+    # For the last commits that left the queue after a failure: what their builds showed besides themselves.
+    failed_with: dict[str, tuple[Span, ...]] = field(default_factory=dict)
     # How long the pass took that landed last, and the last such pass that was slow.
     landed_seconds: float = 0.0
     slow_landing: SlowLanding | None = None
@@ -230,11 +232,13 @@ class State(Struct, kw_only=True):
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""
-        found, stack = {change.id: change}, [change]
+        found, stack, seen = {change.id: change}, [change], {change.id}
         while stack:
-            for need in stack.pop().needs:
+            # In a deep stack, each needs all those below it.
+            seen |= (needs := set(stack.pop().needs) - seen)
+            for need in needs:
                 parent = self.changes.get(need)
-                if parent and parent.state == "queued" and need not in found:
+                if parent and parent.state == "queued":
                     found[need] = parent
                     stack.append(parent)
         return sorted(found.values(), key=lambda member: member.place)

@@ -1,5 +1,8 @@
 """Takes the policy's place while main is red: tries each change alone, and lands a head that passes."""
 
+from collections.abc import Sequence
+from itertools import takewhile
+
 from tollgate.base.config import Config
 from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.core.planner import Planner
@@ -8,61 +11,119 @@ from tollgate.core.state_view import StateView
 
 PROMPT_TRIES = 2
 LEAST_WAIT_SECONDS = 10.0
+# Each change of a deep stack costs as much as the stack, so a step lays out only about so many merges.
+MERGES_PER_STEP = 5000
 
 
 class FixSearch(Idle):
     def __init__(self, config: Config, state: StateView, memory: Memory) -> None:
         super().__init__(config, state, memory)
         self._state = state
+        # By change: its candidate on main with only its parents, or the first broken one on the way there.
+        self._alone: dict[int, Candidate] = {}
+        self._merges = 0
 
-    def plan(self, planner: Planner) -> None:
-        state = self._state
+    def plan(self, planner: Planner) -> float | None:
+        state, self._merges = self._state, 0
         for build in state.live():
             if build.state == "waiting" and build.kind != "main" and build.purpose != "fix_search":
                 planner.cancel(build, "main is red")
         self._land_first_pass(planner)
+        if not (head := state.head):
+            return None
         failed = [
             each for each in state.builds_of(state.root) if each.kind == "main" and each.state == "failed"
         ]
         latest = max(failed, key=lambda each: each.ended_index, default=None)
-        # The head may have been promoted as the fix. After it the newest are the likeliest.
-        for id in (*state.queue[:1], *reversed(state.queue)):
-            if planner.spent or planner.room + (id == state.queue[0]) <= 0:
-                break
-            self._try_alone(planner, state.changes[id], latest)
+        # The head may have been promoted as the fix, and main may need several. After them the newest are
+        # the likeliest.
+        promoted = list(
+            takewhile(_is_promoted, map(state.changes.__getitem__, state.queue[: planner.max_carry]))
+        )
+        self._try(planner, self._alone_on_main(planner, head), latest, FIRST + 1, keeps_trying=bool(promoted))
+        for count in range(2, len(promoted) + 1):
+            self._try(planner, self._on_main(planner, promoted[:count]), latest, FIRST + 1, keeps_trying=True)
+        is_searching = any(build.purpose == "fix_search" and build.kind == "chain" for build in state.live())
+        # In the smallest pool, one try waits for its turn between the retests of main.
+        for change in map(state.changes.__getitem__, reversed(state.queue)):
+            if planner.spent or (planner.room <= 0 and is_searching):
+                return None
+            if self._merges > MERGES_PER_STEP:
+                return planner.now
+            tried = self._alone_on_main(planner, change)
+            priority = FIRST + 1 if change is head else -change.id
+            is_searching |= self._try(planner, tried, latest, priority, keeps_trying=change is head)
+        return None
 
     def _land_first_pass(self, planner: Planner) -> None:
         state, front = self._state, list[Candidate]()
-        for id in state.queue[: planner.max_carry]:
+        for id in state.queue:
             if not (candidate := state.child(front[-1] if front else state.root, id)):
                 return
             front.append(candidate)
-            if (passed := state.passed(candidate)) and all(state.can_land(passed, each) for each in front):
+            passed = state.passed(candidate)
+            if passed and planner.may_land_together(state.queue[: len(front)]) and self._can_land(passed):
                 planner.land([passed])
                 return
 
-    def _try_alone(self, planner: Planner, change: Change, main_failure: Build | None) -> None:
+    def _can_land(self, build: Build) -> bool:
         state = self._state
-        candidate = state.root
-        for member in state.with_parents(change):
-            if (candidate := planner.extend(candidate, member)).broken:
-                return
+        lineage = state.lineage(state.candidates[build.candidate], state.root.depth)
+        return all(state.can_land(build, each) for each in lineage)
+
+    def _alone_on_main(self, planner: Planner, change: Change) -> Candidate:
+        known = self._alone.get(change.id)
+        if known is None or known.void:
+            known = self._alone[change.id] = self._on_main(planner, self._state.with_parents(change))
+        return known
+
+    def _on_main(self, planner: Planner, changes: Sequence[Change]) -> Candidate:
+        candidate = self._state.root
+        for change in changes:
+            self._merges += 1
+            if (candidate := planner.extend(candidate, change)).broken:
+                break
+        return candidate
+
+    def _try(
+        self,
+        planner: Planner,
+        candidate: Candidate,
+        main_failure: Build | None,
+        priority: int,
+        *,
+        keeps_trying: bool,
+    ) -> bool:
+        """Returns whether it started a build."""
+        state = self._state
         tries = [each for each in state.chain_builds(candidate) if each.state not in ("cancelled", "lost")]
         tries = [each for each in tries if state.can_land(each, candidate)]
-        if all(each.state == "failed" for each in tries) and _deserves_a_try(
-            tries, main_failure, planner.now, is_head=change is state.head
+        if candidate.broken or any(
+            each.live or (each.state == "passed" and self._can_land(each)) for each in tries
         ):
-            priority = FIRST + 1 if change is state.head else -change.id
-            why = "looks for a change that repairs main"
-            planner.start(candidate, "chain", priority, why, purpose="fix_search")
+            return False
+        failed = [each for each in tries if each.state == "failed"]
+        if not _deserves_a_try(failed, main_failure, planner.now, keeps_trying=keeps_trying):
+            return False
+        planner.start(
+            candidate, "chain", priority, "looks for a change that repairs main", purpose="fix_search"
+        )
+        return True
 
 
-def _deserves_a_try(failed: list[Build], main_failure: Build | None, now: float, *, is_head: bool) -> bool:
+def _is_promoted(change: Change) -> bool:
+    """A promotion that moves nothing leaves the place as it was."""
+    return change.place < 0 or change.urgent or bool(change.promoted_by)
+
+
+def _deserves_a_try(
+    failed: list[Build], main_failure: Build | None, now: float, *, keeps_trying: bool
+) -> bool:
     """A failure that is not plainly main's own may be a flake of the fix, or an outage's."""
     if not failed:
         return True
     last = failed[-1]
-    if is_head:
+    if keeps_trying:
         # It may have been promoted as the fix, so it is tried as often as main is.
         return len(failed) < PROMPT_TRIES or (main_failure is not None and main_failure.id > last.id)
     test = last.failure and last.failure.test

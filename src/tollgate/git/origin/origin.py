@@ -344,7 +344,7 @@ class Origin:
         since = next(iter(held), None)
         landings = (await self.landed_since(since, main))[-MOST_RELINKED:]
         squashes = (each for each in landings if len(objects.parents_of(each.commit)) == 1)
-        approved = {each.commit: each.changes[0].commit for each in squashes if objects.is_own(each.commit)}
+        approved = {each.commit: each.changes[-1].commit for each in squashes if objects.is_own(each.commit)}
         gone = await self._mirror.fetch(approved.values())
         if kept and approved:
             # Main may have been rewound past the end of that history.
@@ -382,14 +382,13 @@ class Origin:
                 commit = against = write_merge(self._objects, main.commit, step)
                 if main.history != main.commit:
                     against = history.extend(self._objects, main.history, commit)
-            elif len(step.changes) == 1:
-                approved = step.changes[0].commit
-                commit = await write_squash(
-                    self._mirror, main.commit, step, await self._mirror.covers(main, approved)
-                )
-                against = history.extend(self._objects, main.history, commit, approved)
             else:
-                raise TollgateError("a squashed commit holds one change")
+                *parents, approved = (each.commit for each in step.changes)
+                covers = await self._mirror.covers(main, approved)
+                if not set(parents).issubset(covers):
+                    raise TollgateError("a squashed commit holds one change, with at most its parents")
+                commit = await write_squash(self._mirror, main.commit, step, covers)
+                against = history.extend(self._objects, main.history, commit, approved)
             commits.append(commit)
             main = Main(commit, step.tree, against)
         return tuple(commits), main

@@ -36,7 +36,8 @@ class _Original(NamedTuple):
 
 async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: Sequence[str]) -> str:
     """The author of the oldest commit stays the author, and the others are named as co-authors."""
-    [change] = step.changes
+    # Any others are its parents.
+    change = step.changes[-1]
     originals = await _read(mirror, [*reversed(covers)] or [change.commit])
     bare = await _without_edits(
         mirror, [each.id for each in originals if each.is_merge and not each.has_body]

@@ -115,8 +115,9 @@ class Referee:
         self._bases: set[str] = set()
         # The chain builds in which a shard has failed, by their last change.
         self._failures: dict[int, list[Attempt]] = defaultdict(list)
-        # The changes whose tests have failed without them.
-        self._red_for: set[int | None] = set()
+        # The commits whose tests have failed without them.
+        self._red_for: set[str] = set()
+        self._main_has_failed = False
         self._records = 0
         # What the gate has landed since main last moved from outside.
         self._landed = Path()
@@ -260,7 +261,7 @@ class Referee:
 
     def _on_configured(self, record: Json) -> None:
         self._landed = self._paths[record["root"]] = Path()
-        self._bases = {self._main}
+        self._bases, self._main_has_failed = {self._main}, False
         self._reach.clear()
 
     def _on_extended(self, record: Json) -> None:
@@ -360,12 +361,13 @@ class Referee:
             build.failed = {None: self._records, result.get("test"): self._records} | build.failed
         if build.kind == "chain" and result["outcome"] != "passed":
             self._failures[build.path.last].append(build)
-        elif result["outcome"] != "passed":
-            self._red_for.add(build.subject)
+        elif build.subject and result["outcome"] != "passed":
+            self._red_for.update([self._commit(build.subject), *(span["new"] for span in build.also)])
 
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live", f"build {build.id} ended twice")
+        self._main_has_failed |= build.kind == "main" and record["state"] == "failed"
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
@@ -392,7 +394,9 @@ class Referee:
             promise(1, build.path is self._landed.plus(changes), f"build {build.id} passed on another base")
             promise(1, build.job == self.terms.job, "other jobs passed")
             promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
-            promise(1, 0 < len(step["changes"]) <= self.terms.max_carry, "too many changes in one commit")
+            *carried, last = step["changes"]
+            is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}
+            promise(1, len(carried) < self.terms.max_carry or is_a_stack, "too many changes in one commit")
             for id in step["changes"]:
                 promise(2, not self._missing_parents(id) - set(changes), f"{id} lands without its parent")
                 commit = self._commit(id)
@@ -407,11 +411,21 @@ class Referee:
         """Only the paths of a change that was withdrawn while main failed its tests may be dropped."""
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
-            given_up = (id for id in self._red_for if id and self.endings.get(id) == "withdrawn")
-            dropped = {name for id in given_up for name in self._origin.ancestry(self._commit(id))}
-            excuses = dropped.issuperset(lacking)
+            excuses = not lacking or self._given_up().issuperset(lacking)
             promise(4, excuses, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had")
             self.seen["landed on an older base"] += passed.base != self._main
+
+    def _given_up(self) -> set[str]:
+        """The patches of such changes, and what their builds showed because the same commit had failed."""
+        withdrawn = {id for id, ending in self.endings.items() if ending == "withdrawn"}
+        red = {id for id in withdrawn if self._commit(id) in self._red_for}
+        given_up = {name for id in red for name in self._origin.ancestry(self._commit(id))}
+        for id in red:
+            earlier = (each for name in self._covers(id) for each in self._changes_of[name] if each < id)
+            given_up.update(
+                *(self._diff_of(each) for other in earlier for each in self._failures.get(other, ()))
+            )
+        return given_up
 
     def _diff_of(self, build: Attempt) -> Content:
         return self.diff(build.id, self._runs(build)[0].tree)
@@ -430,7 +444,7 @@ class Referee:
             for id in step["changes"]:
                 self._end(id, "merged")
         self._bases.update(record["commits"])
-        self._main, self._intent = record["commits"][-1], None
+        self._main, self._intent, self._main_has_failed = record["commits"][-1], None, False
 
     def _on_landing_cancelled(self, record: Json) -> None:
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
