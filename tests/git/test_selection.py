@@ -52,25 +52,24 @@ TESTS = {
     "tests/test_a.py": "1",
     "tests/db/test_b.py": "1",
     "tests/bare/__init__.py": "",
-    "tests/bare/test_empty.py": "",
+    "tests/bare/test_empty.py": "from django.test import TestCase\n\n# Create your tests here.\n",
+    "lib/checks.py": "1",
     "lib/code.py": "1",
 }
+ALL_TESTS = "tests/bare/test_empty.py tests/db/test_b.py tests/test_a.py"
 
 
 @pytest.mark.parametrize(
     ("path", "seen"),
     [
-        ("tests/test_new.py", "tests/db/test_b.py tests/test_a.py"),
+        ("tests/test_new.py", ALL_TESTS),
         ("tests/db/test_new.py", "tests/db/test_b.py"),
-        ("tests/new/test_new.py", "tests/db/test_b.py tests/test_a.py"),
-        ("tests/bare/test_new.py", "tests/bare/__init__.py tests/db/test_b.py tests/test_a.py"),
-        (
-            "tests/bare/test_empty.py",
-            "tests/bare/__init__.py tests/bare/test_empty.py tests/db/test_b.py tests/test_a.py",
-        ),
-        ("lib/code_test.py", "lib/code.py tests/db/test_b.py tests/test_a.py"),
+        ("tests/new/test_new.py", ALL_TESTS),
+        ("tests/bare/test_new.py", f"tests/bare/__init__.py {ALL_TESTS}"),
+        ("tests/bare/test_empty.py", f"tests/bare/__init__.py {ALL_TESTS}"),
+        ("lib/code_test.py", f"lib/checks.py {ALL_TESTS}"),
         ("lib/FirstTest.java", " ".join(sorted(["README", "src/lines.txt", *TESTS]))),
-        ("lib/latest.py", "lib/code.py"),
+        ("lib/latest.py", "lib/checks.py lib/code.py"),
     ],
 )
 async def test_every_test_of_the_nearest_folder_that_has_any_stands_in_for_a_new_one(
@@ -86,6 +85,17 @@ async def test_a_large_folder_stands_in_whole(leader, host, monkeypatch):
     host.set_main(host.commit(host.first, TESTS))
     change = host.commit(host.main, {"tests/test_new.py": "", "tests/db/test_b.py": "2"})
     assert await selected(leader, host, change) == [f"A {path}" for path in sorted(TESTS) if "/" in path[4:]]
+
+
+async def test_a_base_by_mode_shows_the_files_and_keeps_their_content(leader, host):
+    change = host.commit(host.first, {"README": "hello\nand more\n"})
+    main = await leader.origin.read_main()
+    await leader.mirror.require([change])
+    made = await write_base(
+        leader.mirror.objects, main.commit, main.tree, change, main.commit, 1, by_mode=True
+    )
+    assert shown(leader, made, main.tree) == ["M README"]
+    assert run_git(leader.mirror.git_dir, "show", f"{made}:README") == "hello"
 
 
 async def test_a_narrow_base_takes_no_stand_in_from_another_package(leader, host):

@@ -199,8 +199,8 @@ LISTED = {
         ("an undone edit shows", "for path in touched.keys() - shown", "for path in ()"),
     ],
     "git/merge/stand_ins.py": [
-        ("only a test stands in for a test", " and _kind(path).test >= kind.test", ""),
-        ("an empty file stands in for no test", "entry.id != EMPTY_FILE and ", ""),
+        ("only a test stands in for a test", "_kind(path).test >= kind.test", "True"),
+        ("a stub stands in for no test", "kind.test and self.is_stub(*each)", "False"),
     ],
     "git/merge/attributes.py": [
         ("changed attributes are read again", "NAME in names or ", ""),

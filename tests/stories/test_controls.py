@@ -6,6 +6,7 @@ from tests.stories.test_proposals import start, withdraw_the_rest
 from tollgate.core import records as r
 from tollgate.core.control_planner import RETRY_SECONDS
 from tollgate.core.main_health import likely_fix
+from tollgate.core.model import EVERYTHING
 from tollgate.core.policy import Idle
 
 any_job = pytest.mark.parametrize("selective", [False, True])
@@ -144,7 +145,7 @@ def test_a_change_with_no_tests_does_not_clear_an_outage(begin, policy):
 
 def test_the_queue_is_built_again_once_a_retest_outlasts_the_failures(gate):
     gate.approve(*"ABC")
-    gate.play(everything_fails, rounds=6)
+    gate.play(everything_fails, rounds=7)
     gate.wait(60)
     assert gate.running == ["-A", "A"]
     gate.wait(1000)
@@ -272,3 +273,20 @@ def test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause(beg
                 gate.shard_ends(run, run.unfinished[0], "failed")
     assert [gate.change(name).state for name in "ABC"] == ["failed"] * 3
     assert "red_main" not in [pause.kind for pause in gate.records(r.PauseChanged)]
+
+
+@pytest.mark.parametrize("rounds", [2, 8])
+def test_a_long_control_of_every_file_does_not_hold_the_queue_after_an_outage(begin, policy, rounds):
+    gate = begin(policy, selective=True)
+    gate.approve("A")
+
+    def narrow_runs():
+        builds = gate.world.state.builds
+        return [run for run in gate.workers.runs if EVERYTHING not in builds[run.build].also]
+
+    for number in range(rounds + 4):
+        gate.wait(60)
+        for run in narrow_runs():
+            if run in gate.workers.runs:
+                gate.passes(run) if number >= rounds else gate.shard_ends(run, run.unfinished[0], "failed")
+    gate.expect(merged="A")

@@ -404,7 +404,7 @@ def red_for_a(begin, *policy, **settings):
     gate = begin(*policy, **settings)
     gate.pushes_to_main("X", effect="breaks")
     gate.approve("A")
-    gate.play(rounds=6)
+    gate.play(rounds=12)
     assert "main itself fails" in gate.paused
     return gate
 

@@ -9,6 +9,7 @@ from tollgate.core.controls import Width
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Change, Purpose, Span
 from tollgate.core.pauses import Pauses
+from tollgate.core.state import State
 
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
 # changes, it gets one more copy.
@@ -31,7 +32,8 @@ class ControlPlanner:
             return now if len({each.planned_at for each in failed}) < EARLY_ROUNDS else None
         if not (failures := state.doubt.failing.get(state.queue[0])):
             return now
-        if state.health == "red" or (failures > 1 and any(each.live for each in controls.of_main(state))):
+        awaited = (each for each in controls.of_main(state) if not controls.is_long_shot(state, each))
+        if state.health == "red" or (failures > 1 and any(each.live for each in awaited)):
             return None
         wait = min(RETRY_SECONDS, state.trend.run_seconds or RETRY_SECONDS)
         due = (failed[-1].ended_at or 0) + wait if failed else now
@@ -53,7 +55,7 @@ class ControlPlanner:
         widths = [width] * (copies or 1 + bisect_left(COPY_AT, self.holds_up(suspect)))
         is_in_doubt = change is state.head and change.id in state.doubt.failing
         if is_in_doubt or (ended and all(each.state == "failed" for each in ended)):
-            widths = list(Width)
+            widths = _widths(state, ahead, change)
         also = bases.also_shown(state, suspect, base)
         for width in widths:
             self._start(
@@ -63,7 +65,7 @@ class ControlPlanner:
     def test_main(self, change: Change | None, why: str) -> None:
         """Has main run the tests of this change, or with None those of what has just landed.
 
-        Once main is red, one width at a time is enough.
+        Once main is red, the widths take turns.
         """
         state, base = self._state, bases.of_main(self._state)
         if change is None:
@@ -74,9 +76,12 @@ class ControlPlanner:
             base = bases.required(state, suspect, max_carry=1)
             also = bases.also_shown(state, suspect, base)
         failures = state.doubt.failing.get(change.id, 0)
-        for width in Width if failures and state.health != "red" else [Width(failures % len(Width))]:
+        widths = _widths(state, state.root, change) if failures else [Width.NOTHING]
+        if state.health == "red":
+            widths = [Width(failures % 2), *widths[2:] * (failures % 3 == 2)]
+        for width in widths:
             self._start(state.root, change, FIRST, why, base, also, width)
-        if state.health == "red" and not failures % len(Width):
+        if state.health == "red" and not widths[0]:
             self._check_without_withdrawn(change, base, also)
 
     def _check_without_withdrawn(self, change: Change, base: Base, also: tuple[Span, ...]) -> None:
@@ -111,3 +116,9 @@ class ControlPlanner:
             with_landed=width == Width.LAST_LANDINGS,
         )
         self._ledger.begin(planned)
+
+
+def _widths(state: State, tested: Candidate, change: Change) -> list[Width]:
+    """All of them, but for the widest while one such is still running."""
+    live = (each for each in state.builds_of(tested) if each.live and each.subject == change.id)
+    return list(Width)[: -1 if any(controls.width(each) == Width.EVERYTHING for each in live) else None]

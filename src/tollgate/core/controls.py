@@ -20,12 +20,24 @@ class Width(IntEnum):
     """
 
     NOTHING = 0
+    # The suspect's files then differ only in mode, for a job that compares their content with the base's.
     LAST_LANDINGS = 1
     EVERYTHING = 2
 
 
 def width(control: Build) -> Width:
     return Width.EVERYTHING if EVERYTHING in control.also else Width(control.with_landed)
+
+
+def is_long_shot(state: State, control: Build) -> bool:
+    """With every file in its diff it may run for very long, so nothing waits for it unless one has passed."""
+    alike = (
+        each
+        for each in state.builds_of(state.candidates[control.candidate])
+        if each.subject == control.subject
+    )
+    is_widest = control.live and width(control) == Width.EVERYTHING
+    return is_widest and not any(each.state == "passed" and width(each) == Width.EVERYTHING for each in alike)
 
 
 def of(state: State, suspect: Candidate) -> list[Build]:
@@ -62,10 +74,12 @@ def first_failing(state: State) -> Change | None:
 
 
 def has_passed_copy(state: State, control: Build) -> bool:
-    """Whether a control of the same round has passed on another diff."""
+    """Whether a control of the same round, or of a later one, has passed on another diff."""
     return any(
         each.state == "passed"
-        and (each.subject, each.planned_at) == (control.subject, control.planned_at)
+        and each.subject == control.subject
+        and each.purpose == control.purpose
+        and (each.planned_at == control.planned_at or each.id > control.id)
         and width(each) != width(control)
         for each in state.builds_of(state.candidates[control.candidate])
     )

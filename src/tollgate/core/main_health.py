@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from tollgate.core import controls, rules
+from tollgate.core.controls import Width
 from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.core.pauses import Pauses
 from tollgate.core.planner import Planner
@@ -70,9 +71,10 @@ def _retest_red_main(state: State, planner: Planner) -> float | None:
 
 def _retests(state: State) -> list[Build]:
     subject = change.id if (change := _whose_tests(state)) else None
-    return [
+    own = (
         each for each in controls.of_main(state) if each.subject == subject and each.purpose != "fix_search"
-    ]
+    )
+    return [each for each in own if controls.width(each) != Width.EVERYTHING]
 
 
 def recovers_at(state: State) -> float | None:

@@ -37,13 +37,19 @@ class Trial:
         self._state, self._suspect, self._failed, self._base, self._now = state, suspect, failed, base, now
         self._also = bases.also_shown(state, suspect, base)
         self._live = [each for each in state.chain_builds(suspect) if each.live]
-        self._controls = controls.of(state, suspect)
+        self._controls = [
+            each for each in controls.of(state, suspect) if not controls.is_long_shot(state, each)
+        ]
 
     def needs(self, *, in_a_hurry: bool) -> Needs:
         """In a hurry, the last control may start before the deciding build, so as to end just after it."""
         state, suspect = self._state, self._suspect
         signs = [each for each in proof.signs(state, suspect) if self._can_be_covered(each.build)]
-        pairs = list(proof.followed(state, suspect, signs))
+        pairs = [
+            pair
+            for pair in proof.followed(state, suspect, signs)
+            if not controls.is_long_shot(state, pair[1])
+        ]
         for build in self._failed:
             if any(proof.repeats(*pair, build) for pair in pairs) and self._can_be_covered(build):
                 return Needs() if proof.find(state, suspect, self._failed) else self._after(build)

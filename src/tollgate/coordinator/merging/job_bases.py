@@ -44,7 +44,7 @@ class JobBases:
                 fork = await self._merger.fork_of(subject.commit, main.history)
                 widely = build.purpose == "control"
                 base = await selection.write_base(
-                    objects, base, tree, subject.commit, fork, at, widely=widely
+                    objects, base, tree, subject.commit, fork, at, widely=widely, by_mode=build.with_landed
                 )
         if base != build.base:
             self._made[build.id] = base

@@ -8,11 +8,12 @@ tree, and a job may choke on a path that is missing. Its neighbours in the tree 
 """
 
 import asyncio
+import stat
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge.folders import Folders, is_folder
-from tollgate.git.merge.stand_ins import StandIns, is_empty_test, suffix_of
+from tollgate.git.merge.stand_ins import StandIns, suffix_of
 from tollgate.git.objects import Objects
 from tollgate.git.trees import ABSENT, Difference, Entry, differences
 
@@ -52,7 +53,7 @@ async def write_showing(
     sides = bytes.fromhex(objects.tree_of(base)), bytes.fromhex(tree)
     shown = {changed.path async for changed in _differing_files(objects, *sides)}
     start, tested, edits = Folders(objects, sides[0]), Folders(objects, sides[1]), dict[bytes, Entry]()
-    stand_ins = StandIns(tested)
+    stand_ins = StandIns(objects, tested)
     hidden = (
         (touched[path], is_held)
         for is_held, group in ((True, held), (False, also))
@@ -90,20 +91,31 @@ def _revealing(
 
 
 async def write_base(
-    objects: Objects, base: str, tree: str, change: str, fork: str, at: float, *, widely: bool = True
+    objects: Objects,
+    base: str,
+    tree: str,
+    change: str,
+    fork: str,
+    at: float,
+    *,
+    widely: bool = True,
+    by_mode: bool = False,
 ) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
     `fork` is from `Merger.fork_of`. Unless `widely`, a stand-in comes only from the added file's own folder.
+    The diff looks like the change undone, unless it is `by_mode`: its files then differ only in their mode.
     """
     tested, edits = Folders(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
-    stand_ins, standing = StandIns(tested), set[frozenset[bytes]]()
+    stand_ins, standing = StandIns(objects, tested), set[frozenset[bytes]]()
     async for changed in _changed_files(objects, fork, change):
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
         present = tested.entry(path)
         if present.id and not is_folder(present):
             edits[path] = ABSENT if new == present else new
-            if not is_empty_test(path, present):
+            if by_mode and stat.S_ISREG(present.mode):
+                edits[path] = Entry(present.mode ^ stat.S_IXUSR, present.id)
+            if not stand_ins.is_stub(path, present):
                 continue
         chosen = stand_ins.of(path) if widely else stand_ins.in_own_folder(path)
         standing.add(chosen)

@@ -11,12 +11,15 @@ from itertools import islice
 from typing import NamedTuple
 
 from tollgate.git.merge.folders import Folders
+from tollgate.git.objects import Objects
 from tollgate.git.trees import Entry
 
 # A folder with more files stands in whole.
 MOST_FILES = 5000
-EMPTY_FILE = bytes.fromhex("e69de29bb2d1d6434b8b29ae775ad8c2e48c5391")
-_TEST_WORD = re.compile(rb"(?<![A-Za-z])(?:test|spec|check)s?(?![a-z])|(?:Test|Spec|TEST)s?(?![a-z])")
+_TEST_WORD = re.compile(rb"(?<![A-Za-z])(?:test|spec)s?(?![a-z])|(?:Test|Spec|TEST)s?(?![a-z])")
+# A small file of only such lines is a stub, as tools write for a new package. It holds no test.
+_NO_CODE = re.compile(rb"\s*(?:$|#|//|(?:import|from|package|use|using|require)\b)")
+MOST_STUB_BYTES = 1000
 
 
 class _Kind(NamedTuple):
@@ -34,13 +37,9 @@ def suffix_of(path: bytes) -> bytes:
     return posixpath.splitext(path)[1]
 
 
-def is_empty_test(path: bytes, entry: Entry) -> bool:
-    return entry.id == EMPTY_FILE and bool(_kind(path).test)
-
-
 class StandIns:
-    def __init__(self, tree: Folders) -> None:
-        self._tree = tree
+    def __init__(self, objects: Objects, tree: Folders) -> None:
+        self._objects, self._tree = objects, tree
         self._files = functools.cache(lambda *folder: list(islice(tree.files_in(*folder), MOST_FILES + 1)))
         self._chosen = functools.cache(self._choose)
 
@@ -49,6 +48,11 @@ class StandIns:
         folder = path.rpartition(b"/")[0]
         nearest = self._tree.folders_to(folder)[0][0]
         return self._chosen(nearest, _kind(path), nearest == folder)
+
+    def is_stub(self, path: bytes, entry: Entry) -> bool:
+        if not (_kind(path).test and entry.is_file) or self._objects.size_of(entry.id) > MOST_STUB_BYTES:
+            return False
+        return all(map(_NO_CODE.match, self._objects.read(entry.id).splitlines()))
 
     def in_own_folder(self, path: bytes) -> frozenset[bytes]:
         """One file, for a job that selects by folder. Any further neighbour is another package."""
@@ -68,14 +72,14 @@ class StandIns:
             files = self._files(folder, id)
             if len(files) > MOST_FILES and not is_close:
                 return frozenset([folder])
-            if alike := [path for path, entry in files if _is_alike(path, entry, kind)]:
+            found = {path: entry for path, entry in files if _is_alike(path, kind)}
+            if any(not (kind.test and self.is_stub(*each)) for each in found.items()):
+                alike = list(found)
                 if is_close:
                     alike = [path for path in alike if path.rpartition(b"/")[0] == nearest] or alike[:1]
                 return frozenset(alike if folder == nearest else of_folder + alike)
         return frozenset(of_folder if is_close and nearest else [b"" if kind.test else nearest])
 
 
-def _is_alike(path: bytes, entry: Entry, kind: _Kind) -> bool:
-    if suffix_of(path) != kind.suffix:
-        return False
-    return not kind.test or (entry.id != EMPTY_FILE and _kind(path).test >= kind.test)
+def _is_alike(path: bytes, kind: _Kind) -> bool:
+    return suffix_of(path) == kind.suffix and (not kind.test or _kind(path).test >= kind.test)
