@@ -143,6 +143,20 @@ def test_a_new_package_waits_while_one_that_stands_in_for_it_fails(gate, project
     gate.check_promises()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells these stand-ins from an outage")
+@pytest.mark.parametrize("cause", ["a red package", "a demand that no file meets"])
+def test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause(gate, project, cause):
+    if cause == "a red package":
+        project.branch("red", {"a/test.sh": "false\n"})
+        project.git("push", "origin", "red:main")
+    else:
+        gate.job += f'; test -z "$({CHANGED})" || {CHANGED} | grep -q ^notes/'
+    api = gate.up()
+    new = api.approve(project.branch("new", {"new/test.sh": "false\n"}))
+    until(lambda: api.status()["main_health"] == "red" or api.change(new)["state"] != "queued")
+    assert api.change(new)["state"] == "failed"
+
+
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
     gate.job += f"; {CHANGED} | grep -q ^news/"
     api = gate.up()

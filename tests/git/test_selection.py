@@ -148,10 +148,10 @@ async def test_until_the_gate_has_landed_something_anybodys_commits_are_recent(l
     ("edits", "held", "also"),
     [
         ({"b/deep/lib.py": "2"}, ["M b/deep/lib.py"], ["M b/deep/lib.py"]),
-        ({"b/deep/lib.py": None}, ["A b/deep/lib.py"], ["A b/deep/lib.py"]),
+        ({"b/deep/lib.py": None}, ["A b/deep/lib.py"], ["M b/deep/lib.py"]),
         ({"a/new.py": ""}, ["D a/new.py"], ["A a/main.py"]),
         ({"c/new.py": ""}, ["D c/new.py"], [""]),
-        ({"a.b": None, "a.b/now-a-folder.md": ""}, ["A a.b"], ["A a.b"]),
+        ({"a.b": None, "a.b/now-a-folder.md": ""}, ["A a.b"], ["M a.b"]),
     ],
 )
 async def test_work_that_the_tree_lacks_or_has_undone_still_shows(leader, host, edits, held, also):
@@ -163,3 +163,4 @@ async def test_work_that_the_tree_lacks_or_has_undone_still_shows(leader, host, 
     for groups, seen in (((touched, []), held), (([], touched), also)):
         made = await write_showing(objects, main.commit, main.tree, *groups, 10**9)
         assert shown(leader, made, main.tree) == seen
+    assert run_git(leader.mirror.git_dir, "show", f"{made}:b/deep/lib.py") == "1"

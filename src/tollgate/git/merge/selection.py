@@ -81,7 +81,8 @@ def _revealing(
     present = tested.entry(changed.path)
     old, new = (ABSENT if is_folder(side) else side for side in (changed.old, changed.new))
     if present.id and not is_folder(present):
-        return {changed.path: old if new == present else new}
+        # Other work must not seem to be undone here, as a check of compatibility would then fail.
+        return {changed.path: (old if new == present else new) if is_held else _other_mode(present)}
     if tested.is_blocked(changed.path):
         return {}
     # A file that was only edited and is now gone has been renamed, and a job may choke on its old name.
@@ -112,9 +113,7 @@ async def write_base(
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
         present = tested.entry(path)
         if present.id and not is_folder(present):
-            edits[path] = ABSENT if new == present else new
-            if by_mode and stat.S_ISREG(present.mode):
-                edits[path] = Entry(present.mode ^ stat.S_IXUSR, present.id)
+            edits[path] = _other_mode(present) if by_mode else ABSENT if new == present else new
             if not stand_ins.is_stub(path, present):
                 continue
         chosen = stand_ins.of(path) if widely else stand_ins.in_own_folder(path)
@@ -130,6 +129,11 @@ async def write_base(
         if b"" in edits
         else await _write_child(objects, base, edits, change, at)
     )
+
+
+def _other_mode(entry: Entry) -> Entry:
+    """A link or a submodule has only one, so it shows as added."""
+    return Entry(entry.mode ^ stat.S_IXUSR, entry.id) if stat.S_ISREG(entry.mode) else ABSENT
 
 
 def _is_landing(objects: Objects, commit: str) -> bool:
