@@ -331,3 +331,13 @@ def test_a_failure_binds_a_slow_base_too(gate, slow):
     gate.fails("ABCD")
     land_slow(gate, slow)
     assert {start(gate, names).base for names in ("C", "CD")} == {first.base}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only those tests can show that C did not fail them"
+)
+def test_once_a_slow_change_has_landed_nobody_waits_for_its_tests_again(gate, slow):
+    start(gate, "BCD")
+    gate.fails("ABCD")
+    land_slow(gate, slow)
+    assert "B" not in diff(gate, start(gate, "C"))

@@ -154,6 +154,14 @@ def main_replaced(state: State, main: str) -> None:
             companion.until_depth = 0
     state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, main))
     state.slow_landing = None
+    _follow_main(state, main)
+
+
+def _follow_main(state: State, main: str) -> None:
+    """A queued companion no longer stands for the parents that main now holds."""
+    for id, companion in state.companions.items():
+        if id > 0 and companion.until_depth is None and len(state.changes[id].covers) > 1:
+            companion.spans = (Span(main, state.changes[id].commit),)
 
 
 def landed(state: State, passed: Build) -> None:
@@ -162,6 +170,7 @@ def landed(state: State, passed: Build) -> None:
     It is none if the last pass was slow too, since the suite has then grown. Nor is it one if a pass on top
     was quick, since this build then only straggled.
     """
+    _follow_main(state, state.main)
     usual = max(state.trend.median_run_seconds, state.landed_seconds)
     state.landed_seconds = seconds = passed.seconds
     if seconds > SLOW_FACTOR * usual:
