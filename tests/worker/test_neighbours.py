@@ -215,3 +215,12 @@ async def test_jobs_take_turns_at_a_lock_in_the_home(tmp_path, monkeypatch, name
     async with neighbour(tmp_path, f"import fcntl; fcntl.flock({opened}, fcntl.LOCK_SH)", 0):
         with pytest.raises(Disturbed, match="the lock") if takes_turns else contextlib.nullcontext():
             assert await start(tmp_path / "job", f"flock -s ~/{name} true")[0] == Verdict(True)
+
+
+async def test_a_turn_lasts_until_what_the_job_left_has_been_deleted(tmp_path):
+    runner = shell_runner(tmp_path / "job", "true")
+    with contextlib.closing(Claims(claims_file())) as alone:
+        async with runner.turn():
+            await runner.run(bytearray().extend)
+            assert not alone.take_turn([MACHINE])
+        await until(lambda: alone.take_turn([MACHINE]))

@@ -62,16 +62,16 @@ def _take() -> _Reaper:
 
 
 class JobProcess:
-    """Asks for a turn in which the job has `names` to itself. The caller must always await `end`."""
+    """Asks for a turn in which the job has `names` to itself. The caller must always await `close`."""
 
     def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float) -> None:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = False
         self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
-        self._answer = asyncio.create_task(
-            race(self._listen(), self._reassure(lease_seconds / BEATS_PER_LEASE))
-        )
+        self._answer = asyncio.create_task(self._listen())
+        self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
+        self._is_reusable = False
 
     async def turn(self) -> bool:
         """Returns False if the reaper gave up first."""
@@ -109,21 +109,30 @@ class JobProcess:
             try:
                 await asyncio.wait([self._answer], timeout=seconds)
             finally:
-                if not (has_answered := self._answer.done() and self._answer.result()):
+                self._is_reusable = self._answer.done() and bool(self._answer.result())
+                if not self._is_reusable:
                     self._reaper.process.kill()
-            if has_answered:
-                _idle.append(self._reaper)
-            else:
+            if not self._is_reusable:
                 await self.ended()
                 await asyncio.to_thread(self._reaper.process.wait)
                 self._reaper.line.close()
         return await self._answer
 
+    async def close(self, seconds: float) -> None:
+        """Ends the job, and gives up its turn."""
+        try:
+            await self.end(seconds)
+        finally:
+            self._heartbeat.cancel()
+            if self._is_reusable:
+                self._tell(reaper.DONE)
+                _idle.append(self._reaper)
+
     def _tell(self, message: bytes) -> None:
         with contextlib.suppress(OSError):
             self._reaper.line.send(message)
 
-    async def _reassure(self, every_seconds: float) -> bytes:
+    async def _reassure(self, every_seconds: float) -> None:
         while True:
             await asyncio.sleep(every_seconds)
             self._tell(reaper.ALIVE)

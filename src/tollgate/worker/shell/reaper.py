@@ -25,8 +25,9 @@ from tollgate.worker.sandbox.namespaces import furnish, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
-# the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output.
-WAIT, RUN, ALIVE, KILL = b"w", b"r", b"a", b"k"
+# the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
+# ends the turn, once the worker has deleted what the job left.
+WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
 GO = b"g"
 # To the worker, once no process of the job is left.
@@ -75,6 +76,16 @@ class Worker:
         if message == KILL or time.monotonic() >= self._deadline:
             raise Interrupted
         return descriptors
+
+    def wait_until_done(self) -> None:
+        while (seconds := self._deadline - time.monotonic()) > 0:
+            message, descriptors = self.listen(seconds)
+            for descriptor in descriptors:
+                os.close(descriptor)
+            if message == DONE:
+                return
+            if message == ALIVE:
+                self.begin_lease(self._lease_seconds)
 
 
 def attend(worker: Worker, addresses: AddressWatch, *others: int) -> None:
@@ -173,17 +184,20 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         return ending
 
 
-def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> bytes:
-    """Waits for the job's turn, and holds it while the job runs."""
+def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> None:
+    """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
-    with contextlib.closing(Claims(Path(claims_file))) as claims, contextlib.suppress(Interrupted):
-        while not claims.take_turn(names):
-            worker.wait(time.monotonic() + TURN_POLL_SECONDS)
-        worker.line.send(GO)
-        while not (descriptors := worker.wait(math.inf)):
-            pass
-        return run(worker, claims, max(names, default=0), *descriptors)
-    return INTERRUPTED
+    with contextlib.closing(Claims(Path(claims_file))) as claims:
+        ending = INTERRUPTED
+        with contextlib.suppress(Interrupted):
+            while not claims.take_turn(names):
+                worker.wait(time.monotonic() + TURN_POLL_SECONDS)
+            worker.line.send(GO)
+            while not (descriptors := worker.wait(math.inf)):
+                pass
+            ending = run(worker, claims, max(names, default=0), *descriptors)
+        worker.line.send(ending)
+        worker.wait_until_done()
 
 
 def main() -> None:
@@ -202,7 +216,7 @@ def main() -> None:
             for descriptor in descriptors:
                 os.close(descriptor)
             if message and message.startswith(WAIT):
-                line.send(serve(worker, *json.loads(message.removeprefix(WAIT))))
+                serve(worker, *json.loads(message.removeprefix(WAIT)))
 
 
 if __name__ == "__main__":

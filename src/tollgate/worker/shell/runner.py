@@ -82,7 +82,7 @@ class ShellRunner(Runner):
                 raise MachineFault("the job lost its turn: its worker froze, or the process that waits died")
             yield
         finally:
-            await job.end(KILL_SECONDS)
+            await job.close(KILL_SECONDS)
 
     async def run(self, log: LogSink) -> Verdict:
         room = RoomWatch([self.workspace.folder, Path(tempfile.gettempdir()), Path.home() / ".cache"])
