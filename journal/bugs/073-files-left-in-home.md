@@ -20,4 +20,4 @@
 - Each folder of the home was a mount, so `rm -r ~/venv` failed. The home is one overlay now.
 - As in 0.3.0, a history file that links to `/dev/null` made that a plain file.
 
-**Open.** For an ordinary account, an overlay can't rename an existing folder, or write in one of a secondary group. A user namespace maps one group, and may not use redirects.
+**Open.** Other kinds of lock in the home still exclude nobody: watching `fcntl` would slow every database in a test. Links across the home's edge fail. For an ordinary account, an overlay can't rename an existing folder, or write in one of a secondary group. A user namespace maps one group, and may not use redirects.

@@ -149,3 +149,9 @@ def test_an_ordinary_accounts_job_changes_any_folder_of_its_home(tmp_path, monke
     ordinary = ["unshare", "--map-user=1000", "--map-group=1000", sys.executable, "-c", script]
     passed = subprocess.check_output([*ordinary, tmp_path, command], cwd=Path(__file__).parents[2])
     assert passed == b"True\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache in the home is a mount of its own")
+async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeypatch):
+    make_home(tmp_path, monkeypatch)
+    assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == Verdict(True)

@@ -224,3 +224,15 @@ async def test_a_turn_lasts_until_what_the_job_left_has_been_deleted(tmp_path):
             await runner.run(bytearray().extend)
             assert not alone.take_turn([MACHINE])
         await until(lambda: alone.take_turn([MACHINE]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each job locks its own copy of the file")
+async def test_a_record_lock_in_the_home_keeps_a_neighbour_out(tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    lock = (
+        f"import fcntl; fcntl.lockf(held := open('{tmp_path}/home/db', 'w'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    )
+    async with neighbour(tmp_path, lock, 0):
+        with contextlib.suppress(Disturbed):
+            assert await start(tmp_path / "job", python(lock, 0))[0] == Verdict(False)
