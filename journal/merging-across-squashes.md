@@ -38,4 +38,4 @@ Under `squash` a change takes about 17 ms longer, and a stacked one about 30 ms.
 ## Checks
 
 `tests/coordinator/test_authors_habits.py` plays seeded authors against plain git. With its four default seeds, five of the eight plays that squash fail on 0.3.0's code.
-Twelve seeds passed on git 2.56.0, and eight on 2.39.5.
+Twelve seeds passed on git 2.56.0, and forty of each play that squashes on 2.39.5. One of those first showed a fault in the oracle, which forbade refusing a change that conflicts either way.

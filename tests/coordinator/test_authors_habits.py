@@ -107,7 +107,8 @@ class Authors:
             commit = self.work()
             if await self.ask(ids, site.approve(commit)):
                 assert not self.holds(commit, before), "a commit that contains main was refused"
-                assert self.merge(before, commit) != self.as_if_merged(before, commit)
+                tree, conflicts = self.as_if_merged(before, commit)
+                assert conflicts or self.merge(before, commit) != (tree, [])
         site.farm.held = False
         endings = [await site.verdict(id) for id in ids]
         for change in endings:
