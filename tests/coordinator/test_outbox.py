@@ -122,16 +122,17 @@ async def test_promotions_pauses_and_drains_outlast_a_restore(site, backup_has):
     site.farm.held = True
     a, b, c = [await site.approve(site.host.change(name)) for name in "ABC"]
     if backup_has == "other orders":
-        await leader.service.drain("machine-1", drained=True)
-        await leader.service.promote(b.id, urgent=False)
-        await leader.service.pause("an incident")
+        await site.ask(lambda service: service.drain("machine-1", drained=True))
+        await site.ask(lambda service: service.promote(b.id, urgent=False))
+        await site.ask(lambda service: service.pause("an incident"))
     backup = await take_backup(site)
     d = await site.approve(site.host.change("D"))
-    await leader.service.drain("machine-1", drained=False)
-    await leader.service.drain("machine-2", drained=True)
-    await leader.service.promote(c.id, urgent=False)
-    await leader.service.promote(d.id, urgent=True)
-    await leader.service.pause("a freeze")
+    await site.ask(lambda service: service.drain("machine-1", drained=False))
+    await site.ask(lambda service: service.drain("machine-2", drained=True))
+    await site.ask(lambda service: service.promote(c.id, urgent=False))
+    await site.ask(lambda service: service.promote(d.id, urgent=True))
+    await site.ask(lambda service: service.pause("a freeze"))
+    await until(lambda: leader.leader._outbox.is_empty)
     queue = list(leader.leader.engine.state.queue)
 
     state = (await catch_up_from(site, backup)).leader.engine.state
@@ -151,9 +152,9 @@ async def test_with_the_origin_down_an_admin_can_pause_and_other_orders_are_not_
     leader = await site.elect()
     site.farm.held = True
     _, second = [await site.approve(site.host.change(name)) for name in "AB"]
-    await leader.service.drain("machine-0", drained=True)
+    await site.ask(lambda service: service.drain("machine-0", drained=True))
     away = site.host.path.rename(site.folder / "away")
-    status = await leader.service.pause("a freeze")
+    status = await site.ask(lambda service: service.pause("a freeze"))
     assert status.paused == "a freeze" and "a restore would" in " ".join(status.notices)
     for order in (
         leader.service.promote(second.id, urgent=False),

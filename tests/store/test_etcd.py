@@ -75,10 +75,12 @@ async def test_a_row_that_one_disk_has_damaged_is_outvoted_and_copied_again(trio
         for found in re.finditer(b"change 2 was", file.read()):
             os.pwrite(file.fileno(), b"change 3", found.start())
 
-    for _ in range(3):
+    async def is_set_aside():
         reader = await connect(trio.config)
         assert await read_all(reader) == await reader.get(["row"]) == [b"change 2 was withdrawn"]
-    await eventually(lambda: asyncio.to_thread((trio.folder / bad / "etcd.set-aside").exists))
+        return (trio.folder / bad / "etcd.set-aside").exists()
+
+    await eventually(is_set_aside)
     await trio.ready()
     row = await tell_etcd(trio, bad, "/v3/kv/range", {"key": b"a/row"}, RangeReply)
     assert row.kvs[0].value == b"change 2 was withdrawn"

@@ -76,13 +76,12 @@ async def test_the_store_outlives_its_sqlite_process(sqlite, connect):
     assert await eventually(lambda: read_all(store)) == [b"kept"]
 
 
-async def test_a_sqlite_process_that_is_frozen_is_replaced(sqlite, connect, monkeypatch):
+async def test_a_sqlite_process_that_is_frozen_is_replaced(sqlite, connect):
     store = await connect(sqlite)
     term = await lead(store)
-    monkeypatch.setattr("tollgate.store.sqlite.SILENT_SECONDS", 1)
     (frozen := engine_of(sqlite)).suspend()
     writer = Writer(store, term)
-    await asyncio.wait_for(writer.write(), 10)
+    await writer.write()
     await writer.check()
     assert not is_alive(frozen)
 

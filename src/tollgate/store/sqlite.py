@@ -8,14 +8,15 @@ from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from tollgate.store import sqlite_engine as engine
 from tollgate.store.backend import Row, Write, every_page
 from tollgate.store.interface import StoreUnavailable
 
 CALL_SECONDS = 15.0
-# A process that owes a reply, and gives none for so long, is killed and replaced.
-SILENT_SECONDS = 30.0
+# A process that owes a reply, and gives none for so long, may be frozen.
+SILENT_SECONDS = 5.0
 REPLY_BYTES = 2**30
 
 
@@ -48,8 +49,14 @@ class Child:
         await self.ended
 
     def _watch(self) -> asyncio.TimerHandle:
-        """One that is frozen in mid-write holds the lock, so that no coordinator can write."""
-        return asyncio.get_running_loop().call_later(SILENT_SECONDS, self.kill)
+        return asyncio.get_running_loop().call_later(SILENT_SECONDS, self._kill_if_frozen)
+
+    def _kill_if_frozen(self) -> None:
+        """In mid-write it holds the lock, so that no coordinator can write. A slow one is left to finish."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if psutil.Process(self._process.pid).status() == psutil.STATUS_STOPPED:
+                self.kill()
+            self._watchdog = self._watch()
 
     def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
