@@ -1,5 +1,7 @@
 """What the gate has shown or confirmed is on the origin, and gets back there if the origin loses it."""
 
+import asyncio
+
 import pytest
 
 from tests.coordinator.backups import catch_up_from, endings_on_origin, resume, take_backup
@@ -8,6 +10,7 @@ from tests.git.rig import FENCE
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing import outbox
+from tollgate.core.records import Explained
 
 REFUSE_FENCE = f"! grep -q ' {FENCE}'"
 
@@ -194,3 +197,19 @@ async def test_a_promotion_that_is_repeated_is_one_order(site):
     for urgent in (False, False, True, True, False):
         await site.ask(lambda service: service.promote(second.id, urgent=urgent))  # noqa: B023
     assert [each["urgent"] for each in await site.events("promoted")] == [False, True]
+
+
+async def test_an_ending_that_is_explained_and_archived_during_its_push_is_written_again(site):
+    leader = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    trap, engine = leader.trap("before push unpin", alone=True), leader.leader.engine
+    withdrawal = asyncio.create_task(site.ask(lambda service: service.withdraw(change.id)))
+    await until(lambda: trap.sprung)
+    engine.submit(lambda gate, now: gate.write(Explained(now, change.id, (), ("a late explanation",))))
+    await engine.stored()
+    await leader.leader._snapshots.save()
+    assert not engine.state.changes
+    trap.go_on.set()
+    await withdrawal
+    await until(lambda: "a late explanation" in site.host.git("log", "--format=%b", FENCE))

@@ -14,7 +14,7 @@ from tollgate.coordinator.landing.orders import orders_of
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change, Ending, Landing
-from tollgate.core.records import EndingsSaved, Explained, Record, Searched
+from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
 from tollgate.git.origin.fence import Fence, Orders
@@ -48,6 +48,8 @@ class Outbox:
         self._mirror, self._origin, self._dry_run = mirror, origin, mirror.repo.dry_run
         # Endings that may have been shown, and must be written once more. `State.unsaved` has the others.
         self._again: set[int] = set()
+        # The changes that were revised since the last parcel was made.
+        self._revised: set[int] = set()
         # The withdrawn changes whose ending this leader has seen the origin take.
         self._saved_withdrawals: set[int] = set()
         self._saved_orders_index = 0
@@ -92,9 +94,11 @@ class Outbox:
         self._again.update(id for id in ids if id not in changes or changes[id].state != "queued")
 
     def observe(self, records: Iterable[Record]) -> None:
-        """A failure may be explained after its verdict. Its ending is then written again."""
+        """A change may be explained, or get a key, during or after the push of its ending."""
         if not self._dry_run:
-            self.write_again(each.change for each in records if isinstance(each, Explained | Searched))
+            revised = {each.change for each in records if isinstance(each, Explained | Searched | KeyAdded)}
+            self._revised |= revised
+            self.write_again(revised)
         elif self._state.unsaved:
             self._record_saved(self._state.unsaved)
 
@@ -137,6 +141,7 @@ class Outbox:
     async def parcel(self, landing: Landing | None) -> Parcel:
         """With a landing, it includes the endings of the changes in that."""
         state = self._state
+        self._revised.clear()
         ids = heapq.nsmallest(ENDINGS_A_PUSH, self.due, key=lambda id: (id not in state.unsaved, id))
         orders = orders_of(state) if self._has_orders else None
         if ids or orders:
@@ -161,7 +166,7 @@ class Outbox:
     def delivered(self, parcel: Parcel) -> None:
         for saved in (ending.change for ending in parcel.endings):
             self._again.discard(saved.id)
-            if _revisable(self._state.changes.get(saved.id, saved)) != _revisable(saved):
+            if saved.id in self._revised:
                 self._again.add(saved.id)
             if saved.state == "withdrawn":
                 self._saved_withdrawals.add(saved.id)
@@ -229,10 +234,6 @@ class Outbox:
             return False
         finally:
             self._waiting -= 1
-
-
-def _revisable(change: Change) -> tuple[object, ...]:
-    return change.other_keys, change.because_of, change.evidence, change.finding, change.searched
 
 
 def _ending(change: Change, row: BuildRow | None) -> Ending:
