@@ -15,3 +15,6 @@ The number comes from arithmetic. Suppose that a fetch takes a uniformly random 
 comparisons, and eight in about 0.03%. An origin that fails at random gives the leader as many tries as the peer. When all are equally sick no peer passes, and the leader stays.
 
 On real processes with a 1.5 s delay, a failover now takes exactly one term.
+
+The arithmetic assumed delays of one scale. An independent, model-run tester of this fix made one request in ten take 10 s, and four healthy leaders resigned in 180 s: the peer passed eight quick tests while the leader waited for one slow answer.
+So if the leader's own test has not failed, but only had no answer, the peer must now keep passing for 20 s. A cut that drops packets in silence therefore moves leadership about 18 s later than in 0.3.0.

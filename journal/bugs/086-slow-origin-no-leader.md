@@ -11,4 +11,4 @@
 
 **Tests.** `test_a_new_leader_takes_over_from_an_origin_that_is_slow_for_all` and `test_a_leader_whose_fetches_take_three_times_as_long_as_a_peers_stays`.
 
-**Cost.** A leader that really is cut off stays for eight of the peer's fetches and seven rests of 0.2 s. By arithmetic, that is about 2 s with a quick origin, as before, and 14 s with the origin above.
+**Cost.** A leader that really is cut off stays for eight of the peer's fetches and seven rests of 0.2 s. By arithmetic, that is about 2 s with a quick origin, as before, and 14 s with the origin above. If its own fetch neither fails nor ends, it stays for 20 s at least.

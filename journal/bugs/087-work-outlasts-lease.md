@@ -24,3 +24,6 @@ Parsed folders are no longer cached. Each batch of approvals runs git once more,
 `git diff-tree` gathers its whole result before it prints, so it can't be stopped early on a few trees that stand for a billion files. The first limit on messages was 16 MiB, and the test's turn then took 1.5 s of CPU, partly because a title was taken by decoding the whole message.
 
 **The tester's case for the message** can no longer tell, since it expects the approval to be accepted. It now gets the 400.
+
+**What an independent, model-run tester of this fix found.** A million short trailers fit in 8 MiB, and squashing them took 2 to 3 s, since the cost is by line. The message is now put together on a thread
+(`test_a_million_trailers_are_squashed_in_short_turns`). A header of `encoding punycode` ran a quadratic Python codec for 40 s. Such names now count as unknown, as they do for git (`test_a_codec_that_is_no_character_set_is_not_run`).

@@ -13,4 +13,9 @@ answering standby can connect to, makes way under the [same rule](../making-way.
 
 **Cost.** One request a second from each standby. A standby's `/healthz` is now 503 for a moment when its leader dies.
 
-**What is left.** A disk with over 16 MiB free that still can't take one large pack passes the test. The leader then stays, and `status` quotes git's error.
+**What is left.** A disk with over 16 MiB free that still can't take one large pack passes the test. The leader then stays, and only the refused approval quotes git's error.
+An independent, model-run tester of this fix showed that with 25 MiB free and a commit of 40 MB, and it is a known issue.
+
+**Two more ways, from that tester.** A leader that only the cells could not connect to stayed. A cell in that state now lists the coordinators that it can't connect to, and they fail the test of fitness
+(`test_a_leader_that_no_cell_can_connect_to_makes_way`). A leader whose large packets to the origin were lost could fetch but not push, and stayed too. The test's fetch now sends a request of several packets.
+That one has no test in the suite, since it needs a packet filter. It was checked with the tester's script.

@@ -7,12 +7,16 @@
 **Cause.** A cell sent its workers away only if it could itself ask a peer that had a leader, and only for want of a leader. A worker never left a cell that answered.
 
 **Fix.** The decision moved to the worker, which is the one that can tell where it could go. A cell that has been unable to serve for two beats tells its workers so, unless every peer answers that it can't either.
-A worker then asks one other cell at each beat, and moves with its job to the first that can serve. A cell can't serve if it has no leader, can't connect to the leader, or can't write. The cell's own shedding is gone.
+A worker then asks one other cell at each beat, and moves with its job to the first that can serve. A cell can't serve if it has no leader, can't connect to the leader, or can't write.
 A cell whose logs hold over a tenth of a full disk deletes the oldest.
 
 **Tests.** `test_workers_leave_a_cell_that_is_cut_off_from_the_leader_and_from_its_peers`, `test_workers_leave_a_cell_that_cannot_write_to_its_disk` and `test_a_full_disk_costs_the_oldest_logs_only_if_logs_fill_it`.
 
-**Cost.** The protocol has one more message. A worker of 0.3.0 can't read it, and dials the same cell again with its job still running, so until it is upgraded it does not leave a cell that has lost its leader.
+**Cost.** The protocol has one more message. A worker of 0.3.0 can't read it. An independent, model-run tester of this fix showed that such workers then never left a stranded cell in the middle of an upgrade.
+So a cell still turns them away if a peer can serve (`test_an_ailing_cell_tells_new_workers_and_turns_away_those_of_the_last_release`).
 
 **Attempts that were dropped.** Shedding whenever a peer is silent would empty every cell during an election with one cell dead, and a worker without a cell kills its job. Having each worker poll its cell would cost 3,000 requests a second at all times.
 The first version called any disk with under 16 MiB free full, so the tester's disk of 16 MiB was full from the start. The limit is now the lesser of that and 2% of the disk.
+
+**A second find.** The same tester filled a cell with one pack that was too large for it. The part that had been written stayed in a file with no name, so the disk stayed full after the change was withdrawn.
+A pack that breaks off now gives its room back (`test_a_pack_that_breaks_off_gives_its_room_back`).

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tests.coordinator.rig import until
 from tollgate.base.config import Cluster, Config, Job, Repo, Security
+from tollgate.cell.relay import Relay
 from tollgate.coordinator.leadership import connectivity, election, standbys
 from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, Stranded, make_way
 from tollgate.coordinator.leadership.election import Election
@@ -18,12 +19,14 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens, create_tokens
 from tollgate.store.interface import StoreUnavailable, Term
 
+NO_CELL = "has no cell that it reaches and that reaches it"
+
 
 @pytest.fixture
 async def pair(tmp_path, monkeypatch):
     """The leader "a", whose context this is, and stand-ins for the standby "b" and a cell."""
     for module, names in (
-        (connectivity, ("CHECK_SECONDS", "RETRY_SECONDS", "LEAST_LEAD_SECONDS")),
+        (connectivity, ("CHECK_SECONDS", "RETRY_SECONDS", "LEAD_SECONDS", "SILENT_LEAD_SECONDS")),
         (standbys, ("CHECK_SECONDS",)),
         (election, ("LOOK_SECONDS",)),
     ):
@@ -40,8 +43,11 @@ async def pair(tmp_path, monkeypatch):
         pair.asked += 1
         return json_response({})
 
-    async def health(_):
-        return json_response({"name": "cell", "led": True, "epoch": 1, "workers": 0, **pair.said})
+    async def health(request):
+        is_cell = str(request.url.origin()) == cell
+        return json_response(
+            {"name": "cell", "led": True, "epoch": 1, "workers": 0, **pair.cell} if is_cell else pair.said
+        )
 
     def stand_in(url):
         app = web.Application()
@@ -59,6 +65,7 @@ async def pair(tmp_path, monkeypatch):
             disk=SimpleNamespace(problem=None),
             asked=0,
             said={"role": "standby"},
+            cell={},
         )
         yield pair
 
@@ -83,6 +90,26 @@ async def test_a_leader_that_gets_no_answer_while_a_peer_gets_many_makes_way(pai
     setattr(getattr(pair, part), call, lambda *_: asyncio.Event().wait())
     with pytest.raises(Stranded, match="b is fit to lead"):
         await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 2 * PEERS_LEAD))
+
+
+async def test_one_slow_fetch_does_not_cost_a_leader_its_place(pair, monkeypatch):
+    monkeypatch.setattr(connectivity, "SILENT_LEAD_SECONDS", 3600)
+    pair.mirror.probe = lambda: asyncio.Event().wait()
+    await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 3 * PEERS_LEAD))
+    assert pair.asked > 3 * PEERS_LEAD
+
+
+async def test_a_leader_that_no_cell_can_connect_to_makes_way(pair):
+    urls = pair.config.cluster.coordinators
+    relay = Relay(None, pair.session, pair.tokens, lambda: urls["a"])
+    await race(relay.watch_leader(lambda: True, {*urls.values()}, 0.5), until(lambda: relay.out_of_reach))
+    pair.cell["out_of_reach"] = relay.out_of_reach
+    assert (relay.problem, await connectivity.why_unfit(pair, "a")) == (
+        "can't connect to the leader",
+        NO_CELL,
+    )
+    with pytest.raises(Stranded, match=NO_CELL):
+        await make_way(pair, "a", leader())
 
 
 async def test_a_leader_that_no_standby_can_connect_to_makes_way(pair):

@@ -19,6 +19,7 @@ from tollgate.core.model import Approval
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
 from tollgate.git.mirror import inspection
+from tollgate.git.objects import Commit
 
 DEEP = "d/" * 1100
 # The default lease, less the time between two renewals.
@@ -105,6 +106,20 @@ async def test_a_huge_message_that_an_older_release_took_is_squashed_in_short_tu
     async with short_turns():
         assert await states(site, commit) == ["merged"]
     assert site.host.git("log", "-1", "--format=%s", "main") == "Add a"
+
+
+async def test_a_million_trailers_are_squashed_in_short_turns(site):
+    site.configure("repo", merge_method="squash")
+    trailers = "".join(f"{number:x}:\n" for number in range(1_000_000))
+    first = site.host.commit(site.host.first, {"a": "a"}, "Add a\n\nSigned-off-by: Ada\n" + trailers)
+    await site.elect()
+    async with short_turns():
+        assert await states(site, site.host.commit(first, {"b": "b"})) == ["merged"]
+
+
+def test_a_codec_that_is_no_character_set_is_not_run():
+    commit = Commit.parse(b"tree %s\nencoding punycode\n\nbcher-kva" % (b"0" * 40))
+    assert commit.decode(commit.message) == "bcher-kva"
 
 
 async def test_a_change_takes_only_so_many_keys(site, monkeypatch):

@@ -37,9 +37,8 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 
     def status() -> CellStatus:
-        return CellStatus(
-            name, hub.led, hub.epoch, sum(1 for _ in hub.reports()), disk.problem or relay.problem
-        )
+        workers, problem = sum(1 for _ in hub.reports()), disk.problem or relay.problem
+        return CellStatus(name, hub.led, hub.epoch, workers, problem, relay.out_of_reach)
 
     async def health(_: web.Request) -> web.Response:
         return json_response(now := status(), 503 if now.error else 200)
@@ -72,7 +71,9 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
                     logs.keep_tidy(),
                     disk.run(),
                     make_room(),
-                    relay.watch_leader(lambda: hub.led, beat_seconds),
+                    relay.watch_leader(
+                        lambda: hub.led, {*config.cluster.coordinators.values()}, beat_seconds
+                    ),
                     _watch(hub, status, session, peers, beat_seconds),
                 )
             finally:
@@ -92,9 +93,12 @@ async def _watch(
         await asyncio.sleep(beat_seconds)
         hub.drop_revoked()
         ailing = 0 if status().can_serve else ailing + 1
-        if ailing >= AILING_BEATS:
+        if ailing < AILING_BEATS:
+            hub.turns_away_old_workers = False
+        else:
             # A peer that is silent must not hold the workers up, so it has only part of a beat.
             others = await asyncio.gather(*(cell_status(session, peer, beat_seconds / 2) for peer in peers))
+            hub.turns_away_old_workers = any(other and other.can_serve for other in others)
             if not status().can_serve and any(other is None or other.can_serve for other in others):
                 hub.tell_workers_it_ails()
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Set
 from pathlib import Path
 
 import aiohttp
@@ -61,7 +61,7 @@ class Relay:
         self._tokens = tokens
         self._leader_url = leader_url
         self._failed: tuple[float, str] | None = None
-        self._misses = 0
+        self.out_of_reach: tuple[str, ...] = ()
         self._streams: dict[str, _Copy] = {}
         self._trees = ResponseCache[TreeRequest](self._download_whole)
         self._sources = ResponseCache[SourceRequest](self._download_whole)
@@ -73,23 +73,34 @@ class Relay:
     @property
     def problem(self) -> str | None:
         """A failure to store lapses, since nobody asks a cell for packs once its workers have left."""
-        if self._misses >= MISSES_TO_REPORT:
+        if self.out_of_reach:
             return "can't connect to the leader"
         at, why = self._failed or (0.0, None)
         return why if time.monotonic() - at < PROBLEM_SECONDS else None
 
-    async def watch_leader(self, is_led: Callable[[], bool], beat_seconds: float) -> None:
+    async def watch_leader(
+        self, is_led: Callable[[], bool], coordinators: Set[str], beat_seconds: float
+    ) -> None:
         """The leader dials the cell, so its link does not show that the cell can dial back."""
-        timeout = aiohttp.ClientTimeout(2 * beat_seconds)
+        misses = 0
         while True:
             await asyncio.sleep(beat_seconds)
-            try:
-                if is_led():
-                    async with self._session.get(f"{self._leader_url()}/healthz", timeout=timeout) as reply:
-                        await reply.read()
-                self._misses = 0
-            except LINK_ERRORS:
-                self._misses += 1
+            leader = self._leader_url() if is_led() else None
+            misses = misses + 1 if leader and not await self._answers(leader, 2 * beat_seconds) else 0
+            others = sorted(coordinators - {leader}) if misses >= MISSES_TO_REPORT else []
+            answers = await asyncio.gather(*(self._answers(url, 2 * beat_seconds) for url in others))
+            silent = [url for url, answered in zip(others, answers, strict=True) if not answered]
+            self.out_of_reach = (leader, *silent) if leader and misses >= MISSES_TO_REPORT else ()
+
+    async def _answers(self, coordinator: str, seconds: float) -> bool:
+        try:
+            async with self._session.get(
+                f"{coordinator}/healthz", timeout=aiohttp.ClientTimeout(seconds)
+            ) as reply:
+                await reply.read()
+        except LINK_ERRORS:
+            return False
+        return True
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/packs/{tail:.*}` to workers."""

@@ -1,5 +1,6 @@
 """Reads and writes single objects, which is far cheaper than starting git for each."""
 
+import codecs
 import contextlib
 import functools
 import re
@@ -20,6 +21,8 @@ MOST_TEXT = 200
 CACHED_OBJECTS = 1000
 # A change's trees are read when it is approved, and again when it is first merged, which may be hours later.
 CACHED_TREE_BYTES = 64 * 2**20
+# Python has codecs of these names, which git does not know. They take quadratic time.
+_NO_CHARACTER_SETS = ("punycode", "idna")
 _HEADER = re.compile(rb"^(tree|parent|author|committer|encoding) (.*)", re.M)
 
 
@@ -54,6 +57,8 @@ class Commit(NamedTuple):
 
     def decode(self, text: bytes) -> str:
         try:
+            if codecs.lookup(self.encoding).name in _NO_CHARACTER_SETS:
+                raise LookupError(self.encoding)
             # UTF-7 and others can give half a surrogate pair, which nothing can encode.
             return text.decode(self.encoding).encode(errors="replace").decode()
         except (LookupError, ValueError):

@@ -143,10 +143,15 @@ class PackStream:
     async def append(self, chunks: AsyncIterator[bytes]) -> None:
         """Adds all of `chunks`, or nothing. One caller at a time."""
         end = self.length
-        async for chunk in chunks:
-            while chunk:
-                written = os.pwrite(self._descriptor, chunk, end)
-                chunk, end = chunk[written:], end + written
+        try:
+            async for chunk in chunks:
+                while chunk:
+                    written = os.pwrite(self._descriptor, chunk, end)
+                    chunk, end = chunk[written:], end + written
+        except BaseException:
+            # The part that was written would keep a full disk full.
+            os.ftruncate(self._descriptor, self.length)
+            raise
         self.length = end
 
     async def send(self, request: web.Request, start: int = 0) -> web.StreamResponse:

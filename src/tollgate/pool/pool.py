@@ -62,6 +62,10 @@ class Pool:
         return self._cells.connected
 
     @property
+    def no_cell_serves(self) -> bool:
+        return all(self._cells.problems.get(cell) or not self._cells.is_up(cell) for cell in self._cell_names)
+
+    @property
     def live(self) -> int:
         return self._roster.live
 

@@ -14,6 +14,8 @@ class CellStatus(msgspec.Struct, omit_defaults=True):
     workers: int
     # Why it can't pass trees on to its workers. The answer is then a 503.
     error: str | None = None
+    # While it can't connect to the leader: the addresses of all the coordinators that it can't connect to.
+    out_of_reach: tuple[str, ...] = ()
 
     @property
     def can_serve(self) -> bool:

@@ -159,7 +159,7 @@ class Api:
 
     async def _reach(self, request: web.Request) -> web.Response:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
-        if problem := await why_unfit(self._context):
+        if problem := await why_unfit(self._context, self._election.name):
             raise Unavailable(f"this coordinator {problem}")
         return json_response({})
 

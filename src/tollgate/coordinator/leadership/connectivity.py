@@ -20,18 +20,20 @@ RETRY_SECONDS = 0.2
 STRANDED_CHECKS = 3
 # The leader makes way if it fails to pass one test of its fitness while a peer passes so many in a row, over
 # at least this long. A slow or unsteady origin is so for both, and gives no such lead.
-PEERS_LEAD, LEAST_LEAD_SECONDS = 8, 2.0
+PEERS_LEAD, LEAD_SECONDS = 8, 2.0
+# If its own test has only had no answer yet, one slow request may explain that.
+SILENT_LEAD_SECONDS = 20.0
 
 
 class Stranded(Exception):
     pass
 
 
-async def why_unfit(context: CoordinatorContext) -> str | None:
+async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
     """What would keep this coordinator from leading. It waits for as long as the origin takes."""
     if context.disk.problem:
         return context.disk.problem
-    cells = (_reaches_cell(context, url) for url in context.config.cluster.cells.values())
+    cells = (_reaches_cell(context, name, url) for url in context.config.cluster.cells.values())
     reads_store, reads_origin, *reached = await asyncio.gather(
         _reads_store(context), _reads_origin(context), *cells
     )
@@ -39,7 +41,7 @@ async def why_unfit(context: CoordinatorContext) -> str | None:
         return "can't use the store"
     if not reads_origin:
         return "can't fetch from the origin"
-    return None if any(reached) else "reaches no cell"
+    return None if any(reached) else "has no cell that it reaches and that reaches it"
 
 
 async def _reads_store(context: CoordinatorContext) -> bool:
@@ -60,8 +62,10 @@ async def _reads_origin(context: CoordinatorContext) -> bool:
     return True
 
 
-async def _reaches_cell(context: CoordinatorContext, url: str) -> bool:
-    return await cell_status(context.session, url, CELL_SECONDS) is not None
+async def _reaches_cell(context: CoordinatorContext, name: str, url: str) -> bool:
+    """Both ways, as far as the cell knows."""
+    status = await cell_status(context.session, url, CELL_SECONDS)
+    return status is not None and context.config.cluster.coordinators[name] not in status.out_of_reach
 
 
 async def make_way(context: CoordinatorContext, name: str, leader: Leader) -> None:
@@ -71,30 +75,34 @@ async def make_way(context: CoordinatorContext, name: str, leader: Leader) -> No
 
     async def prove_fit() -> None:
         nonlocal why
-        why = "gets no answer from the origin or the store"
-        while problem := leader.own_problem or await why_unfit(context):
+        why = ""
+        while problem := leader.own_problem or await why_unfit(context, name):
             why = problem
             await asyncio.sleep(RETRY_SECONDS)
+
+    async def until_ahead(peer: str) -> str:
+        passes, since = 0, time.monotonic()
+        while passes < PEERS_LEAD or time.monotonic() - since < (
+            LEAD_SECONDS if why else SILENT_LEAD_SECONDS
+        ):
+            if await _is_fit(context, peers[peer]):
+                passes += 1
+                await asyncio.sleep(RETRY_SECONDS)
+            else:
+                await asyncio.sleep(CHECK_SECONDS)
+                passes, since = 0, time.monotonic()
+        return peer
 
     while True:
         await asyncio.sleep(CHECK_SECONDS)
         checks = checks + 1 if leader.own_problem or leader.is_cut_off() else 0
-        if peers and checks >= STRANDED_CHECKS:
-            rivals = (_until_ahead(context, peer, url) for peer, url in peers.items())
-            if peer := await race(prove_fit(), *rivals):
-                raise Stranded(f"this coordinator {why}, and {peer} is fit to lead")
-
-
-async def _until_ahead(context: CoordinatorContext, peer: str, url: str) -> str:
-    passes, since = 0, time.monotonic()
-    while passes < PEERS_LEAD or time.monotonic() - since < LEAST_LEAD_SECONDS:
-        if await _is_fit(context, url):
-            passes += 1
-            await asyncio.sleep(RETRY_SECONDS)
-        else:
-            await asyncio.sleep(CHECK_SECONDS)
-            passes, since = 0, time.monotonic()
-    return peer
+        if (
+            peers
+            and checks >= STRANDED_CHECKS
+            and (peer := await race(prove_fit(), *map(until_ahead, peers)))
+        ):
+            why = why or "gets no answer from the origin or the store"
+            raise Stranded(f"this coordinator {why}, and {peer} is fit to lead")
 
 
 async def _is_fit(context: CoordinatorContext, url: str) -> bool:

@@ -32,7 +32,7 @@ SILENT_LEASES = 2
 
 class Election:
     def __init__(self, context: CoordinatorContext, name: str) -> None:
-        self._context, self._store, self._name = context, context.store, name
+        self._context, self._store, self.name = context, context.store, name
         self._url = context.config.cluster.coordinators[name]
         self._above_epoch, self._lease_seconds = 0, context.config.cluster.lease_seconds
         # This process's own term, once it can answer.
@@ -85,7 +85,7 @@ class Election:
         while True:
             try:
                 current = await self._store.leader()
-                self._announce(None, current if current and current.name != self._name else None)
+                self._announce(None, current if current and current.name != self.name else None)
                 if not current and (term := await self._campaign()):
                     return term
                 self.why_leaderless = "a leader is being elected"
@@ -98,7 +98,7 @@ class Election:
         if self._context.disk.problem:
             # Any other goes first.
             await asyncio.sleep(self._lease_seconds)
-        return await self._store.campaign(self._name, self._url, self._above_epoch)
+        return await self._store.campaign(self.name, self._url, self._above_epoch)
 
     async def _watch_leader(self) -> Term:
         misses, self._looked = Counter[Term](), None
@@ -135,7 +135,7 @@ class Election:
         except Exception as error:
             log.exception("the term ended in an error", epoch=term.epoch)
             known = isinstance(error, TollgateError)
-            self.why_leaderless = str(error) if known else f"{self._name} failed as leader: see its log"
+            self.why_leaderless = str(error) if known else f"{self.name} failed as leader: see its log"
         finally:
             self._announce(None, None)
             with contextlib.suppress(Unavailable, TimeoutError):
@@ -152,4 +152,4 @@ class Election:
             self._context.mirror.pace.note_other_pusher()
         leader = Leader(self._context, term, await load_state(self._store))
         self._announce(leader, None)
-        await race(leader.run(), make_way(self._context, self._name, leader))
+        await race(leader.run(), make_way(self._context, self.name, leader))

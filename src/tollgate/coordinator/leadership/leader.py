@@ -268,7 +268,7 @@ class Leader:
         if self.engine.trouble:
             return True
         lacks_origin = self.engine.view.pauses.find("origin", "main_unread")
-        return bool(lacks_origin) or self._lander.is_stuck or not self.pool.connected
+        return bool(lacks_origin) or self._lander.is_stuck or self.pool.no_cell_serves
 
     def readings(self, store_trouble: str | None) -> dict[str, float]:
         """For `metrics.GAUGES`."""

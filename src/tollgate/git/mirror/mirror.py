@@ -6,6 +6,7 @@ approved. `work` borrows those objects, and adds the gate's own merges.
 
 import asyncio
 import contextlib
+import secrets
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -30,6 +31,8 @@ PINS = "refs/tollgate/branches/{}/@pins/"
 LOCAL_FAULTS_TO_REBUILD = 3
 # After this many failed fetches in a row, whatever git said, the mirror is checked for damage.
 FAILURES_TO_CHECK = 10
+# Refspecs that match nothing. They make a fetch's request span several packets, as a push's does.
+_PADDING = ["refs/probe/{0}*:refs/probe/{0}*".format(secrets.token_hex(100)) for _ in range(30)]
 _NO_SUCH_REF = "couldn't find remote ref"
 
 
@@ -101,7 +104,7 @@ class Mirror:
         known = [each for each in set(commits) - self._adopted if self._fetcher.has(each)]
         return await self._fetcher.refused(known) if known else {}
 
-    async def refresh(self, *, pins: bool = True, also: Sequence[str] = ()) -> Main:
+    async def refresh(self, *, pins: bool = True, also: Sequence[str] = (), padded: bool = False) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
         # A pattern may match nothing, where a plain name must exist.
         patterns = [self.branch, f"{self.fence_ref}*", *([f"{self.pins_folder}*"] if pins else []), *also]
@@ -119,18 +122,18 @@ class Mirror:
                     await self._copy_pins()
                 self.last_fence = self.ref(self.fence_ref) or self.last_fence
             try:
-                await self._fetch_refs(refspecs)
+                await self._fetch_refs(refspecs, padded=padded)
             except OriginDown:
                 self._pins_are_stale |= pins
                 if generation == self.generation:
                     raise
-                await self._fetch_refs(refspecs)
+                await self._fetch_refs(refspecs, padded=padded)
             self._pins_are_stale &= not pins
             return await self._current_main()
 
     async def probe(self) -> None:
         """The least `refresh` that shows the mirror to work. It has the pins if their last fetch failed."""
-        await self.refresh(pins=self._pins_are_stale)
+        await self.refresh(pins=self._pins_are_stale, padded=True)
 
     async def peek_main(self) -> str | None:
         """The origin's main right now. It fetches nothing and waits for nothing."""
@@ -238,10 +241,10 @@ class Mirror:
             await self.maintenance.repair()
             raise
 
-    async def _fetch_refs(self, refspecs: tuple[str, ...]) -> None:
+    async def _fetch_refs(self, refspecs: tuple[str, ...], *, padded: bool) -> None:
         generation = self.generation
         try:
-            await self._remote.fetch(self._fetched, "--prune", *refspecs)
+            await self._remote.fetch(self._fetched, "--prune", *refspecs, *_PADDING * padded)
         except OriginDown as error:
             self.maintenance.remove_partial_packs()
             if _NO_SUCH_REF in str(error):

@@ -3,6 +3,7 @@
 Git reads the originals, as it knows their encodings and where their trailers are. They stay bytes from there.
 """
 
+import asyncio
 import re
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -39,21 +40,28 @@ async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: S
     # Any others are its parents.
     change = step.changes[-1]
     originals = await _read(mirror, [*reversed(covers)] or [change.commit])
-    bare = await _without_edits(
-        mirror, [each.id for each in originals if each.is_merge and not each.has_body]
+    # A message of a million lines takes seconds, so the text is never worked through on the event loop.
+    merges = await asyncio.to_thread(
+        lambda: [each.id for each in originals if each.is_merge and not each.has_body]
     )
+    bare = await _without_edits(mirror, merges)
     own = [each for each in originals if each.id not in bare] or originals[-1:]
     first = next((each for each in own if not each.is_merge), own[0])
     is_the_tips = without_fixup(change.title) == without_fixup(mirror.objects.title_of(change.commit))
     # A title adds nothing if it was only taken from the commit, or leads the message anyway.
     is_needless = is_the_tips and (not change.title_given or [each.id for each in own] == [change.commit])
     title = b"" if is_needless else one_line(change.title).encode()
-    text, block = _alone(first, title) if len(own) == 1 else _together(own, first, title)
-    text = _GATES_TRAILER.sub(b"> ", _SCISSORS.sub(b"> ", text)).rstrip() or b"Squash change %d" % change.id
-    block = _GATES_TRAILER.sub(b"Original-", block).rstrip(b"\n")
-    message = b"%s\n\n%s%s" % (text, block + b"\n" if block else b"", trailers(step).encode())
+    message = await asyncio.to_thread(_message, own, first, title, step)
     author = first.author + mirror.objects.author_date_of(first.id)
     return mirror.objects.write_authored(step.tree, parent, author, message)
+
+
+def _message(own: Sequence[_Original], first: _Original, title: bytes, step: LandingStep) -> bytes:
+    text, block = _alone(first, title) if len(own) == 1 else _together(own, first, title)
+    text = _GATES_TRAILER.sub(b"> ", _SCISSORS.sub(b"> ", text)).rstrip()
+    text = text or b"Squash change %d" % step.changes[0].id
+    block = _GATES_TRAILER.sub(b"Original-", block).rstrip(b"\n")
+    return b"%s\n\n%s%s" % (text, block + b"\n" if block else b"", trailers(step).encode())
 
 
 async def _without_edits(mirror: Mirror, merges: Sequence[str]) -> set[str]:
