@@ -20,3 +20,4 @@ The first version called any disk with under 16 MiB free full, so the tester's d
 
 **A second find.** The same tester filled a cell with one pack that was too large for it. The part that had been written stayed in a file with no name, so the disk stayed full after the change was withdrawn.
 A pack that breaks off now gives its room back (`test_a_pack_that_breaks_off_gives_its_room_back`).
+The tester's script then landed its change and found the disks free, but still failed, since one cell reported its last failure 35 s later. That report lapses after 30 s, and the workers had gone on asking for a while. After 75 s both cells were well.

@@ -1,8 +1,10 @@
 """A node that fails at its work says so and gives way. One that is only slow does not."""
 
 import json
+import secrets
 import signal
 import socket
+import time
 
 import psutil
 import pytest
@@ -54,6 +56,19 @@ def test_a_leader_with_a_full_disk_makes_way_only_for_one_with_room(gate, projec
 
     until(lambda: api.status()["leader"] == standby)
     assert api.endings(api.approve(project.branch("a"))) == ["merged"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_a_leader_without_room_for_one_commit_makes_way_for_one_with_room(gate, project):
+    api = gate.up("--coordinators", 2)
+    approval = {"commit": project.branch("a", {"large": secrets.token_hex(2**22)}), "key": "a"}
+    psutil.Process(gate.pids()[api.status()["leader"]]).rlimit(psutil.RLIMIT_FSIZE, (2**20, 2**20))
+
+    # A leader whose disk is wholly full has made way well within this time.
+    give_up_at = time.monotonic() + 20
+    until(lambda: api.send("POST", "/v1/changes", approval)[0] != 503 or time.monotonic() > give_up_at)
+
+    assert api.status()["queued"] or project.files() == {"large"}
 
 
 def test_a_new_leader_takes_over_from_an_origin_that_is_slow_for_all(gate, project, tmp_path, monkeypatch):
