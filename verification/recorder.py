@@ -121,10 +121,8 @@ class Recorder:
 
     def end_pause_over_an_unseen_break(self, status: dict) -> None:
         """A `rename` may land unseen, and then stand in for a new package. The runbook withdraws that."""
-        test = (status.get("main_failure") or {}).get("test") or ""
-        if (named := re.search(r"that change (\d+) selects", status["paused"] or "")) and test.startswith(
-            "left-"
-        ):
+        named = re.search(r"that change (\d+) selects", status["paused"] or "")
+        if named and self.reports.main_fails.startswith("left-"):
             self.gate.settle("DELETE", f"/v1/changes/{named[1]}", expect=(200, 409), right="approver")
 
     def watch_failures(self) -> None:

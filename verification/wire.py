@@ -72,6 +72,8 @@ class JobReports(ThreadingHTTPServer):
         # "up", "down" or "hung".
         self.service = "up"
         self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
+        # The test that a build of main alone has failed last, if it was no outage or flake that did.
+        self.main_fails = ""
 
     def handle_error(self, *request: object) -> None:
         """A job that is cancelled hangs up in mid-request."""
@@ -97,6 +99,8 @@ class _Report(BaseHTTPRequestHandler):
         self.server.tape.write("job", **report | numbers | {"uptime": float(report["uptime"])})
         if (report["outcome"], report["build_kind"]) == ("fail", "chain"):
             self.server.failing_chain_builds.put(numbers["build"])
+        if report["build_kind"] == "main" and report["outcome"] not in ("started", "pass"):
+            self.server.main_fails = report["test"] if report["outcome"] == "fail" else ""
         self.send_response(204)
         self.end_headers()
 

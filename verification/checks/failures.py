@@ -79,7 +79,7 @@ def outages_blame_nobody(run: Run):
 
 
 def own_fault(run: Run):
-    """A test that fails without a change fails it only after three runs, and only if the verdict says so."""
+    """A test that fails without a change never fails it. Before 0.4.0 it did after three runs, and said so."""
     for change in run.ended("failed", "tests", "timeout"):
         by_main = run.results(change["build"], "fail") or any(
             report["cause"] != "chance" for report in run.results(change["build"], "hang")
@@ -88,16 +88,17 @@ def own_fault(run: Run):
             tree = run.builds[change["build"]]["tree"]
             failures = [report for report in run.jobs if report["outcome"] in ("fail", "hang")]
             runs = {report["build"] for report in failures if report["tree"] == tree}
-            if len(runs) < RUNS_ON_A_FAILING_MAIN or "without" not in change["verdict"]:
+            is_old = run.ending(change["id"])[0] < run.upgraded_at
+            if not is_old or len(runs) < RUNS_ON_A_FAILING_MAIN or "without" not in change["verdict"]:
                 yield f"the good change {change['id']} failed after {len(runs)} runs: {change['verdict']}"
 
 
 def controls(run: Run):
-    """Tests fail a change only once a build of main alone has passed, unless the verdict says otherwise."""
+    """Tests fail a change only once a build of main alone has passed."""
     mains = {report["build"] for report in run.jobs if report["build_kind"] == "main"}
     for change in run.ended("failed", "tests", "timeout"):
         index, (not_before, ended_by) = run.prefix(change), run.ending(change["id"])
-        if index is None or "fail without it" in change["verdict"] or not_before < run.upgraded_at:
+        if index is None or not_before < run.upgraded_at:
             continue
         if not any(run.passed_at(build, run.line[index].tree) < ended_by for build in mains):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
