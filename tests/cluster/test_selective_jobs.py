@@ -180,3 +180,26 @@ def test_on_a_new_gate_they_fail_if_a_recent_commit_has_one(gate, project):
     api = gate.up()
     assert api.endings(*map(api.approve, edits(project, 3))) == ["failed"] * 3
     gate.check_promises()
+
+
+@pytest.mark.parametrize(
+    "switch",
+    [
+        "-count=1",
+        pytest.param(
+            "--no-cache",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Go is known"),
+        ),
+    ],
+)
+def test_a_cached_pass_of_main_does_not_hide_an_outage(gate, project, tmp_path, switch):
+    """The tool replays a tree's pass, unless it finds its switch."""
+    cached = f"{tmp_path}/passed-$TOLLGATE_TREE"
+    replay = f'case "$GOFLAGS" in *{switch}*) ;; *) test -e {cached} && exit 0;; esac'
+    gate.job = f"{replay}; test ! -e {tmp_path}/down && touch {cached}"
+    api = gate.up()
+    assert api.endings(api.approve(project.branch("warm"))) == ["merged"]
+    (tmp_path / "down").touch()
+    good = api.approve(project.branch("good"))
+    until(lambda: api.status()["main_health"] == "red" or api.change(good)["state"] != "queued")
+    assert api.change(good)["state"] == "queued"

@@ -56,10 +56,10 @@ LISTED = {
         ("a control runs the tests that failed", " and bases.selects_all_of(control, sign.build)", ""),
         ("so does the last", "if bases.selects_all_of(each, build)", ""),
         ("a scout must fail the same test", "self.test is None or self.test in failed_tests(build)", "True"),
-        ("no other change may have failed it", " and _has_part_of(state, each, suspect.parent or 0)", ""),
+        ("no other change may have failed it", " and prefix.holds_all_ahead_in(each)", ""),
         (
             "a control holds what that scout did",
-            "(is_exact or _has_part_of(state, sign.build, control.candidate))",
+            "(is_exact or prefix.holds_all_ahead_in(sign.build))",
             "True",
         ),
         ("an unsteady test needs more runs", " and not any(lacking(state, suspect, failed, build))", ""),

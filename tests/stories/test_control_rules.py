@@ -95,14 +95,34 @@ def test_a_scout_is_the_first_failure_only_if_it_fails_that_test_and_no_other_ch
     gate, scout, named, prefix, is_proof
 ):
     ends(gate, start(gate, scout, "scout"), "failed", named)
-    assert bool(convict(gate, prefix, "t" if named else None)) == is_proof
+    test, retry = "t" if named else None, start(gate, prefix)
+    assert not convict(gate, prefix, test)
+    ends(gate, retry, "failed", test)
+    assert bool(verdict(gate, prefix)) == is_proof
+
+
+def test_a_chain_build_that_lacked_a_change_ahead_is_no_first_failure(gate):
+    ends(gate, start(gate, "C"), "failed", "t")
+    retry = start(gate, "BC")
+    convict(gate, "BC", "t")
+    ends(gate, retry, "failed", "t")
+    assert not verdict(gate, "BC")
+
+
+def test_a_test_that_has_flaked_stays_unsteady_however_many_builds_skip_it(gate):
+    ends(gate, start(gate, "C", "scout"), "failed", "coin")
+    for _ in range(110):
+        ends(gate, start(gate, "C", "scout"))
+    ends(gate, start(gate, "AB"), "failed", "coin")
+    assert not convict(gate, "AB", "coin") and not convict(gate, "AB", "coin")
 
 
 @pytest.mark.parametrize(("prefix", "is_proof"), [("AC", True), ("BC", False)])
 def test_a_control_on_another_prefix_counts_if_it_holds_what_the_first_failure_did(gate, prefix, is_proof):
     ends(gate, start(gate, "AC", "scout"), "failed", "t")
     ends(gate, control(gate, prefix))
-    ends(gate, start(gate, "ABC"), "failed", "t")
+    for build in (start(gate, "ABC"), start(gate, "ABC")):
+        ends(gate, build, "failed", "t")
     ends(gate, control(gate, "ABC"))
     assert bool(verdict(gate, "ABC")) == is_proof
 

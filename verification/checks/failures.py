@@ -79,7 +79,7 @@ def outages_blame_nobody(run: Run):
 
 
 def own_fault(run: Run):
-    """A test that fails without a change never fails it. Before 0.4.0 it did after three runs, and said so."""
+    """A test that fails without a change never fails it. Before 0.4.0 it did, after three runs."""
     for change in run.ended("failed", "tests", "timeout"):
         by_main = run.results(change["build"], "fail") or any(
             report["cause"] != "chance" for report in run.results(change["build"], "hang")

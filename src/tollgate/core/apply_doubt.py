@@ -6,7 +6,7 @@ from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
-KEPT_GOOD_RUNS = 100
+KEPT_GOOD_RUNS, KEPT_FLAKY_TESTS = 100, 500
 
 
 def main_tested(state: State, build: Build) -> None:
@@ -112,6 +112,10 @@ def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
 
 def note_good_run(state: State, failed_test: str | None) -> None:
     state.good_runs = [*state.good_runs[1 - KEPT_GOOD_RUNS :], failed_test]
+    if failed_test:
+        state.flaky_tests[failed_test] = state.flaky_tests.pop(failed_test, 0) + 1
+        if len(state.flaky_tests) > KEPT_FLAKY_TESTS:
+            del state.flaky_tests[next(iter(state.flaky_tests))]
 
 
 def _mark(state: State, build: Build) -> None:

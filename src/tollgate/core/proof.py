@@ -26,7 +26,8 @@ RECENT_RUNS = 12
 ASSUMED_PASSES, OWN_CONTROL_WEIGHT = 16, 10
 # An unsteady test must fail so often that chance alone would do it this seldom.
 BY_CHANCE = 1e-5
-MOST_FAILURES = 12
+LEAST_FAILURES, MOST_FAILURES = 2, 12
+SHARE_OF_A_FLAKE = 0.1
 TESTS_OF_A_BUILD = 2
 
 
@@ -55,17 +56,20 @@ def failed_tests(build: Build) -> set[str]:
 
 
 def signs(state: State, suspect: Candidate) -> list[Sign]:
-    """A build of another tree counts if it names the test, and holds no change that the suspect's lacks."""
+    """A scout of another tree counts if it names the test, and holds no change that the suspect's lacks."""
+    prefix = _Prefix(state, suspect.parent or 0)
     builds = [
         each
         for each in state.builds_of(state.changes[suspect.change or 0])
         if (each.named_at or each.failure) and not each.excused and each.job == state.job
-        if not controls.was_only_slow(state, each) and _has_part_of(state, each, suspect.parent or 0)
+        if each.kind == "scout" or each.candidate == suspect.id
+        if not controls.was_only_slow(state, each) and prefix.holds_all_ahead_in(each)
     ]
     ended = [each for each in builds if each.candidate == suspect.id and each.failure and not each.live]
     tests = Counter(test for each in builds for test in each.named_at)
-    # Once most builds agree on a test, a failure of another is more likely a flake, and no verdict to show.
-    agreed = {test for test, count in tests.items() if count > max(1, len(builds) / 2)}
+    # Once a third of them agree on a test, a failure of another is likely a flake, and no verdict to show.
+    most = max(tests.values(), default=0)
+    agreed = {test for test, count in tests.items() if count == most > max(1, len(builds) / 3)}
     found = [] if agreed else [Sign(each, each.ended_index, None) for each in ended]
     for build in builds:
         own = (test for test in build.named_at if test in agreed or not agreed)
@@ -74,29 +78,38 @@ def signs(state: State, suspect: Candidate) -> list[Sign]:
     return found
 
 
-def _has_part_of(state: State, build: Build, other: int) -> bool:
-    """Whether that candidate holds all that is ahead of the build's change."""
-    ahead = state.candidates[build.candidate].parent or 0
-    if ahead == other:
-        return True
-    (base, part), (other_base, whole) = (_since(state, each, build.base_depth) for each in (ahead, other))
-    return base == other_base and part <= whole
+class _Prefix:
+    """A candidate, whose ancestors are looked at only once, and only as far as needed."""
 
+    def __init__(self, state: State, id: int) -> None:
+        self._state, self._oldest = state, state.candidates[id]
+        self._ids, self._changes = {id}, {self._oldest.change}
 
-def _since(state: State, tip: int, depth: int) -> tuple[int | None, set[int | None]]:
-    """The candidate's ancestor at that depth, and the changes from there on."""
-    path = list(state.lineage(state.candidates[tip], depth))
-    return path[-1].parent if path else tip, {each.change for each in path}
+    def holds_all_ahead_in(self, build: Build) -> bool:
+        candidates, own = self._state.candidates, set[int | None]()
+        ahead = candidates[candidates[build.candidate].parent or 0]
+        while True:
+            while self._oldest.depth > ahead.depth and self._oldest.parent is not None:
+                self._oldest = candidates[self._oldest.parent]
+                self._ids.add(self._oldest.id)
+                self._changes.add(self._oldest.change)
+            if ahead.id in self._ids:
+                return own <= self._changes
+            if ahead.parent is None:
+                return False
+            own.add(ahead.change)
+            ahead = candidates[ahead.parent]
 
 
 def followed(state: State, suspect: Candidate, found: Sequence[Sign]) -> Iterator[tuple[Sign, Build]]:
     """Each sign with each control, on any prefix, that began after it and has passed or still may."""
     for control in controls.on_any_prefix(state, suspect) if found else ():
+        prefix = _Prefix(state, control.candidate)
         for sign in found if control.live or control.state == "passed" else ():
             is_later = control.state == "waiting" or control.started_index > sign.told_at
             same_tests = is_later and bases.selects_all_of(control, sign.build)
             is_exact = control.candidate == suspect.parent
-            if same_tests and (is_exact or _has_part_of(state, sign.build, control.candidate)):
+            if same_tests and (is_exact or prefix.holds_all_ahead_in(sign.build)):
                 yield sign, control
 
 
@@ -125,8 +138,11 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
         (runs.count(test) + OWN_CONTROL_WEIGHT * flakes) / (len(runs) + ASSUMED_PASSES + own_runs)
         for runs in (state.good_runs, state.good_runs[-RECENT_RUNS:])
     ]
+    # Most of those runs may not have selected the test, so each of its known flakes counts by itself too.
+    shares.append(min(SHARE_OF_A_FLAKE * state.flaky_tests.get(test, 0), 0.5))
     if (share := max(shares)) < UNSTEADY_SHARE and not flakes:
-        return 0, 0
+        # A scout may have failed for want of a change ahead.
+        return max(0, LEAST_FAILURES - len(failed)), 0
     needed = min(math.ceil(math.log(BY_CHANCE, share)), MOST_FAILURES)
     # What failed a control may as well have failed one of the suspect's builds.
     return max(0, needed + flakes - len(failed)), max(0, needed - len(passed))

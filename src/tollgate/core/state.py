@@ -106,6 +106,8 @@ class State(Struct, kw_only=True):
     excused: int = 0
     # The last runs of trees that turned out good: None for a pass, or else the failed test, which may be "".
     good_runs: list[str | None] = field(default_factory=list)
+    # For the last tests that failed such a tree: how often each has.
+    flaky_tests: dict[str, int] = field(default_factory=dict)
     # The end of the last pass.
     last_pass_index: int = 0
 

@@ -140,6 +140,9 @@ class ShellRunner(Runner):
         job = self._job
         assert job, "a job runs in its turn"
         environment = self.sandbox.environment() | self._variables(launch.checkout)
+        if self.assignment.supply.ticket.kind == "main":
+            # Go keeps test results, and would replay this tree's earlier pass in an outage.
+            environment["GOFLAGS"] = f"{environment.get('GOFLAGS', '')} -count=1".lstrip()
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:

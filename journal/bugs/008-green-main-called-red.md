@@ -1,0 +1,25 @@
+# A green main was called red
+
+**Found by** an independent, model-run tester who worked as a new user. Two more ways were documented limits, and testers added two.
+
+**How it showed.** A control failed because of its made diff, and merging paused.
+
+| Trigger | Now |
+| --- | --- |
+| `pytest` finds no test in the stand-in | Fixed by [better stand-ins](006-stand-in-runs-no-test.md) |
+| The job demands a news file, and no recent commit has one | Fixed if main has any: the widest control shows every file |
+| The job compares a file with the base's, and the control looks like the change undone | Fixed: the second width changes only modes |
+| No file of main meets the demand | Open |
+| A broken change adds a package, and a neighbour is already broken, or fails a lint of changed files | Open |
+
+**Cause.** Controls that failed for two changes made main red at once, whatever their diffs lacked.
+
+**Fix.** Only the first change's tests count, and only once they have failed at all three widths. Nothing waits for the widest, which a tester saw hold the queue long after an outage.
+
+**Why the last two stay open.** Each gives the same results as an outage. In the first, every diff that is not empty fails. In the second, some neighbours fail and others pass, as when only some need a service that is down.
+Release 0.3.0 took any passing neighbour for proof, which is the bug of the stand-ins, so these pauses are more common now. The project's own selective trial meets one, and withdraws the change.
+Running the stand-ins on an earlier main would tell a broken package from an outage. That needs a control on a tree that is no candidate, and was not built.
+
+**Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail.
+
+**Cost.** A failed control is followed by three builds, one of which runs every test.
