@@ -13,3 +13,6 @@ live. The tester's script was adapted to that, and its copy still fails on 0.3.0
 **Test.** `test_a_dry_runs_change_whose_commit_is_gone_ends_and_holds_nobody_up`.
 
 **Cost.** That change must be approved again. Pins of a dry run's own would save it, but a dry run promises to write nothing.
+
+**Still open.** Only the stall is fixed. An acknowledged approval ends as withdrawn, unasked. The adapted script allows that, so it is weaker than the original, which demands a merge and
+still fails. `test_a_dry_runs_approval_merges_though_its_branch_was_deleted` is expected to fail. Making a lost `revert` again, or refusing one in a dry run, was not tried.

@@ -19,3 +19,6 @@ still include hidden endings. If a gate goes from live to a dry run after its la
 
 **What did not work.** The first fix trusted any pin. Then an independent, model-run tester of the first fix showed pins from before a dry run, and refs that were set
 back, and a build's note that gave the ending away.
+
+**Still open.** A withdrawal in a dry run has no second copy, so a restore queues the change again. The adapted script allows that if the change is held, so it is weaker than the original, which
+still fails. `test_a_dry_runs_withdrawal_outlasts_a_restore` is expected to fail. Withdrawing every change with no trace would pass the original, but would drop approvals that were never taken back.
