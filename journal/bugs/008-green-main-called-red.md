@@ -17,7 +17,8 @@
 **Fix.** Only the first change's tests count, and only once they have failed at all three widths. Nothing waits for the widest, which a tester saw hold the queue long after an outage.
 
 **Why the last two stay open.** Each gives the same results as an outage. In the first, every diff that is not empty fails. In the second, some neighbours fail and others pass, as when only some need a service that is down.
-Release 0.3.0 took any passing neighbour for proof, which is the bug of the stand-ins, so these pauses are more common now. The project's own selective trial meets one, and withdraws the change.
+Release 0.3.0 took any passing neighbour for proof, which is the bug of the stand-ins, so the second is a regression that its fix caused: a test of it passed on 0.3.0, and is now expected to fail.
+The fix stays, since a wrong verdict is worse than a pause. The project's own selective trial meets this pause, and ends only with `--withdraw-on-pause`.
 Running the stand-ins on an earlier main would tell a broken package from an outage. That needs a control on a tree that is no candidate, and was not built.
 
 **Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail.

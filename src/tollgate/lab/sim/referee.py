@@ -411,14 +411,15 @@ class Referee:
         """Only the paths of a change that was withdrawn while main failed its tests may be dropped."""
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
-            excuses = not lacking or self._given_up().issuperset(lacking)
+            excuses = not lacking or self._given_up(failed).issuperset(lacking)
             promise(4, excuses, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had")
             self.seen["landed on an older base"] += passed.base != self._main
 
-    def _given_up(self) -> set[str]:
-        """The patches of such changes, and what their builds showed because the same commit had failed."""
+    def _given_up(self, failed: Attempt) -> set[str]:
+        """The patches of those that this build showed, and what it showed for their earlier failures."""
         withdrawn = {id for id, ending in self.endings.items() if ending == "withdrawn"}
-        red = {id for id in withdrawn if self._commit(id) in self._red_for}
+        shown = self._red_for.intersection(self._diff_of(failed))
+        red = {id for id in withdrawn if self._commit(id) in shown}
         given_up = {name for id in red for name in self._origin.ancestry(self._commit(id))}
         for id in red:
             earlier = (each for name in self._covers(id) for each in self._changes_of[name] if each < id)
