@@ -64,7 +64,7 @@ async def neighbour(folder, code, port):
         folder / "neighbour", python(f"{code}\nprint('up', flush=True); time.sleep(600)", port)
     )
     try:
-        await until(lambda: output or job.done())
+        await until(lambda: output.endswith(b"\n") or job.done())
         assert output == b"up\n"
         yield
     finally:
