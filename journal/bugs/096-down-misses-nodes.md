@@ -6,7 +6,7 @@
 
 **Cause.** The nodes began before their pids were in `cluster.json`, and only SIGINT reached the code that wrote them.
 
-**Fix.** A forked node waits for a byte on a pipe, which `up` writes once the pids are on record. If `up` dies or can't write the file, the pipe closes and the node ends. `up` and `down` also find nodes that the file does not know, by the log that they write to. `down` goes on past a process that it can't stop, and names it.
+**Fix.** A forked node waits for a byte on a pipe, which `up` writes once the pids are on record. If `up` dies or can't write the file, the pipe closes and the node ends. `up` and `down` also find nodes that the file does not know, by the log that they write to. `down` goes on past a process that it can't stop, and names it. On a full disk, where a later tester saw it exit 1, it now succeeds.
 
 **Test.** `test_nodes_that_up_did_not_live_to_record_never_begin` and `test_down_stops_nodes_that_cluster_json_does_not_know`.
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Gate, until
+from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Gate, run, until
 
 
 def running(gate: Gate) -> set[int]:
@@ -78,6 +78,12 @@ def test_down_stops_nodes_that_cluster_json_does_not_know(gate, commands):
 
     assert not running(gate)
     assert gate.api.urls == urls
+
+
+def test_down_succeeds_though_it_can_write_nothing(gate):
+    gate.up("--workers", 1)
+    run(["prlimit", "--fsize=0", *TOLLGATE, "down", "--dir", gate.folder])
+    assert not running(gate)
 
 
 def test_up_gives_the_cells_a_new_lease_though_the_logs_were_deleted(gate):

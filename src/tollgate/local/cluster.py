@@ -247,7 +247,9 @@ class LocalCluster:
             await self._stop_in_order(self.manifest.nodes + self.manifest.draining)
         await processes.terminate(self._recorded() + self._unrecorded())
         self.manifest.stopped, self.manifest.draining = True, []
-        self.manifest.write(self.folder)
+        # That note only spares clients a wait, and a full disk is a common reason to stop.
+        with contextlib.suppress(OSError):
+            self.manifest.write(self.folder)
 
     def _recorded(self) -> list[psutil.Process]:
         return self._processes(self.manifest.nodes + self.manifest.draining)
