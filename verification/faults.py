@@ -80,9 +80,11 @@ class Scene:
                     flipped += file.write(bytes([byte[0] ^ 1 << self.random.randrange(8)]))
         return flipped
 
-    def break_service(self, how: str, seconds: float) -> None:
+    def break_service(self, how: str, seconds: float, *, waits_for_a_job: float = 0) -> None:
+        self.recorder.reports.outage_met.clear()
         self.recorder.reports.service = how
         time.sleep(seconds)
+        self.recorder.reports.outage_met.wait(waits_for_a_job)
         self.recorder.reports.service = "up"
 
     def back_up(self) -> tuple[Path, float]:
@@ -121,7 +123,8 @@ def service_flaps(scene: Scene):
 
 
 def service_down(scene: Scene):
-    scene.break_service("down", 5 * scene.options.job_seconds)
+    """For five runs, and on a slow machine until some job has met it."""
+    scene.break_service("down", 5 * scene.options.job_seconds, waits_for_a_job=30)
 
 
 def service_hangs(scene: Scene):

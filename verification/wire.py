@@ -6,6 +6,7 @@ import queue
 import random
 import ssl
 import sys
+import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -71,6 +72,7 @@ class JobReports(ThreadingHTTPServer):
         self.tape = tape
         # "up", "down" or "hung".
         self.service = "up"
+        self.outage_met = threading.Event()
         self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
         # The test that a build of main alone has failed last, if it was no outage or flake that did.
         self.main_fails = ""
@@ -99,6 +101,8 @@ class _Report(BaseHTTPRequestHandler):
         self.server.tape.write("job", **report | numbers | {"uptime": float(report["uptime"])})
         if (report["outcome"], report["build_kind"]) == ("fail", "chain"):
             self.server.failing_chain_builds.put(numbers["build"])
+        if report["outcome"] == "outage":
+            self.server.outage_met.set()
         if report["build_kind"] == "main" and report["outcome"] not in ("started", "pass"):
             self.server.main_fails = report["test"] if report["outcome"] == "fail" else ""
         self.send_response(204)
