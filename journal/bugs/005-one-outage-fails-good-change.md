@@ -12,7 +12,7 @@ The first version also took a chain build on a shorter prefix for the first fail
 
 **Tests.** `tests/stories/test_control_rules.py`, and `test_no_one_outage_fails_a_good_change_whenever_it_comes`, which moves an outage over 40 offsets under each policy with uneven runs. The referee and the audit check the order.
 
-**Cost.** On an ordinary busy day, simulated, the median wait rises from about 60 minutes to about 105.
+**Cost.** On an ordinary busy day, simulated, the median wait rises from 60 minutes to 114, and the p99 from 78 to 167.
 
 **What is left.** A service that comes and goes can still strike every build of a change and spare its controls. The gate asks for more runs once it has seen good trees fail, so the first changes of such a spell are the most at risk.
-With only a window of 100 runs, the tester's case failed a good change in its first seconds. A second window of 12 runs was added for that.
+With only a window of 100 runs, the tester's case failed a good change in its first seconds. A second window of 12 runs was added for that, and the case then held three times of three.

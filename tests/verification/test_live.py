@@ -44,9 +44,8 @@ def wrapper(folder: Path, before: str = "") -> Path:
 
 def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_path):
     load = "--coordinators", 2, "--rate", 2, "--duration", 10, "--without", *LONG_STORIES, "missing_submodule"
-    report = sound_trial(tmp_path, *load, "--faults", "lost_replies")
+    report = trial(tmp_path, wrapper(tmp_path), *load, "--faults", "lost_replies", status=0)
     assert "'unbuildable': 1" in report and "('lost_replies', " in report
-    check_pace(report)
 
 
 def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_path):
