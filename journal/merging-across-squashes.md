@@ -18,7 +18,8 @@ Landing them again would make ancestry depend on content, and would bring back a
 - At approval, any undone part counts, but for a file that has only moved. A refusal there is no verdict.
 - At assembly only a whole squash counts. Otherwise a sibling that deletes one of its parent's files would fail the other siblings.
 - Where later edits conflict with the squashed lines, the check looks at main as it was before them, and at the queued commits ahead.
-- A revert whose own conflicts were resolved by hand is known at approval by the line that `git revert` puts in its message.
+- A revert whose own conflicts were resolved by hand is known by the line that `git revert` puts in its message, unless a later commit reverts it in turn.
+- A file counts as moved only if no commit deleted it without moving it.
 
 An undoing that conflicts in every file, and has no such line, can't be told from a later edit, and is taken for one.
 

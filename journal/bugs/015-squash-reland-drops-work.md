@@ -12,4 +12,4 @@ Found by three independent, model-run testers, each in plain use.
 
 **Cost.** A new 409, and about 30 ms for each stacked change under `squash`.
 
-**Failed attempts.** The first check gave up when a later edit conflicted with the reverted lines, and took a renamed file for an undone one. An independent, model-run tester of the first fix showed both.
+**Failed attempts.** The first check gave up when a later edit conflicted with the reverted lines, and took a renamed file for an undone one. An independent, model-run tester of the first fix showed both. Another then showed three faults of the second: a later look-alike passed for the reverted file moved, a revert by hand went unseen while it was queued, and one that had been reverted still counted.

@@ -94,11 +94,39 @@ async def test_a_child_that_undoes_its_reverted_parent_too_lands(site, host):
     assert names(site) == "B"
 
 
-async def test_a_revert_that_was_resolved_by_hand_is_found(site, host):
+async def reverted_by_hand(site, host) -> tuple[str, str]:
+    """A feature that has landed, and a commit that reverts it in spite of a conflict."""
     await landed(site, feature := host.commit(host.first, lines(_3="mine")))
     message = f"Revert\n\nThis reverts commit {host.main}.\n"
     await landed(site, host.commit(host.main, lines(_3="mine", _4="theirs")))
-    await landed(site, host.commit(host.main, lines(_4="theirs"), message))
+    return feature, host.commit(host.main, lines(_4="theirs"), message)
+
+
+async def test_a_branch_that_is_queued_behind_a_revert_by_hand_fails(site, host):
+    feature, undoing = await reverted_by_hand(site, host)
+    site.farm.held = True
+    await site.approve(undoing)
+    again = await site.approve(host.change("B", feature))
+    site.farm.held = False
+    assert "have been undone since" in (await site.verdict(again.id)).verdict
+
+
+async def test_a_revert_that_was_reverted_has_undone_nothing(site, host):
+    feature, undoing = await reverted_by_hand(site, host)
+    await revert(site, await landed(site, undoing))
+    await landed(site, host.change("B", feature))
+
+
+async def test_a_later_look_alike_is_not_taken_for_the_reverted_file_moved(site, host):
+    await revert(site, await landed(site, feature := host.commit(host.first, {"src/A.txt": LINES})))
+    await landed(site, host.commit(host.main, {"alike": LINES}))
+    with pytest.raises(Conflict, match="have been undone since"):
+        await site.approve(host.change("B", feature))
+
+
+async def test_a_revert_that_was_resolved_by_hand_is_found(site, host):
+    feature, undoing = await reverted_by_hand(site, host)
+    await landed(site, undoing)
     with pytest.raises(Conflict, match="have been undone since"):
         await site.approve(host.change("B", feature))
 

@@ -7,7 +7,7 @@ The test is to merge the squashed commit again, as a clone would. If that confli
 became of the work, so it is tried again on main as it was before them.
 """
 
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -20,6 +20,10 @@ from tollgate.git.mirror.mirror import Main, Mirror
 # Of the queued commits that edit the same files, so many are looked at for an undoing.
 MOST_QUEUED = 50
 REMEMBERED = 10_000
+_REVERTS = "This reverts commit"
+
+# Commits, each with its parents.
+Graph = dict[str, list[str]]
 
 
 class _Again(NamedTuple):
@@ -45,7 +49,7 @@ class UndoneWork:
         for base in await self._bases_off_main(forks, main):
             now = await self._again_on(main.commit, base, main)
             again = now if now.brought_back else await self._before_conflicts(base, main)
-            if not again and now.conflicts and await self._is_said_to_be_reverted(base, main):
+            if not again and now.conflicts and await self._is_said_to_be_reverted(base, main, ()):
                 again = _Again(now.tree, now.conflicts)
             if again:
                 return await self._advice(commit, base, again, self._merger.start_from(main.history), main)
@@ -54,7 +58,14 @@ class UndoneWork:
     async def at_merge(self, commit: str, forks: Collection[str], onto: Merged, main: Main) -> str | None:
         """Only a squash that is undone as a whole counts. Anything less is a later change's own business."""
         for base in await self._bases_off_main(forks, main):
-            async for again in self._undoings(base, onto, main):
+            self._merger.save(onto)
+            now = await self._again(base, onto.tree, main.commit, lambda: self._queued(onto, main))
+            if now.conflicts and await self._is_said_to_be_reverted(
+                base, main, await self._queued(onto, main)
+            ):
+                again = _Again(now.tree, [*now.brought_back, *now.conflicts])
+                return await self._advice(commit, base, again, onto, main)
+            async for again in self._undoings(base, now, onto, main):
                 for approved, squash in (await self._squashes_of(base, main)).items():
                     if await self._is_gone(squash, again.tree):
                         return await self._advice(commit, approved, again, onto, main)
@@ -76,21 +87,29 @@ class UndoneWork:
         since = await self._mirror.squashes.since(base, main.history)
         return {approved: squash for approved, squash in since.items() if approved in own}
 
-    async def _is_said_to_be_reverted(self, base: str, main: Main) -> bool:
+    async def _is_said_to_be_reverted(self, base: str, main: Main, queued: Collection[str]) -> bool:
         """A revert whose own conflicts were resolved by hand shows only in the message that git gives it."""
-        squashes = (await self._squashes_of(base, main)).values()
-        said = ["--fixed-strings", *(f"--grep=This reverts commit {squash}" for squash in squashes)]
-        return bool(squashes and await self._mirror.ancestry.between([main.commit], [base], *said, limit=1))
 
-    async def _undoings(self, base: str, onto: Merged, main: Main) -> AsyncIterator[_Again]:
+        async def any_stands(*patterns: str) -> bool:
+            options = ("--fixed-strings", *patterns)
+            for revert in await self._mirror.ancestry.between([main.commit, *queued], [base], *options):
+                if not await any_stands("--all-match", f"--grep={_REVERTS}", f"--grep={revert}"):
+                    return True
+            return False
+
+        squashes = (await self._squashes_of(base, main)).values()
+        return bool(squashes) and await any_stands(*(f"--grep={_REVERTS} {squash}" for squash in squashes))
+
+    async def _queued(self, onto: Merged, main: Main) -> Graph:
+        return await self._mirror.ancestry.between(onto.heads, [main.history], "--no-merges")
+
+    async def _undoings(self, base: str, now: _Again, onto: Merged, main: Main) -> AsyncIterator[_Again]:
         """Where some of the work is seen to be undone: in `onto`, or on the way there."""
-        self._merger.save(onto)
-        if (now := await self._again(base, onto.tree, main.commit)).brought_back:
+        if now.brought_back:
             yield now
         if not now.conflicts:
             return
-        queued = await self._mirror.ancestry.between(onto.heads, [main.history])
-        steps = [(commit, parents[0]) for commit, parents in queued.items() if len(parents) == 1]
+        steps = _steps(await self._queued(onto, main))
         for edit in [*(await touching(self._mirror, steps, now.conflicts))[:MOST_QUEUED], main.commit]:
             if (again := await self._again_on(edit, base, main)).brought_back:
                 yield again
@@ -127,16 +146,34 @@ class UndoneWork:
             self._tried[base, commit] = again
         return again
 
-    async def _again(self, base: str, tree: str, main: str) -> _Again:
+    async def _again(
+        self, base: str, tree: str, main: str, queued: Callable[[], Awaitable[Graph]] | None = None
+    ) -> _Again:
+        """`tree` is that of `main`, and of what is `queued` on it."""
         _, merged, conflicts = await self._in_a_clone(base, tree, main)
         changed = set[str]()
         if merged and merged != tree:
             changed = set(await self._compare(tree, merged, "--name-only")).difference(conflicts)
-        if changed:
-            # A file that main has only moved would come back under its old name.
-            renames = await self._compare(base, tree, "--name-status", "--find-renames", "--diff-filter=R")
-            changed.difference_update(renames[1::3])
+        # A file that main has only moved would come back under its old name.
+        if changed and (moved := changed & await self._moved(base, tree)):
+            since = await self._mirror.ancestry.between([main], [base], "--no-merges")
+            changed -= moved - await self._deleted(moved, since | (await queued() if queued else {}))
         return _Again(tree, sorted(changed), conflicts[:MOST_CONFLICTS])
+
+    async def _moved(self, old: str, new: str) -> set[str]:
+        return set(
+            (await self._compare(old, new, "--name-status", "--find-renames", "--diff-filter=R"))[1::3]
+        )
+
+    async def _deleted(self, paths: set[str], commits: Graph) -> set[str]:
+        """Those that one of `commits` removed without moving them. A look-alike may have come later."""
+        deleted, folders = set[str](), {path.partition("/")[0] for path in paths}
+        for edit in await touching(
+            self._mirror, _steps(commits), paths if len(paths) <= MOST_CONFLICTS else folders
+        ):
+            options = ("--name-only", "--find-renames", "--diff-filter=D")
+            deleted.update(await self._compare(commits[edit][0], edit, *options))
+        return deleted & paths
 
     async def _compare(self, old: str, new: str, *options: str) -> list[str]:
         output = await self._mirror.git("diff-tree", "-r", "-z", *options, old, new)
@@ -169,3 +206,7 @@ class UndoneWork:
             f" since, and would not land again: merge {branch} into the branch, check the result, and approve"
             " that commit"
         )
+
+
+def _steps(commits: Graph) -> list[tuple[str, str]]:
+    return [(commit, parents[0]) for commit, parents in commits.items() if parents]
