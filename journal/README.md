@@ -2,10 +2,10 @@
 
 Each entry records one design decision: the problem, the options that were tried, their figures, and what went wrong.
 Entries describe the code as it was when they were written, so some paths and names have changed since. Release 0.1.0 is commit 693b42d,
-and 0.2.0 is 332c2bb. The [manual](../README.md#documentation) describes the present, and [experiments](../experiments/README.md) keeps the designs that lost.
+0.2.0 is 332c2bb, and 0.3.0 is cfcd056. The [manual](../README.md#documentation) describes the present, and [experiments](../experiments/README.md) keeps the designs that lost.
 
 A "target" is a figure that the project set out to reach. Figures marked as from an outside study or review were not measured here.
-To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-in-context.md) and [fence](fence.md).
+To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-in-context.md) and [fence](fence.md). [Each bug](bugs/README.md) that 0.4.0 fixed or left open has an entry of its own.
 
 ## The core
 
@@ -101,6 +101,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 
 - [checking-the-promises](checking-the-promises.md): Three kinds of test for the promises
 - [chaotic-tests](chaotic-tests.md): Which policy tests passed only by their seed's luck
+- [changed-tests](changed-tests.md): An outside check of the tests that the fixes of 0.4.0 changed
 - [audit](audit.md): An audit that can disagree with the gate
 - [independent-check](independent-check.md): Checking the promises from outside
 - [one-simulator](one-simulator.md): One simulator for workloads and faults

@@ -37,7 +37,8 @@ def test_waits():
     while not pathlib.Path(os.environ["TOLLGATE_CHECKOUT"], "go").exists(): time.sleep(0.02)
 """
 FAILED = ["tests/test_a.py::TestSum::test_adds[a - b::c]", "tests/test_a.py::test_set_up"]
-PYTEST = f"{sys.executable} -m pytest -p no:cacheprovider -p no:asyncio"
+# In the usual place, pytest would end by deleting what earlier runs of this whole suite left: gigabytes.
+PYTEST = f"{sys.executable} -m pytest -p no:cacheprovider -p no:asyncio --basetemp=.temporary"
 
 
 def run_pytest(folder, command, suite=SUITE, test_output="pytest"):

@@ -1,0 +1,163 @@
+# Bugs
+
+Each entry says who found a bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The [README](../../README.md#known-issues) lists those that are still open.
+The numbers come from a list of the bugs of 0.3.0 that outside, model-run testers made. Those that begin with K were known from the project's own records.
+
+## Numbered bugs of 0.3.0
+
+- [001-undo-missing-from-diff](001-undo-missing-from-diff.md): A revert was missing from its own build's diff
+- [002-neighbour-hides-failure](002-neighbour-hides-failure.md): A change that had failed landed on a pass that skipped its test
+- [003-outside-move-forgets-failure](003-outside-move-forgets-failure.md): A pull, an arrival, a rewrite or a restore made the gate forget a failure
+- [004-rename-hides-deletion](004-rename-hides-deletion.md): Git paired a deletion with another change's new file
+- [005-one-outage-fails-good-change](005-one-outage-fails-good-change.md): One short outage failed a good change
+- [006-stand-in-runs-no-test](006-stand-in-runs-no-test.md): A stand-in ran no test
+- [007-fails-without-it-too](007-fails-without-it-too.md): A good change failed for tests that failed without it too
+- [008-green-main-called-red](008-green-main-called-red.md): A green main was called red
+- [009-unsteady-test](009-unsteady-test.md): A test that failed half the time failed a good change
+- [010-refused-carry-hot-loop](010-refused-carry-hot-loop.md): A refused push that carried a change showed no pause
+- [011-stacked-fix-never-lands](011-stacked-fix-never-lands.md): Under squash, a red main's fix never landed if it was the top of a stack
+- [012-urgent-behind-plain-promote](012-urgent-behind-plain-promote.md): A plain promote held an urgent fix behind the pause
+- [013-run-timed-by-two-clocks](013-run-timed-by-two-clocks.md): A failover from a leader with a slow clock hid stalls
+- [014-crawl-behind-slow-change](014-crawl-behind-slow-change.md): The queue waits for a slow change's tests after it has landed
+- [015-squash-reland-drops-work](015-squash-reland-drops-work.md): A reverted branch was reported merged without most of its work
+- [016-switch-from-squash](016-switch-from-squash.md): After a switch from squash to merge, a stacked child lost its edit
+- [017-fast-forward-conflicts](017-fast-forward-conflicts.md): Under squash, a fast-forward of main failed as a conflict
+- [018-retry-lands-withdrawn-parent](018-retry-lands-withdrawn-parent.md): A retry of a child landed its withdrawn parent
+- [019-after-dropped](019-after-dropped.md): `approve --after` on a queued commit dropped the condition
+- [020-revert-resent](020-revert-resent.md): A revert that was resent and then withdrawn landed
+- [021-dropped-commits-come-back](021-dropped-commits-come-back.md): A queued change brought back commits that were forced off main
+- [022-dates-out-of-order](022-dates-out-of-order.md): Commit dates out of order gave wrong answers about ancestry
+- [023-revert-undoes-sibling](023-revert-undoes-sibling.md): Reverting a change that was merged by hand also undid a sibling's work
+- [024-purged-commit](024-purged-commit.md): A retry uploaded a commit that had been purged from the origin
+- [025-revert-wrong-answers](025-revert-wrong-answers.md): `revert` gave three wrong answers, and could undo twice
+- [026-doomed-child-blocks-retry](026-doomed-child-blocks-retry.md): A failed change could not be retried while its doomed child was queued
+- [027-old-object-refused](027-old-object-refused.md): A sound commit was refused for an old object of main
+- [028-squash-title-and-merge](028-squash-title-and-merge.md): A squash lost a given title, and a merge commit's message and author
+- [029-another-gates-trailer](029-another-gates-trailer.md): A gate named its own innocent change for another gate's landing
+- [030-push-releases-stack](030-push-releases-stack.md): A push to a stack's bottom released its top
+- [031-built-on-two](031-built-on-two.md): A pull request on two others landed the unapproved one
+- [032-parent-withdrawn-during-pin](032-parent-withdrawn-during-pin.md): A parent that was withdrawn while its child was being pinned landed inside the child
+- [033-repeated-webhook](033-repeated-webhook.md): A repeated GitHub webhook let an unreviewed bottom land
+- [034-old-review-requeues](034-old-review-requeues.md): A review from before a withdrawal queued the commit again
+- [035-cancel-taken-back](035-cancel-taken-back.md): Editing or deleting a `/cancel` took it back
+- [036-one-status-two-gates](036-one-status-two-gates.md): One gate's green status opened another branch's merge button
+- [037-line-comments](037-line-comments.md): Many line comments hid a `/cancel` on Gitea
+- [038-two-checks-one-name](038-two-checks-one-name.md): On Gitea a failed check was hidden by another of its name
+- [039-team-without-code](039-team-without-code.md): A Gitea team that may not write code could `/merge`
+- [040-merged-by-hand](040-merged-by-hand.md): A pull request that was merged by hand ended as withdrawn
+- [041-slow-forge-withdraws](041-slow-forge-withdraws.md): A slow forge, or a large pull request, got good changes withdrawn
+- [042-twin-closed](042-twin-closed.md): Closing a duplicate withdrew its approved twin
+- [043-connect-again](043-connect-again.md): Running `connect` again dropped the approvals that were waiting
+- [044-command-in-review](044-command-in-review.md): A command in a review's text was ignored
+- [045-listing-skips](045-listing-skips.md): A close between two pages hid another pull request
+- [046-type-change](046-type-change.md): A file that became a link hid a protected file
+- [047-token-in-outage](047-token-in-outage.md): In an outage of GitHub's API, a valid git token was not used
+- [048-context-case](048-context-case.md): GitHub's contexts ignore case, and the gate's comparison did not
+- [049-closed-twin-status](049-closed-twin-status.md): A closed pull request wrote over its merged successor's status
+- [050-token-verdict-untold](050-token-verdict-untold.md): A pull request that a token queued was not told of a quick verdict
+- [051-take-over-after-dry-run](051-take-over-after-dry-run.md): A take-over after a dry run dropped verdicts, and landed a withdrawn commit
+- [052-other-branchs-backup](052-other-branchs-backup.md): Another branch's backup was restored without a word
+- [053-damaged-backup](053-damaged-backup.md): A damaged backup was accepted, and wiped the store
+- [054-backup-during-catch-up](054-backup-during-catch-up.md): A backup from the middle of a catch-up corrupted the next restore
+- [055-restore-seen-in-dry-run](055-restore-seen-in-dry-run.md): Looking at a backup in a dry run rewrote its merged changes
+- [056-dry-run-commit-gone](056-dry-run-commit-gone.md): A dry run's change whose commit was gone stopped the queue
+- [057-shown-ending-undone](057-shown-ending-undone.md): A change that was shown as withdrawn landed after a restore
+- [058-older-fence](058-older-fence.md): A fence that had gone back was not noticed
+- [059-endings-before-upgrade](059-endings-before-upgrade.md): A take-over lost the endings from before an upgrade from 0.1.0
+- [060-install-under-workers](060-install-under-workers.md): Upgrading as written failed a good change
+- [061-orders-lost-in-restore](061-orders-lost-in-restore.md): A restore lost promotions, pauses and drains
+- [062-roll-back-to-0-1](062-roll-back-to-0-1.md): The roll-back to 0.1.0 lost a queued change, and called a merged one withdrawn
+- [063-second-restore-without-refs](063-second-restore-without-refs.md): A second restore without the refs gave a merged change's id again
+- [064-backup-takes-cells](064-backup-takes-cells.md): Looking at a backup took the live gate's cells
+- [065-member-at-new-host](065-member-at-new-host.md): Replacing a member at a new host stopped the store
+- [066-resent-resume](066-resent-resume.md): A resent `resume` also ended a restore's pause
+- [067-event-indexes-reused](067-event-indexes-reused.md): A restore gave old indexes to new events
+- [068-neighbours-server](068-neighbours-server.md): A job tested its neighbour's server
+- [069-checkout-keeps-owner](069-checkout-keeps-owner.md): A reused checkout kept an earlier job's owner
+- [070-mapped-edit-stays](070-mapped-edit-stays.md): On tmpfs, an edit through mmap stayed in later checkouts
+- [071-cache-behind-link](071-cache-behind-link.md): A linked cache broke git in every job
+- [072-dropped-content-lands](072-dropped-content-lands.md): Content that its server had dropped still landed
+- [073-files-left-in-home](073-files-left-in-home.md): A job left files that the gate then ran or read
+- [074-secrets-reach-jobs](074-secrets-reach-jobs.md): A job inherited a password, and read a stopped gate's token
+- [075-borrowed-login](075-borrowed-login.md): Any author could have the gate's login fetch a private repository
+- [076-tight-disk](076-tight-disk.md): A tight disk failed good changes
+- [077-expired-login](077-expired-login.md): The operator's expired login failed a good change
+- [078-port-restart-loop](078-port-restart-loop.md): A test that bound its own port again was restarted for ever
+- [079-frozen-worker-keeps-port](079-frozen-worker-keeps-port.md): A frozen worker kept its turn at a port
+- [080-endless-stall](080-endless-stall.md): One change could hold the queue for ever
+- [081-full-disk-never-freed](081-full-disk-never-freed.md): A disk that a job had filled was never freed
+- [082-cache-only-grows](082-cache-only-grows.md): A machine's cache grew until the disk was full
+- [083-isolation-fails-good-jobs](083-isolation-fails-good-jobs.md): Isolation failed good jobs
+- [084-checkout-differs-from-clone](084-checkout-differs-from-clone.md): A checkout differed from a clone in three corners
+- [085-main-moved-too-large](085-main-moved-too-large.md): One move of main outgrew a row, and killed every leader
+- [086-slow-origin-no-leader](086-slow-origin-no-leader.md): With a slow origin, every new leader resigned
+- [087-work-outlasts-lease](087-work-outlasts-lease.md): Work that outlasted the lease deposed every leader in turn
+- [088-one-input-ends-every-term](088-one-input-ends-every-term.md): One accepted input ended every term
+- [089-full-disk-kills-node](089-full-disk-kills-node.md): A full disk made logging raise, which ended the process
+- [090-sick-leader-keeps-leading](090-sick-leader-keeps-leading.md): A leader with a full disk, or that nobody could connect to, kept leading
+- [091-sick-cell-keeps-workers](091-sick-cell-keeps-workers.md): A cell that was cut off, or had a full disk, kept its workers
+- [092-second-process-takes-name](092-second-process-takes-name.md): With two cells, a second process took a worker's name
+- [093-hang-repeats-on-one-machine](093-hang-repeats-on-one-machine.md): A hang was retried on the same machine, once for each of its workers
+- [094-healthz-without-store](094-healthz-without-store.md): An idle leader's /healthz was 200 after the store had died
+- [095-pace-at-failover](095-pace-at-failover.md): A failover exceeded pushes_per_minute
+- [096-down-misses-nodes](096-down-misses-nodes.md): `down` missed the nodes of an interrupted `up`
+- [097-audit-false-breaches](097-audit-false-breaches.md): `audit` reported breaches that had not happened
+- [098-audit-missed-breaches](098-audit-missed-breaches.md): `audit` passed dropped content, a second landing and a reused build id
+- [099-up-taken-port](099-up-taken-port.md): `up` could not bring back a node whose port was taken
+- [100-up-worker-lease](100-up-worker-lease.md): `up` did not apply every edit
+- [101-up-kills-builds](101-up-kills-builds.md): An upgrade with `up` killed every running build
+- [102-check-hidden-refs](102-check-hidden-refs.md): `check` passed an origin that hides the gate's refs
+- [103-units-and-sqlite](103-units-and-sqlite.md): The systemd units did not fit what `init` writes
+- [104-logs-of-a-scout](104-logs-of-a-scout.md): `logs` crashed on a scout of one shard
+- [105-status-hides-reason](105-status-hides-reason.md): `status` hid the reason after a restore
+- [106-clearing-time](106-clearing-time.md): The backlog's clearing time contradicted its own rates
+- [107-a-changes-page](107-a-changes-page.md): A change's page said things that were not true
+- [108-report-and-plot](108-report-and-plot.md): The report, the plot and a pause's text misled
+
+## Known from the project's records
+
+- [k03-k48-restores-and-the-store](k03-k48-restores-and-the-store.md): The known limits of restores and the store
+- [k14-against-the-forges-rules](k14-against-the-forges-rules.md): A pull request can land against the forge's rules
+- [k15-damaged-base-blob](k15-damaged-base-blob.md): A damaged blob of the base could mislead a job's diff
+- [k19-k54-verdicts-without-a-case](k19-k54-verdicts-without-a-case.md): Known limits of verdicts and pace that had no case
+- [k21-k30-k34-k35-k51-k53-k56-limits-of-jobs](k21-k30-k34-k35-k51-k53-k56-limits-of-jobs.md): Known limits of jobs that were weighed again, and stay
+- [k22-clean-merge-conflicts](k22-clean-merge-conflicts.md): Merges that seem clean can fail as conflicts: no bug
+- [k23-good-pull-request-withdrawn](k23-good-pull-request-withdrawn.md): A good pull request was withdrawn or never queued
+- [k27-half-a-push](k27-half-a-push.md): A host that moved main and not the fence made a landing look like an outside push
+- [k29-page-after-landing](k29-page-after-landing.md): A pull request's page is wrong after landing
+- [k31-credentials-missed](k31-credentials-missed.md): A job could read credentials that the hiding missed
+- [k46-one-change-pauses-all](k46-one-change-pauses-all.md): One change or ref pauses everybody
+- [k52-queue-order](k52-queue-order.md): Queue order in corners: no bug is left
+- [k58-small-things](k58-small-things.md): Small things in logs
+
+## Found while making 0.4.0
+
+- [new-admin-and-pull-request](new-admin-and-pull-request.md): An admin's approval and a pull request's were confused in silence
+- [new-after-forced-off-main](new-after-forced-off-main.md): A change landed though the one in its `after` had been forced off main
+- [new-approval-outlives-withdrawal](new-approval-outlives-withdrawal.md): An approval from before a withdrawal queued the commit again
+- [new-burst-stops-wide](new-burst-stops-wide.md): A burst of approvals stopped an idle gate under `wide`
+- [new-cached-control](new-cached-control.md): A control replayed a cached pass
+- [new-cancel-of-a-token](new-cancel-of-a-token.md): A `/cancel` of a token's approval, or of a retried child, was ignored
+- [new-companion-holds-good-change](new-companion-holds-good-change.md): A withdrawn change left a broken package in the diffs behind it
+- [new-copied-trailer-relinked](new-copied-trailer-relinked.md): A copied trailer made commits count as merged
+- [new-dry-run-copies-lfs](new-dry-run-copies-lfs.md): A dry run copied a fork's LFS content to the origin
+- [new-folder-listings-fill-memory](new-folder-listings-fill-memory.md): The cache of folder listings took the leader to a gigabyte
+- [new-forge-settings](new-forge-settings.md): A change of `queue_on` or `label` withdrew the queue, or landed old reviews
+- [new-green-after-revert](new-green-after-revert.md): A reverted squash kept its green status when it was proposed again
+- [new-inner-pytest-deletes-old-runs](new-inner-pytest-deletes-old-runs.md): A test hung while its job deleted an earlier run of the suite
+- [new-job-user-umask](new-job-user-umask.md): With a job user and a strict umask, no build ran
+- [new-last-line-unread](new-last-line-unread.md): A job's last line could go unread, so its failure pattern was missed
+- [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
+- [new-odd-answers-and-inputs](new-odd-answers-and-inputs.md): A proxy's error ended `--wait`, and odd inputs got wrong errors
+- [new-one-bad-etcd-disk](new-one-bad-etcd-disk.md): One flipped bit on one etcd member's disk landed a withdrawn change
+- [new-probe-without-history](new-probe-without-history.md): Under squash, the search for a partner blamed the change's own parent
+- [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
+- [new-retry-skips-failed-test](new-retry-skips-failed-test.md): A retry landed a broken change
+- [new-revision-lost-in-push](new-revision-lost-in-push.md): A failure's last explanation could be missing after a restore
+- [new-rewritten-squash](new-rewritten-squash.md): A child lost its edit after its parent's squash was amended or put back
+- [new-second-review-race](new-second-review-race.md): On Gitea, approving twice could withdraw the pull request
+- [new-stale-request-after-freeze](new-stale-request-after-freeze.md): A coordinator that woke from a freeze served requests whose senders had given up
+- [new-stray-with-reused-id](new-stray-with-reused-id.md): A stray process could outlive the search for it
+- [new-undone-squash-unnoticed](new-undone-squash-unnoticed.md): Two kinds of undone squash go unnoticed
+- [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node
+- [new-up-cannot-mend](new-up-cannot-mend.md): `up` could not mend a gate that had no leader
