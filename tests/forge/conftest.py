@@ -11,6 +11,8 @@ from tests.forge.github import schemas
 from tests.forge.github.team import GitHubTeam
 
 FORGES = ("gitea", "github")
+# For a story that tries only the shared code. The stand-in is the quicker.
+on_one_forge = pytest.mark.parametrize("connected", ["github"], indirect=True)
 
 
 @pytest.fixture(scope="session")
