@@ -458,7 +458,10 @@ def gate_refs(site):
     return dict(line.split() for line in listed.splitlines())
 
 
-@pytest.mark.parametrize("sign", ["a later term", "a later ending", "a later landing", "a dry run"])
+@pytest.mark.parametrize(
+    "sign",
+    ["a later term", "a later ending", "a later approval", "a later order", "a later landing", "a dry run"],
+)
 async def test_pins_that_are_older_than_the_lost_records_are_no_trace(site, sign):
     await site.elect()
     site.farm.held = True
@@ -470,6 +473,10 @@ async def test_pins_that_are_older_than_the_lost_records_are_no_trace(site, sign
     elif sign == "a later ending":
         other = await site.approve(site.host.change("X"))
         await site.ask(lambda service: service.withdraw(other.id))
+    elif sign == "a later approval":
+        await site.approve(site.host.change("X"))
+    elif sign == "a later order":
+        await site.ask(lambda service: service.pause("a freeze"))
     backup = await take_backup(site)
     await site.ask(lambda service: service.withdraw(regretted.id))
     site.farm.held = sign != "a later landing"
@@ -482,10 +489,11 @@ async def test_pins_that_are_older_than_the_lost_records_are_no_trace(site, sign
         site.host.git("update-ref", ref, value)
     site.configure("repo", dry_run=False)
 
+    doubted = "1-2" if sign == "a later approval" else "1"
     # The second time, the fence is the first restore's.
     for _ in range(2):
         leader = await catch_up_from(site, backup)
-        assert f"may have been withdrawn: {regretted.id}." in (await resume(site)).paused
+        assert f"may have been withdrawn: {doubted}." in (await resume(site)).paused
         await until(lambda: leader.leader._outbox.is_empty)  # noqa: B023
     assert (await site.approve(site.host.change("B"))).id > later.id
     if sign == "a later landing":

@@ -97,7 +97,13 @@ LISTED = {
         ("an old store's fence tells its branch", "if not branch and fence.owner.gate != gate:", "if False:"),
         ("a copy with ids of its own is refused", "if shared and shared[-1]", "if False and shared[-1]"),
         ("a copy with endings of its own is refused", "own.state != told.state or other_build", "False"),
-        ("a fence of an earlier term is stale", "fence.mark.epoch < last_epoch", "False"),
+        ("a fence of an earlier term is stale", "fence.mark.epoch < backup.last_epoch", "False"),
+        ("refs that lack an approval are stale", "next_change_of(fence, pins) < state.next_change", "False"),
+        (
+            "a fence that lacks an order is stale",
+            "not backup.took_over and saved_order",
+            "False and saved_order",
+        ),
         ("a fence that lacks a landing is stale", "if not landings or ", "if True or "),
     ],
     "coordinator/landing/orders.py": [

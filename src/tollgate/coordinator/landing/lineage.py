@@ -11,6 +11,7 @@ from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner, fences_by_branch
 from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.pins import Pin
+from tollgate.store.interface import RestoreMark
 
 # The last change that both records know is looked for among so many ids.
 COMPARED_IDS = 1000
@@ -90,11 +91,21 @@ class Lineage:
             f" {difference}. {_REMEDY}"
         )
 
-    async def is_stale(self, fence: Fence, last_epoch: int, landings: Sequence[Landed]) -> bool:
-        """Whether the gate went on after this fence: it was set back, or the gate was in a dry run."""
-        if fence.mark.epoch < last_epoch:
+    async def is_stale(
+        self, fence: Fence, pins: Sequence[Pin], backup: RestoreMark, landings: Sequence[Landed]
+    ) -> bool:
+        """Whether the gate went on after these refs: they were set back, or the gate was in a dry run."""
+        state = self._state
+        if fence.mark.epoch < backup.last_epoch:
             return True
-        if (known := self._state.newest_endings) and not await self._holds(fence.endings, known):
+        # An approval is pinned before it is recorded, and the push that drops its pin moves the fence.
+        if next_change_of(fence, pins) < state.next_change:
+            return True
+        # An upgrade counts as an order, but one made since the restore says nothing of the refs.
+        saved_order = fence.orders.index if fence.orders else 0
+        if not backup.took_over and saved_order < state.orders_index <= state.event_index(backup.last_index):
+            return True
+        if (known := state.newest_endings) and not await self._holds(fence.endings, known):
             return True
         if not landings or (last := landings[-1].commit) in fence.commits:
             return False

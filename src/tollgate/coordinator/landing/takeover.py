@@ -194,7 +194,7 @@ class Takeover:
         landings = await self._landings()
         if not await self._origin.has_fence():
             return Trace(fence, pins, landings, refs="gone")
-        if await self._lineage.is_stale(fence, mark.last_epoch, landings):
+        if await self._lineage.is_stale(fence, pins, mark, landings):
             return Trace(fence, pins, landings, refs="stale")
         return Trace(fence, pins)
 
