@@ -514,3 +514,21 @@ async def test_another_gates_landing_on_main_is_no_sign_of_an_older_fence(site, 
     site.host.git("update-ref", "refs/heads/main", "release")
     await catch_up_from(site, backup)
     assert (await site.approve(site.host.change("B"))).id == 2 and "no trace" not in await site.paused()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="main's last trailer is not the fence's")
+@pytest.mark.parametrize("move", ["a cherry-pick", "a rewind"])
+async def test_an_outside_move_of_main_is_no_sign_of_an_older_fence(site, move):
+    await back_up_idle(site)
+    host = site.host
+    first, _ = [await site.verdict((await site.approve(host.change(name))).id) for name in "AB"]
+    site.farm.held = True
+    await site.approve(host.change("C"))
+    await site.current.kill()
+    main = first.merged_as
+    if move == "a cherry-pick":
+        message = f"Squashed elsewhere\n\nTollgate-Change: 1 {host.change('R')} other\nTollgate-Build: 1\n"
+        main = host.git("commit-tree", "main^{tree}", "-p", "main", "-m", message)
+    host.git("update-ref", "refs/heads/main", main)
+    await catch_up_from(site, site.folder / "backup")
+    assert "no trace" not in await site.paused()
