@@ -135,6 +135,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-admin-and-pull-request](new-admin-and-pull-request.md): An admin's approval and a pull request's were confused in silence
 - [new-after-forced-off-main](new-after-forced-off-main.md): A change landed though the one in its `after` had been forced off main
 - [new-approval-outlives-withdrawal](new-approval-outlives-withdrawal.md): An approval from before a withdrawal queued the commit again
+- [new-backup-newer-by-approval](new-backup-newer-by-approval.md): Refs that lacked only an approval or an order passed for current
 - [new-burst-stops-wide](new-burst-stops-wide.md): A burst of approvals stopped an idle gate under `wide`
 - [new-cached-control](new-cached-control.md): A control replayed a cached pass
 - [new-cancel-of-a-token](new-cancel-of-a-token.md): A `/cancel` of a token's approval, or of a retried child, was ignored
@@ -145,6 +146,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-forge-settings](new-forge-settings.md): A change of `queue_on` or `label` withdrew the queue, or landed old reviews
 - [new-green-after-revert](new-green-after-revert.md): A reverted squash kept its green status when it was proposed again
 - [new-inner-pytest-deletes-old-runs](new-inner-pytest-deletes-old-runs.md): A test hung while its job deleted an earlier run of the suite
+- [new-intact-refs-called-stale](new-intact-refs-called-stale.md): An outside move of main makes intact refs look stale
 - [new-job-user-umask](new-job-user-umask.md): With a job user and a strict umask, no build ran
 - [new-last-line-unread](new-last-line-unread.md): A job's last line could go unread, so its failure pattern was missed
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
