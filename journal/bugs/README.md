@@ -152,6 +152,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
 - [new-odd-answers-and-inputs](new-odd-answers-and-inputs.md): A proxy's error ended `--wait`, and odd inputs got wrong errors
 - [new-one-bad-etcd-disk](new-one-bad-etcd-disk.md): One flipped bit on one etcd member's disk landed a withdrawn change
+- [new-probe-with-empty-diff](new-probe-with-empty-diff.md): A probe for a partner can have an empty diff
 - [new-probe-without-history](new-probe-without-history.md): Under squash, the search for a partner blamed the change's own parent
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
 - [new-retry-skips-failed-test](new-retry-skips-failed-test.md): A retry landed a broken change

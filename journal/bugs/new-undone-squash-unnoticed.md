@@ -10,6 +10,7 @@
 **Cause.** Whether main has undone a squash is judged by merging it again (`git/merge/undone.py`). An undoing that conflicts can't be told from a later edit in that way. At assembly only a whole undoing counts, so that an ordinary
 change ahead does not fail a stack.
 
-**Attempts.** Three rounds of fixes narrowed it, and independent, model-run testers broke the first two. Nobody has tried to break the third.
+**Attempts.** Three rounds of fixes narrowed it, and independent, model-run testers broke the first two. The last of them also showed, on real processes, that a revert by hand is missed if its message names the approved commit or a short id.
+Nobody has tried to break the third round.
 
 **Test.** `test_a_branch_is_not_merged_without_work_that_main_has_undone` is expected to fail.

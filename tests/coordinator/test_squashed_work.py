@@ -132,17 +132,15 @@ async def test_a_revert_that_was_resolved_by_hand_is_found(site, host):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
-@pytest.mark.parametrize("how", ["reworded", "in part"])
+@pytest.mark.parametrize("how", ["reworded", "by the approved id", "in part"])
 async def test_a_branch_is_not_merged_without_work_that_main_has_undone(site, host, how):
     feature = host.commit(host.first, lines(_3="mine") | ({"src/A.txt": "A"} if how == "in part" else {}))
     await landed(site, feature)
-    await landed(
-        site, host.commit(host.main, lines(_3="mine", _4="theirs")) if how == "reworded" else host.change("C")
-    )
+    later = {} if how == "in part" else {"_4": "theirs"}
+    await landed(site, host.commit(host.main, lines(_3="mine", **later) | {"src/C.txt": "C"}))
+    message = f"Revert\n\nThis reverts commit {feature}.\n" if how == "by the approved id" else "Back it out"
     site.farm.held = True
-    await site.approve(
-        host.commit(host.main, lines(_4="theirs") if how == "reworded" else lines(), "Back it out")
-    )
+    await site.approve(host.commit(host.main, lines(**later), message))
     again = await site.approve(host.change("B", feature))
     site.farm.held = False
     assert (await site.verdict(again.id)).state == "failed" or "mine" in host.git("show", f"main:{FILE}")
