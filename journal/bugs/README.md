@@ -161,6 +161,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-second-review-race](new-second-review-race.md): On Gitea, approving twice could withdraw the pull request
 - [new-stale-request-after-freeze](new-stale-request-after-freeze.md): A coordinator that woke from a freeze served requests whose senders had given up
 - [new-stray-with-reused-id](new-stray-with-reused-id.md): A stray process could outlive the search for it
+- [new-undo-approved-during-landing](new-undo-approved-during-landing.md): An undo that is approved while its parent lands can be missing from a diff
 - [new-undone-squash-unnoticed](new-undone-squash-unnoticed.md): Two kinds of undone squash go unnoticed
 - [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node
 - [new-up-cannot-mend](new-up-cannot-mend.md): `up` could not mend a gate that had no leader
