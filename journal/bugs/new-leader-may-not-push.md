@@ -15,5 +15,9 @@ A real push would have caught a hook that refuses one account, but each test wou
 
 **What an independent, model-run tester of this fix found.** With one coordinator, the notice stayed until the next push, since only a comparison with a standby cleared it. A lone leader now checks its access once a second while the notice stands (`test_a_lone_coordinator_notices_that_it_may_push_again`).
 
-**Open.** The same tester had a hook refuse main to the leader's key alone. The gate paused with the hook's words, and the leader stayed. So did one whose uploads were cut after 100 bytes, since a dry run sends nothing. No fix has been tried yet. The likeliest is to have a standby run the doomed push of `Origin.check_landing`, at most once a minute.
-`test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way` is expected to fail.
+**A branch rule, or a link that breaks off.** The same tester had a hook refuse main to the leader's key alone. The gate paused with the hook's words, and the leader stayed. So did one whose uploads were cut after 100 bytes, since a dry run sends nothing.
+After two failed pushes in a row, or a refused landing, the leader and a standby now take turns at the doomed push of `Origin.check_landing` (`leadership/push_trial.py`). The leader makes way if it fails four times and the standby passes the three in between.
+If the host objects to the change and not to the key, the leader's own trial passes, and it stays. By arithmetic, an origin that fails at random gives that pattern in under 1% of trials.
+Both of the tester's scripts hold, in 7 and 9 s. The tests are `test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way`, which had been expected to fail, and `test_a_leader_whose_pushes_fail_stays_unless_a_peer_always_does_better`.
+
+It costs two pushes a minute for each standby while the host refuses a landing, and at most 14 before a handover, all under `pushes_per_minute`. Putting the trial in the test of fitness was dropped unbuilt: that test runs five times a second.

@@ -4,7 +4,6 @@ import json
 import secrets
 import signal
 import socket
-import time
 from pathlib import Path
 
 import psutil
@@ -151,7 +150,6 @@ def test_a_lone_coordinator_notices_that_it_may_push_again(gate, project):
     until(lambda: "can't push" not in json.dumps(api.status()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test of fitness sends no push")
 @pytest.mark.parametrize(
     "trouble", ["export BARRED=1", 'last="dd bs=1 count=100 2>&- | $last"'], ids=["rule", "cut"]
 )
@@ -162,11 +160,9 @@ def test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way(gate, project,
     (barred / api.status()["leader"]).touch()
     approval = {"commit": project.branch("a"), "key": "a"}
 
-    # A leader with a read-only key has made way well within this time.
-    give_up_at = time.monotonic() + 20
-    until(lambda: api.send("POST", "/v1/changes", approval)[0] != 503 or time.monotonic() > give_up_at)
-    until(lambda: project.files() or time.monotonic() > give_up_at)
+    until(lambda: api.send("POST", "/v1/changes", approval)[0] != 503)
 
+    assert api.endings(api.approve(**approval)) == ["merged"]
     assert project.files() == {"a"}
 
 

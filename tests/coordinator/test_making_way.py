@@ -1,6 +1,7 @@
 """When a leader makes way, with a peer that answers as the test says."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -10,10 +11,11 @@ from tests.coordinator.rig import until
 from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.base.errors import Unavailable
 from tollgate.cell.relay import Relay
-from tollgate.coordinator.leadership import connectivity, election, standbys
+from tollgate.coordinator.leadership import connectivity, election, push_trial, standbys
 from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, Stranded, make_way
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.standbys import Standbys
+from tollgate.git.mirror.rate_limit import PushRateLimit
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, json_response, serve
 from tollgate.runtime.tasks import race
@@ -28,6 +30,7 @@ async def pair(tmp_path, monkeypatch):
     """The leader "a", whose context this is, and stand-ins for the standby "b" and a cell."""
     for module, names in (
         (connectivity, ("CHECK_SECONDS", "RETRY_SECONDS", "LEAD_SECONDS", "SILENT_LEAD_SECONDS")),
+        (push_trial, ("CHECK_SECONDS", "REST_SECONDS")),
         (standbys, ("CHECK_SECONDS",)),
         (election, ("LOOK_SECONDS",)),
     ):
@@ -44,6 +47,9 @@ async def pair(tmp_path, monkeypatch):
         pair.asked += 1
         return json_response({})
 
+    async def trial(_):
+        return json_response({}, 200 if pair.may_land else 503)
+
     async def health(request):
         is_cell = str(request.url.origin()) == cell
         return json_response(
@@ -53,6 +59,7 @@ async def pair(tmp_path, monkeypatch):
     def stand_in(url):
         app = web.Application()
         app.router.add_get(REACH_PATH, reach)
+        app.router.add_post(push_trial.TRIAL_PATH, trial)
         app.router.add_get("/healthz", health)
         return serve(app, url, Security())
 
@@ -62,9 +69,10 @@ async def pair(tmp_path, monkeypatch):
             tokens=Tokens(tmp_path),
             session=session,
             store=SimpleNamespace(get=succeed),
-            mirror=SimpleNamespace(probe=succeed, require_push_access=succeed),
+            mirror=SimpleNamespace(probe=succeed, require_push_access=succeed, pace=PushRateLimit(None)),
             disk=SimpleNamespace(problem=None),
             asked=0,
+            may_land=True,
             said={"role": "standby"},
             cell={},
         )
@@ -110,6 +118,35 @@ async def test_one_slow_fetch_does_not_cost_a_leader_its_place(pair, monkeypatch
     pair.mirror.probe = lambda: asyncio.Event().wait()
     await race(make_way(pair, "a", leader()), until(lambda: pair.asked > 3 * PEERS_LEAD))
     assert pair.asked > 3 * PEERS_LEAD
+
+
+async def hold_trials(pair, outcomes):
+    """Returns after 40 tries by a leader whose pushes fail. `outcomes` says, in a cycle, which tries pass."""
+    tries, outcome = [], itertools.cycle(outcomes)
+
+    async def check_landing():
+        tries.append(next(outcome))
+        if not tries[-1]:
+            raise Unavailable("refused")
+
+    failing = SimpleNamespace(pushes_fail=True, origin=SimpleNamespace(check_landing=check_landing))
+    await race(push_trial.make_way_for_pushes(pair, "a", failing), until(lambda: len(tries) >= 40))
+    return len(tries)
+
+
+async def test_a_leader_makes_way_for_a_peer_that_the_host_would_let_land(pair):
+    with pytest.raises(Stranded, match="but would from b"):
+        await hold_trials(pair, [False])
+
+
+@pytest.mark.parametrize(
+    ("own", "peers"),
+    [([True], True), ([False], False), ([False, False, False, True], True)],
+    ids=["the change is refused", "all are refused", "the origin is unsteady"],
+)
+async def test_a_leader_whose_pushes_fail_stays_unless_a_peer_always_does_better(pair, own, peers):
+    pair.may_land = peers
+    assert await hold_trials(pair, own) >= 40
 
 
 async def test_a_leader_that_no_cell_can_connect_to_makes_way(pair):

@@ -19,6 +19,7 @@ from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route, get_
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import PADDING
@@ -46,6 +47,7 @@ class Api:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
         self.app.router.add_get(REACH_PATH, self._reach)
         self.app.router.add_post(REACH_PATH, self._reach)
+        self.app.router.add_post(TRIAL_PATH, self._push_trial)
         self.app.router.add_get("/healthz", self._health)
         self.app.router.add_get("/metrics", self._metrics)
         self.app.router.add_get("/openapi.json", self._openapi)
@@ -160,11 +162,19 @@ class Api:
         return await self._election.leader.publisher.handle(request)
 
     async def _reach(self, request: web.Request) -> web.Response:
+        await self._require_fit(request)
+        await self._context.mirror.fetch(msgspec.json.decode(await request.read() or b"[]", type=list[str]))
+        return json_response({})
+
+    async def _push_trial(self, request: web.Request) -> web.Response:
+        await self._require_fit(request)
+        await try_as_standby(self._context.mirror)
+        return json_response({})
+
+    async def _require_fit(self, request: web.Request) -> None:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
         if problem := await why_unfit(self._context, self._election.name):
             raise Unavailable(f"this coordinator {problem}")
-        await self._context.mirror.fetch(msgspec.json.decode(await request.read() or b"[]", type=list[str]))
-        return json_response({})
 
     async def _health(self, request: web.Request) -> web.Response:
         """200 while this coordinator can serve requests, itself or through the leader."""

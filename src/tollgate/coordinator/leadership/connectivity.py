@@ -39,10 +39,10 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
     cells = (_reaches_cell(context, name, url) for url in context.config.cluster.cells.values())
     reads_store, fetches, pushes, *reached = await asyncio.gather(
         # Of several packets, since a link that loses large ones still renews a lease.
-        _works(context.store.get([f"probe/{number:0100}" for number in range(50)])),
+        works(context.store.get([f"probe/{number:0100}" for number in range(50)])),
         # A fetch and not a peek, so that a leader with a broken mirror makes way too.
-        _works(context.mirror.probe()),
-        _works(context.mirror.require_push_access()),
+        works(context.mirror.probe()),
+        works(context.mirror.require_push_access()),
         *cells,
     )
     if not reads_store:
@@ -52,7 +52,7 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
     return None if any(reached) else "has no cell that it reaches and that reaches it"
 
 
-async def _works(attempt: Awaitable[object]) -> bool:
+async def works(attempt: Awaitable[object]) -> bool:
     try:
         await attempt
     except Unavailable:
@@ -81,7 +81,7 @@ async def make_way(context: CoordinatorContext, name: str, leader: Leader) -> No
             await race(contest.prove_fit(name, leader), *(contest.follow(*peer) for peer in peers.items()))
         elif not peers and context.mirror.push_trouble:
             # No other push may come to show that the trouble is over.
-            await _works(context.mirror.require_push_access())
+            await works(context.mirror.require_push_access())
 
 
 class _Contest:
@@ -122,12 +122,13 @@ class _Contest:
 
 async def is_fit(context: CoordinatorContext, url: str, commits: Sequence[str] = ()) -> bool:
     """With `commits`, that coordinator must fetch them too."""
+    return await peer_passes(context, url + REACH_PATH, "POST" if commits else "GET", list(commits) or None)
+
+
+async def peer_passes(context: CoordinatorContext, url: str, method: str, body: object = None) -> bool:
     headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(PEER_SECONDS)
-    method, body = ("POST", list(commits)) if commits else ("GET", None)
     try:
-        async with context.session.request(
-            method, url + REACH_PATH, json=body, headers=headers, timeout=timeout
-        ) as response:
-            return response.ok
+        async with context.session.request(method, url, json=body, headers=headers, timeout=timeout) as reply:
+            return reply.ok
     except LINK_ERRORS:
         return False

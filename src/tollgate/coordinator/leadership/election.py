@@ -15,6 +15,7 @@ from tollgate.coordinator.leadership.connectivity import Stranded, make_way
 from tollgate.coordinator.leadership.handicap import make_way_for_commits
 from tollgate.coordinator.leadership.health import MISSES_TO_REPORT, CoordinatorHealth, ask_health
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
@@ -161,4 +162,5 @@ class Election:
             leader.run(),
             make_way(self._context, self.name, leader),
             make_way_for_commits(self._context, self.name, leader),
+            make_way_for_pushes(self._context, self.name, leader),
         )

@@ -134,7 +134,7 @@ class Leader:
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
         identity, lander_is_due = Identity(store, term), asyncio.Event()
-        self._origin = origin = Origin(mirror, lambda: identity.owner)
+        self.origin = origin = Origin(mirror, lambda: identity.owner)
         archive = Archive(store, state)
         self._kept = kept = KeptCommits(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
         self._identity, self._restore_notes = (
@@ -259,7 +259,7 @@ class Leader:
         while True:
             try:
                 # Moving the fence has shown that it takes custom refs.
-                await self._origin.check_landing()
+                await self.origin.check_landing()
             except Unavailable as error:
                 log.warning("the host failed its check", error=str(error))
                 self._host_problem = str(error) if isinstance(error, PushRefused) else None
@@ -287,6 +287,11 @@ class Leader:
             return True
         lacks_origin = self.engine.view.pauses.find("origin", "main_unread")
         return bool(lacks_origin) or self._lander.is_stuck or self.pool.no_cell_serves
+
+    @property
+    def pushes_fail(self) -> bool:
+        """One failure alone may have lost a race with someone else's push."""
+        return self.origin.failed_pushes > 1 or bool(self.engine.view.pauses.find("push_refused"))
 
     def readings(self, store_trouble: str | None) -> dict[str, float]:
         """For `metrics.GAUGES`."""

@@ -77,6 +77,8 @@ class Origin:
         # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
         self.pins = Pins(mirror)
         self._generation = mirror.generation
+        # In a row, of those that were meant to succeed.
+        self.failed_pushes = 0
 
     async def read_main(self, holder: Mark | None = None) -> Main:
         """With `holder`, it raises unless the fence is still that leader's."""
@@ -190,7 +192,7 @@ class Origin:
         pins = [Pin(epoch, index, _facts_of(approval), self._owner().gate, key) for approval, key in wanted]
         if edits := self.pins.adding(pins):
             try:
-                await push(self._mirror, self.pins.refspecs(edits))
+                await self._push(self.pins.refspecs(edits))
             except OriginDown:
                 # It may have happened, and then `unpin` must find them.
                 self.pins.apply(edits)
@@ -427,9 +429,17 @@ class Origin:
             refspecs.insert(0, f"{move[1]}:{self._mirror.branch}")
         self._seen = None
         self._own_fences.add(new.commit)
-        await push(self._mirror, [*refspecs, *self.pins.refspecs(edits)], leases)
+        await self._push([*refspecs, *self.pins.refspecs(edits)], leases)
         self.pins.apply(edits)
         self._seen, self._own_fences, self.newest_endings = new, {new.commit}, fence.endings
+
+    async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
+        try:
+            await push(self._mirror, refspecs, leases)
+        except Unavailable:
+            self.failed_pushes += 1
+            raise
+        self.failed_pushes = 0
 
     async def _doomed_push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> PushRefused | None:
         try:

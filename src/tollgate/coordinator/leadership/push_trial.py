@@ -1,0 +1,52 @@
+"""A leader whose pushes fail makes way for a coordinator whose pushes the host would take.
+
+The test of fitness sends nothing, so it can't see a branch rule or a link that breaks off. A trial is a real
+push that is bound to fail as a whole. It uses up turns of `pushes_per_minute`, so it is made seldom.
+"""
+
+import asyncio
+from typing import NoReturn
+
+from tollgate.coordinator.leadership.connectivity import (
+    CHECK_SECONDS,
+    Stranded,
+    peer_passes,
+    peers_of,
+    works,
+)
+from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.origin import Origin
+
+TRIAL_PATH = "/internal/push-trial"
+# An origin that fails at random seldom fails only the leader's tries, when they alternate with so many.
+PEERS_PASSES = 3
+REST_SECONDS = 60.0
+
+
+async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Leader) -> NoReturn:
+    """Raises `Stranded`. It stays if the host refuses what it pushes, or treats the others alike."""
+    while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        if leader.pushes_fail:
+            for peer, url in peers_of(context, name).items():
+                if await _does_better(context, url, leader):
+                    raise Stranded(
+                        f"the origin takes no landing from this coordinator, but would from {peer}"
+                    )
+            await asyncio.sleep(REST_SECONDS)
+
+
+async def _does_better(context: CoordinatorContext, url: str, leader: Leader) -> bool:
+    for _ in range(PEERS_PASSES):
+        if await works(leader.origin.check_landing()):
+            return False
+        if not await peer_passes(context, url + TRIAL_PATH, "POST"):
+            return False
+        context.mirror.pace.note_other_pusher()
+    return not await works(leader.origin.check_landing())
+
+
+async def try_as_standby(mirror: Mirror) -> None:
+    mirror.pace.note_other_pusher()
+    await Origin(mirror).check_landing()
