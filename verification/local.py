@@ -3,8 +3,8 @@
 import contextlib
 import json
 import os
-import select
 import subprocess
+import time
 from pathlib import Path
 from signal import SIGKILL
 
@@ -53,8 +53,15 @@ class LocalGate:
 
     def kill(self, nodes: list[dict], number: int = SIGKILL) -> None:
         """Returns once they are gone."""
-        handles = [os.pidfd_open(node["pid"]) for node in nodes]
         self.signal(nodes, number)
-        for handle in handles:
-            select.select([handle], [], [])
-            os.close(handle)
+        while any(_is_running(node["pid"]) for node in nodes):
+            time.sleep(0.01)
+
+
+def _is_running(pid: int) -> bool:
+    """A process whose first thread has ended keeps its files until the others have."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return not ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)

@@ -18,6 +18,7 @@ from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment, lock_files, summarize
 from tollgate.local.socket_owner import is_outside_sandboxes
+from tollgate.runtime.memory_file import open_memory_file
 from tollgate.runtime.net import is_loopback, serve
 
 MOST_AT_ONCE = 64
@@ -126,7 +127,7 @@ class _Server:
 @contextlib.asynccontextmanager
 async def _logged(service: str) -> AsyncIterator[int]:
     """Keeps git's words from the log's JSON lines. A pipe would be held open by whatever a hook leaves."""
-    file = os.memfd_create("stderr")
+    file = open_memory_file("stderr")
     try:
         yield file
         if words := summarize(os.pread(file, 2**16, 0)):

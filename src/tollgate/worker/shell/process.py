@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import io
 import json
 import os
@@ -15,12 +14,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tollgate.protocol.connection import BEATS_PER_LEASE
+from tollgate.runtime.memory_file import open_memory_file
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell import reaper
-
-MFD_CLOEXEC = 1
 
 
 class _Reaper(NamedTuple):
@@ -46,20 +44,13 @@ _PROGRAM = _zipped_program()
 _idle: list[_Reaper] = []
 
 
-def _file_in_memory() -> int:
-    """Conda's Python has no `os.memfd_create`."""
-    if (descriptor := int(ctypes.CDLL(None, use_errno=True).memfd_create(b"reaper", MFD_CLOEXEC))) < 0:
-        raise OSError(number := ctypes.get_errno(), os.strerror(number))
-    return descriptor
-
-
 def _take() -> _Reaper:
     while _idle:
         if (found := _idle.pop()).process.poll() is None:
             return found
         found.line.close()
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with theirs, os.fdopen(_file_in_memory(), "wb") as program:
+    with theirs, os.fdopen(open_memory_file("reaper"), "wb") as program:
         program.write(_PROGRAM)
         program.flush()
         # The last word is for whoever lists the processes.
