@@ -53,3 +53,26 @@ It also judged [the tests that earlier releases had loosened](bugs/k62-k65-loose
 | Entries of `tests/mutations` were reworded, moved or given another test | Each check that still exists keeps an entry. |
 
 The checker did not run the live trials. It ran four of the changed mutations, and a test noticed each.
+
+## The referee's excuse for dropped companions
+
+A third independent, model-run checker read the excuse and the stories of `test_hindrance.py`, as of 53d508d, and tried them on mutants. It saw no wrong verdict of the unchanged code. Both were too weak:
+
+- The referee let any pass lack a companion's files once two shards had failed in checks that held it. It asked for no passing control between them, counted a joint check against each companion, and never forgot.
+  With a mutant that drops a companion after any two failed checks, one outage landed a broken change in seven stories, and the referee reported no breach. Only the stories' own expectations failed.
+- The stories start and end all builds of a round together, so they try no overlap. Each of four conditions of the rule could be removed alone, and all stories still passed: that the control starts after the first failed check, that it ends before
+  the second starts, that it shows the same files, and that the two checks are of the same companions. The rewrite had also dropped the only story about flakes, with no successor.
+
+## The mutations since 0.3.0
+
+The same checker compared the two catalogues entry by entry. They had 470 and 655 entries. Of the 18 that are gone:
+
+| Entries | What became of the check |
+| --- | --- |
+| 7 about controls and outages | The proof of a verdict replaced that code, and has nine entries. |
+| 3 about a void failure's base | Failures are now kept by change, with entries such as "a void failure bars a newer base". |
+| "bare main shows nothing", "a control's copy may yet pass" | Like checks still existed in `core/apply_doubt.py`, with no entry. |
+| 2 of the forges, 2 of ports | The code was deleted with bugs 41 and 78. "what can't be read is held" guards what replaced the first two. |
+| "a restore checks the file first", "no variable holds the password" | Other entries guard the same checks: "a backup must be whole" and "no variable holds a token". |
+
+The changed entries of `core.py` and `forge.py` follow moved or reworded code, and remove no less than before.
