@@ -19,7 +19,7 @@ So a cell still turns them away if a peer can serve (`test_an_ailing_cell_tells_
 The first version called any disk with under 16 MiB free full, so the tester's disk of 16 MiB was full from the start. The limit is now the lesser of that and 2% of the disk.
 
 **A link that loses large packets.** An independent, model-run tester of the operator's tools had one cell lose packets of over 1,200 bytes. Its heartbeats and its probe of the leader were small, so it kept its workers, which lost every build.
-The probe now carries 4,000 bytes each way (`test_a_cell_whose_link_loses_large_packets_says_that_it_cannot_serve`), which is all that it costs. A link that loses them only between a cell and its workers still looks like those machines' own trouble.
+The probe now carries 4,000 bytes each way (`test_a_cell_whose_link_loses_large_packets_says_that_it_cannot_serve`), which is all that it costs. A link that loses them only between a cell and its workers has [its own fix](new-worker-loses-large-packets.md).
 
 **A second find.** The same tester filled a cell with one pack that was too large for it. The part that had been written stayed in a file with no name, so the disk stayed full after the change was withdrawn.
 A pack that breaks off now gives its room back (`test_a_pack_that_breaks_off_gives_its_room_back`).

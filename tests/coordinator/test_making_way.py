@@ -120,6 +120,24 @@ async def test_one_slow_fetch_does_not_cost_a_leader_its_place(pair, monkeypatch
     assert pair.asked > 3 * PEERS_LEAD
 
 
+async def test_a_coordinator_that_may_not_push_is_unfit_to_lead(pair):
+    async def refuse():
+        raise Unavailable("this key is read-only")
+
+    pair.mirror.require_push_access = refuse
+    assert await connectivity.why_unfit(pair, "a") == "can't push to the origin"
+
+
+async def test_a_lone_leader_tests_its_access_until_it_may_push_again(pair):
+    async def allow():
+        pair.mirror.push_trouble = None
+
+    pair.mirror.push_trouble, pair.mirror.require_push_access = "this key is read-only", allow
+    del pair.config.cluster.coordinators["b"]
+    await race(make_way(pair, "a", leader()), until(lambda: not pair.mirror.push_trouble))
+    assert not pair.mirror.push_trouble
+
+
 async def hold_trials(pair, outcomes):
     """Returns after 40 tries by a leader whose pushes fail. `outcomes` says, in a cycle, which tries pass."""
     tries, outcome = [], itertools.cycle(outcomes)

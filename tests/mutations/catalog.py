@@ -6,6 +6,7 @@ from tests.mutations import (
     core,
     forge,
     isolation,
+    leaders,
     merging,
     partners,
     pool,
@@ -28,6 +29,7 @@ MUTATIONS = {
         tools,
         verdicts,
         merging,
+        leaders,
     )
     for mutation, suites in listed.MUTATIONS.items()
 }

@@ -113,15 +113,15 @@ async def test_a_fetch_that_was_caught_in_a_frozen_cell_goes_on_through_another(
 
 
 @contextlib.asynccontextmanager
-async def wire(target):
-    """A way to `target` that stays open but carries nothing once the event is cleared."""
+async def wire(target, most_bytes=65536):
+    """A way to `target` that stays open but carries nothing once the event is cleared, or past that size."""
     url, flowing, tasks = reserve_url(), asyncio.Event(), []
     flowing.set()
 
     async def pump(reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while data := await reader.read(65536):
-                await flowing.wait()
+                await (flowing if len(data) <= most_bytes else asyncio.Event()).wait()
                 writer.write(data)
 
     async def join(reader, writer):
@@ -181,6 +181,18 @@ async def test_workers_leave_a_cell_that_cannot_write_to_its_disk(rig):
     await rig.run(1)
     assert rig.cell_of(1) != cell
     await rig.expect_pass(1)
+
+
+async def test_a_worker_leaves_a_cell_if_large_packets_are_lost_on_the_way_to_it(rig):
+    await rig.up(cells=2, machines=0, shards=1)
+    async with wire(rig.cells["cell0"], most_bytes=1200) as (lossy, _):
+        cells = [lossy, rig.cells["cell1"]]
+        machine = next(name for name in map("m{}".format, range(99)) if ranked(cells, name)[0] == lossy)
+        where = "--cell", ",".join(cells), "--tokens-dir", rig.folder / "tokens"
+        rig.start("w", "worker", *where, "--machine", machine, "--dir", rig.folder / machine)
+        await until(lambda: [each.cell for each in rig.pool.summary()] == ["cell1"])
+        await rig.run(1)
+        await rig.expect_pass(1)
 
 
 async def test_a_second_process_under_a_workers_name_does_not_go_to_another_cell(rig):

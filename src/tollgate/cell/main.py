@@ -12,7 +12,7 @@ from tollgate.base.config import Config
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
 from tollgate.cell.relay import Relay
-from tollgate.protocol.cell_status import CellStatus, cell_status
+from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, WORKER_PATH
 from tollgate.runtime.disk_watch import DiskWatch
@@ -40,8 +40,10 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
         workers, problem = sum(1 for _ in hub.reports()), disk.problem or relay.problem
         return CellStatus(name, hub.led, hub.epoch, workers, problem, relay.out_of_reach)
 
-    async def health(_: web.Request) -> web.Response:
-        return json_response(now := status(), 503 if now.error else 200)
+    async def health(request: web.Request) -> web.Response:
+        response = json_response(now := status(), 503 if now.error else 200)
+        response.headers.update(padding_for(request))
+        return response
 
     async def make_room() -> None:
         while True:

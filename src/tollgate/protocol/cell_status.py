@@ -2,10 +2,11 @@
 
 import aiohttp
 import msgspec
+from aiohttp import web
 
 from tollgate.protocol.connection import LINK_ERRORS
 
-# A cell sends it to a coordinator's /healthz, which sends it back. It takes several packets, as a pack does.
+# A node's /healthz sends it back. It takes several packets, as a pack does.
 PADDING = {"Tollgate-Padding": "x" * 4000}
 
 
@@ -25,10 +26,16 @@ class CellStatus(msgspec.Struct, omit_defaults=True):
         return self.led and not self.error
 
 
+def padding_for(request: web.Request) -> dict[str, str]:
+    return {name: text for name, text in PADDING.items() if name in request.headers}
+
+
 async def cell_status(session: aiohttp.ClientSession, url: str, seconds: float) -> CellStatus | None:
     """None if it does not answer."""
     try:
-        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(seconds)) as response:
+        async with session.get(
+            f"{url}/healthz", headers=PADDING, timeout=aiohttp.ClientTimeout(seconds)
+        ) as response:
             return msgspec.json.decode(await response.read(), type=CellStatus)
     except LINK_ERRORS:
         return None

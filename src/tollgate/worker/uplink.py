@@ -90,7 +90,9 @@ class Uplink:
 
     async def run(self) -> None:
         try:
-            await race(self._stay_attached(), self._go_home(), self._leave_ailing_cells())
+            await race(
+                self._stay_attached(), self._go_home(), self._test_own_cell(), self._leave_ailing_cells()
+            )
         finally:
             if self._lease_timer:
                 self._lease_timer.cancel()
@@ -121,6 +123,18 @@ class Uplink:
                 continue
             if await self._can_serve(self._home) and away is self._current and not self._owner.report().held:
                 self._move(away[1], self._home)
+
+    async def _test_own_cell(self) -> None:
+        """A way that loses large packets still carries the beats, but no tree."""
+        while True:
+            await asyncio.sleep(jittered(self.lease_seconds * HOMING_LEASES))
+            here = self._current
+            if (
+                here
+                and not await cell_status(self._session, here[0], self.lease_seconds)
+                and here is self._current
+            ):
+                self._cell_ails.set()
 
     async def _leave_ailing_cells(self) -> None:
         """With its job, and only for a cell that is well: through a time without any leader it stays.

@@ -22,7 +22,7 @@ from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
-from tollgate.protocol.cell_status import PADDING
+from tollgate.protocol.cell_status import padding_for
 from tollgate.runtime.net import has_hung_up, json_errors, json_response
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
@@ -180,7 +180,7 @@ class Api:
         """200 while this coordinator can serve requests, itself or through the leader."""
         health = self._election.health()
         response = json_response(health, 503 if health.error else 200)
-        response.headers.update({name: text for name, text in PADDING.items() if name in request.headers})
+        response.headers.update(padding_for(request))
         return response
 
     async def _metrics(self, _: web.Request) -> web.Response:

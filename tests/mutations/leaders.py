@@ -1,0 +1,56 @@
+"""The checks that keep one sick node from stopping the gate, and a new leader from guessing."""
+
+from tests.mutations.mutation import Mutation
+
+SICK = "tests/cluster/test_sick_nodes.py"
+MAKING_WAY = "tests/coordinator/test_making_way.py"
+DRAINING = "tests/cluster/test_draining.py"
+
+# For each file: its checks as (name, code, what stands there without it, the tests that answer for it).
+LISTED = {
+    "coordinator/leadership/election.py": (
+        (
+            "a leader without room makes way",
+            "            make_way_for_commits(self._context, self.name, leader),\n",
+            "",
+            f"{SICK}::test_a_leader_without_room_for_one_commit_makes_way_for_one_with_room",
+        ),
+        (
+            "a leader whose pushes fail makes way",
+            "            make_way_for_pushes(self._context, self.name, leader),\n",
+            "",
+            f"{SICK}::test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way",
+        ),
+    ),
+    "coordinator/leadership/connectivity.py": (
+        (
+            "a coordinator that may not push is unfit",
+            "if not (fetches and pushes):",
+            "if not fetches:",
+            MAKING_WAY,
+        ),
+        (
+            "a lone leader tests its access again",
+            "elif not peers and context.mirror.push_trouble:",
+            "elif False:",
+            MAKING_WAY,
+        ),
+        ("one slow answer moves no leader", "if has_failed else SILENT_LEAD_SECONDS", "", MAKING_WAY),
+    ),
+    "coordinator/leadership/push_trial.py": (
+        ("one lucky push moves no leader", "range(PEERS_PASSES)", "range(1)", MAKING_WAY),
+        ("a leader stays if all are refused", "if not await peer_passes(", "if False and (", MAKING_WAY),
+    ),
+    "cell/relay.py": (("a cell's probe is large", " headers=PADDING,", "", "tests/cell/test_relay.py"),),
+    "protocol/cell_status.py": (
+        ("a worker's probe is large", " headers=PADDING,", "", "tests/pool/test_faults.py"),
+    ),
+    "coordinator/service/commands.py": (
+        ("a new leader denies no machine", "if not self._pool.knows_all_machines:", "if False:", DRAINING),
+    ),
+    "coordinator/service/queries.py": (
+        ("and calls none idle", "if not (self._pool.knows_all_machines or", "if not (True or", DRAINING),
+    ),
+}
+
+MUTATIONS = {Mutation(file, *check): [tests] for file, checks in LISTED.items() for *check, tests in checks}
