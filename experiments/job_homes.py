@@ -51,17 +51,18 @@ JOBS = {
     "cp -al from ~/.cache": ("cp", "cp -al ~/.cache/mirror a"),
     "mv of an old folder of the home": ("mv", "mv ~/old/lib ~/old/new"),
     "a lock by mkdir": ("mkdir", "mkdir ~/db.lock; sleep 1; rmdir ~/db.lock"),
+    "a lock of another name": ("mkdir", "mkdir ~/busy; sleep 1; rmdir ~/busy"),
 }  # fmt: skip
 
 
-def read_only(mounts):
+def read_only(mounts, user):
     """But for ~/.cache, ~/.npm and the like, and for the folders on PATH."""
     mounts.allow(Access.READ, [Path.home()])
     mounts.allow(Access.WRITE, [Path.home() / name for name in (".cache", ".npm", "go/pkg")])
 
 
 DESIGNS = {
-    "real": (lambda mounts: None, ""),
+    "real": (lambda mounts, user: None, ""),
     "read-only": (read_only, ""),
     "another HOME": (read_only, "cp -a ~/.cache ~/old $OUTSIDE; HOME=$OUTSIDE; "),
     "own copy": (sandbox.give_own_home, ""),

@@ -38,3 +38,25 @@ No design can have everything. `mkdir ~/.x` is either an installer's record, whi
 And Linux links and renames only within one mount, while only a mount on the home can stop a job from creating a name that is not there yet. Landlock could, but it would also forbid every nested sandbox.
 
 So the copy stays, and the worker [looks for locks](bugs/new-lock-in-the-home.md) in it. None of the other 20 jobs was taken for one.
+
+## Why the three limits can't go together
+
+**Locks.** A lock works only if a neighbour sees what a job wrote. But what one job can show another can also change its verdict, as [a module in the home did](bugs/new-job-users-home-lasts.md). So any shared home lets a job poison another, and with private ones
+the only cure is to keep the two jobs apart. Keeping apart all jobs that write their home would need no guess, and would make most machines run one job at a time. What does tell a lock from an installer's record is that it is given back, and the worker now [goes by that](bugs/new-lock-in-the-home.md).
+
+**Links.** Linux links and renames only within one mount. If a lasting cache in the home is on the checkout's mount, so is each folder on the way to it, and the job can then create any name in the real home.
+Only Landlock or a second user id could forbid that. The first also forbids every mount, and so the manual's recipe for a container. An ordinary account has no second id.
+A cache outside the home has no such folder on its way, so an operator can move it and leave a link: `test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into`. The worker does not move an account's folders unasked.
+
+**Groups and renames.** An ordinary account's namespace maps one group, and an overlay won't copy up anything whose group it can't name.
+
+`experiments/home_edges.sh` tried each way round on Linux 7.3:
+
+| attempt | outcome |
+| --- | --- |
+| The cache on a second mount of the same disk | `EXDEV`, as before. |
+| `~/.cache` as a link to an open descriptor of the real one | Hard links work. But the descriptor's own path is `~/.cache`, so `realpath` gives `ELOOP` for everything in the cache. That fails more tools than it mends. |
+| `redirect_dir` for an ordinary account, to rename old folders | The kernel refuses the mount. |
+| Another group's folder made ahead in the upper layer, or given its own overlay | New files work in that folder, and not in those below it. An old file can't be changed. To be whole, each job would need a walk of the home and a real copy of all such files. |
+
+None was built. These two limits fail loudly, never pass a broken change, and have a remedy each.

@@ -13,8 +13,11 @@ A first version compared files' times with the precise clock, and missed a lock 
 
 A second tester got three locks past it: `~/android.lock`, which was taken for a tool's folder, one under a `~/.config` that was a link, and any in a home that is rebuilt entry by entry, where old times hid them. Each is noticed now.
 
-**Test.** `test_a_job_that_locks_its_own_copy_of_the_home_needs_the_machine`, with each kind of lock in each kind of home.
+A lock of any other name, such as `mkdir ~/busy`, looks like any new folder while it is held. But it is given back, and an installer's record is not. So at a job's end, anything small that it made, kept for two looks and deleted counts too.
+The bound on size spares a download and a work folder. The watch also holds the job's mount namespace now: the last look had missed every folder of a home that is built entry by entry.
 
-**Cost.** Such a job runs alone, and often starts twice. Every other job's home is listed 20 times a second, within 5% of one core. An empty job took 39 to 46 ms, against 41 to 45 before, in three alternating runs on an idle machine.
+**Test.** `test_a_job_that_locks_its_own_copy_of_the_home_needs_the_machine` and `test_a_lock_of_any_name_is_known_by_being_given_back`, with each kind of lock in each kind of home.
 
-**Open.** A lock that is neither a `flock` nor a record lock, and has no telling name, is not noticed. Nor is one that is deeper than four levels, in a listed tool's folder, or gone within 50 ms. Nothing tells `mkdir ~/busy` from any new folder, and a test of it is expected to fail.
+**Cost.** Such a job runs alone, and often starts twice. One whose lock has no telling name first runs to its end. Every other job's home is listed 20 times a second, within 5% of one core. An empty job took 39 to 46 ms, against 41 to 45 before, in three alternating runs on an idle machine.
+
+**Open.** A lock is not noticed in a listed tool's folder. Nor, but for a `flock`, is one that is deeper than four levels or gone within about 100 ms. One with no telling name is missed if the job fails while it holds it, so that failure counts. Running again every failed job that has left something in its home would empty the machine for each failure. `test_every_lock_in_the_home_is_noticed` is expected to fail.

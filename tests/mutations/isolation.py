@@ -103,6 +103,7 @@ LISTED = {
     "worker/sandbox/own_locks.py": (
         (NEIGHBOURS,),
         ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(path)", "False"),
+        ("so is a lock that is given back", "if is_small and self._made[own].was_held:", "if False:"),
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),

@@ -77,6 +77,8 @@ def make_home(folder, monkeypatch):
 async def test_a_job_does_the_same_with_and_without_isolation(tmp_path, monkeypatch, command):
     if missing := [tool for word, tool in NEEDS.items() if f"{word} " in command and not shutil.which(tool)]:
         pytest.skip(f"needs {missing[0]}")
+    # What a slow job makes and deletes in its home looks like a lock, so other tests must be no neighbours.
+    monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
     outputs = []
     for enabled in (False, True):
         with monkeypatch.context() as patch:
@@ -158,6 +160,15 @@ def test_an_ordinary_accounts_job_changes_any_folder_of_its_home(tmp_path, monke
 async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeypatch):
     make_home(tmp_path, monkeypatch)
     assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == Verdict(True)
+
+
+async def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
+    make_home(tmp_path, monkeypatch)
+    (tmp_path / "cache").mkdir()
+    (tmp_path / "home/.cache").symlink_to(tmp_path / "cache")
+    job, output = start(tmp_path, f"{MOVE} $(mktemp) ~/.cache/file && ln ~/.cache/file linked")
+    assert await job == Verdict(True), output
+    assert (tmp_path / "cache/file").exists()
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")

@@ -265,8 +265,7 @@ async def test_a_job_that_locks_its_own_copy_of_the_home_needs_the_machine(
     tmp_path, home, command, has_store
 ):
     if has_store:
-        (home / ".git-credentials").touch()
-        (home / ".gitconfig").write_text("[credential]\nhelper = store\n")
+        use_a_store(home)
     runner = shell_runner(tmp_path / "job", command)
     async with neighbour(tmp_path, "", 0):
         with pytest.raises(Disturbed, match="keeps no other job out"):
@@ -323,11 +322,56 @@ async def test_locks_that_are_shared_or_a_tools_own_stop_no_job(tmp_path, home):
         assert await job == Verdict(True), output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from any other new folder")
-async def test_a_lock_in_the_home_that_is_not_named_like_one_keeps_a_neighbour_out(tmp_path, home):
-    async with neighbour(tmp_path, f"os.mkdir('{home}/busy')", 0):
-        with contextlib.suppress(Disturbed):
-            assert await start(tmp_path / "job", "mkdir ~/busy")[0] == Verdict(False)
+def use_a_store(home):
+    """The job's home is then built entry by entry, with an overlay for each folder."""
+    (home / ".git-credentials").touch()
+    (home / ".gitconfig").write_text("[credential]\nhelper = store\n")
+
+
+# The worker answers each `flock` before it looks at the home, so these wait for its looks however slow it is.
+HOLD = "for _ in 1 2 3 4 5 6 7 8; do flock . sleep 0.06; done"
+GIVEN_BACK = {
+    "folder": f"mkdir ~/busy; {HOLD}; rmdir ~/busy",
+    "folder with an owner": f"mkdir ~/.app/busy; echo $$ > ~/.app/busy/owner; {HOLD}; rm -r ~/.app/busy",
+    "file in a new folder": f"mkdir -p ~/a/b; set -C; seq 99 > ~/a/b/in-use; {HOLD}; rm ~/a/b/in-use",
+    "link behind a link": f"ln -s $$ ~/.config/mine; {HOLD}; rm ~/.config/mine",
+    "token that is renamed": f"mv ~/db ~/taken; {HOLD}; mv ~/taken ~/db",
+    "by a job that fails": f"mkdir ~/busy; {HOLD}; rmdir ~/busy; false",
+}
+
+
+@pytest.mark.parametrize("has_store", [False, True], ids=["overlay", "entry by entry"])
+@pytest.mark.parametrize("command", GIVEN_BACK.values(), ids=GIVEN_BACK)
+async def test_a_lock_of_any_name_is_known_by_being_given_back(tmp_path, home, command, has_store):
+    if has_store:
+        use_a_store(home)
+    async with neighbour(tmp_path, "", 0):
+        with pytest.raises(Disturbed, match="keeps no other job out"):
+            await start(tmp_path / "job", command)[0]
+
+
+@pytest.mark.parametrize("has_store", [False, True], ids=["overlay", "entry by entry"])
+async def test_what_a_job_installs_or_downloads_in_its_home_is_no_lock(tmp_path, home, has_store):
+    if has_store:
+        use_a_store(home)
+    command = f"""set -e; cd; mkdir .app/plugins src unpacked; echo 1 > .app/installed
+    seq 999 > download; seq 999 > unpacked/program; touch $(seq -f src/%g 20); cd -
+    {HOLD}; rm -r ~/download ~/src ~/unpacked ~/db"""
+    async with neighbour(tmp_path, "", 0):
+        job, output = start(tmp_path / "job", command)
+        assert await job == Verdict(True), output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker does not see these as locks")
+@pytest.mark.parametrize(
+    "command",
+    ["mkdir ~/busy; false", f"mkdir -p ~/a/b/c/d/busy; {HOLD}; rmdir ~/a/b/c/d/busy"],
+    ids=["held at a failure", "five levels deep"],
+)
+async def test_every_lock_in_the_home_is_noticed(tmp_path, home, command):
+    async with neighbour(tmp_path, "", 0):
+        (ending,) = await asyncio.gather(start(tmp_path / "job", command)[0], return_exceptions=True)
+    assert isinstance(ending, Disturbed)
 
 
 async def test_a_turn_lasts_until_what_the_job_left_has_been_deleted(tmp_path):

@@ -5,6 +5,7 @@ The reaper imports this module, which therefore needs only the standard library.
 
 import contextlib
 import fcntl
+import itertools
 import os
 import re
 import stat
@@ -42,6 +43,8 @@ DEEPEST = 4
 LARGEST_FOLDER = 2000
 # A lock holds a process id or the like. A larger file of such a name lists a project's dependencies.
 LARGEST_LOCK_BYTES = 128
+# What a job makes and then deletes is a download or a work folder if it is larger than this.
+MOST_BYTES_GIVEN_BACK, MOST_ENTRIES_GIVEN_BACK = 1024, 8
 # Looking takes at most this share of the time.
 _SHARE = 0.05
 # It is CLOCK_REALTIME_COARSE, which lags behind the usual clock.
@@ -64,6 +67,15 @@ class _Place(NamedTuple):
         return _DESCRIPTORS / str(self.descriptor)
 
 
+class _Made(NamedTuple):
+    """Something of the job's that the machine's home lacks."""
+
+    path: Path
+    size: int
+    # More than one look has found it, so it is not the draft of a file that is being replaced.
+    was_held: bool
+
+
 class OwnLocks:
     """Looks at the job's own copies of `places`: the home, and where its hidden links lead, by their names.
 
@@ -72,6 +84,9 @@ class OwnLocks:
     """
 
     def __init__(self, places: Mapping[str, str], init: int) -> None:
+        # Without this, the mounts inside a place would end with the job, before the last look.
+        self._namespace = os.open(f"/proc/{init}/ns/mnt", os.O_RDONLY)
+        self._made: dict[Path, _Made] = {}
         self._places = []
         for name, path in places.items():
             with contextlib.suppress(FileNotFoundError, NotADirectoryError):
@@ -87,6 +102,7 @@ class OwnLocks:
             self._began_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
 
     def close(self) -> None:
+        os.close(self._namespace)
         for place in self._places:
             os.close(place.descriptor)
 
@@ -112,6 +128,19 @@ class OwnLocks:
         self.due = time.monotonic() + max(LOOK_SECONDS, (time.thread_time() - began) / _SHARE)
         return found
 
+    def given_back(self) -> Path | None:
+        """Once the job has ended. An installer leaves what it makes, and a lock of any name is deleted."""
+        gone = {own for own in self._made if not os.path.lexists(own)}
+        sizes: dict[Path, list[int]] = {}
+        for own in gone:
+            outermost = [own, *itertools.takewhile(gone.__contains__, own.parents)][-1]
+            sizes.setdefault(outermost, []).append(self._made[own].size)
+        for own, within in sizes.items():
+            is_small = len(within) <= MOST_ENTRIES_GIVEN_BACK and sum(within) <= MOST_BYTES_GIVEN_BACK
+            if is_small and self._made[own].was_held:
+                return self._made[own].path
+        return None
+
     def _locks_at(self, own: Path, name: PurePath, machines: Path) -> Iterator[Path]:
         """`own` has that `name` in the home, and stands for `machines`. The job may delete it meanwhile."""
         with contextlib.suppress(OSError):
@@ -119,7 +148,10 @@ class OwnLocks:
                 return
             facts = own.stat(follow_symlinks=own.parent == _DESCRIPTORS)
             # A cache has the machine's own time, and so has whatever the job has left alone.
-            newer_ns = facts.st_ctime_ns - _changed_ns(machines)
+            newer_ns = facts.st_ctime_ns - (machines_ns := _changed_ns(machines))
+            if not machines_ns:
+                size = facts.st_size if stat.S_ISREG(facts.st_mode) else 0
+                self._made[own] = _Made(machines, size, was_held=own in self._made)
             if newer_ns > 0 and _is_lock(own, name, facts, is_new=facts.st_ctime_ns >= self._began_ns):
                 yield machines
             elif newer_ns and stat.S_ISDIR(facts.st_mode) and len(name.parts) < DEEPEST:

@@ -145,7 +145,13 @@ class AddressWatch:
                 self._answer(listener)
         self.recheck(time.monotonic())
 
-    def recheck(self, until: float = math.inf) -> None:
+    def look_last(self) -> None:
+        """Once the job has ended by itself."""
+        self.recheck(math.inf)
+        if self._locks:
+            self._need_machine_for(self._locks.given_back())
+
+    def recheck(self, until: float) -> None:
         if self._locks and self._locks.due <= until:
             self._need_machine_for(self._locks.look())
         while self._called and self._next_recheck <= until:

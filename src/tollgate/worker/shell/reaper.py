@@ -159,7 +159,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 watch_home = partial(addresses.watch_home, given["own_home"]) if is_watched else None
                 furnish(line, given["steps"], output, watch_home)
             ending = watch(job.pid, worker, addresses)
-            addresses.recheck()
+            addresses.look_last()
         except Interrupted:
             ending = INTERRUPTED
         finally:
