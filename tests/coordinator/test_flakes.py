@@ -1,14 +1,19 @@
 """What counts as a flake, and as useful time. Stories supply the builds."""
 
+import math
+from collections import Counter
+
 import pytest
 
 from tests.coordinator.test_catalog import EmptyStore
+from tests.policy.traffic import Play, changes
 from tests.stories.story import Story
 from tollgate.base.config import Job
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.core.model import Symptom
+from tollgate.lab.sim import replay
 
 
 @pytest.fixture
@@ -88,13 +93,65 @@ async def test_a_pass_under_other_jobs_proves_no_flake(history):
     assert not any(flake.proven for flake in (await history(gate).flakes(10)).flakes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells so short an outage from flakes")
 async def test_an_outage_that_strikes_three_builds_is_no_flake(history):
     gate = Story("wide")
     gate.approve(*"ABC")
     gate.fails("ABC", "AB", "A", test="test_database")
     gate.play()
     assert (await history(gate).flakes(10)).flakes == []
+
+
+def outage(gate: Story, names: str, rounds: int) -> None:
+    """Changes arrive during it, one a round. Every build fails, but for those that hold only the docs, D."""
+    for name in names.ljust(rounds):
+        gate.approve(*name.strip())
+        gate.wait(100)
+        for run in list(gate.workers.runs):
+            if run in gate.workers.runs and gate.name(run.build).lstrip("-") == "D":
+                gate.passes(run)
+            elif run in gate.workers.runs:
+                gate.shard_ends(run, 0, "failed", "test_database")
+    gate.play()
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+@pytest.mark.parametrize(("names", "rounds"), [("A", 2), ("AB", 2), ("DAB", 3), ("ABC", 4)])
+async def test_short_outages_are_no_flakes(history, policy, names, rounds):
+    gate = Story(policy)
+    outage(gate, names, rounds)
+    outage(gate, "XY", 2)
+    gate.expect(merged=names + "XY")
+    assert (await history(gate).flakes(10)).flakes == []
+
+
+async def test_a_test_that_an_outage_failed_only_once_is_no_flake_if_that_build_failed_others(history):
+    gate = Story("wide")
+    gate.approve(*"AB")
+    gate.world.gate.symptom_seen(gate.world.now, gate.run("AB").build, Symptom(0, 5, "test_of_b"))
+    gate.fails("AB", "A", test="test_database")
+    gate.play()
+    assert (await history(gate).flakes(10)).flakes == []
+
+
+async def test_a_test_that_fails_every_other_build_of_a_burst_is_a_flake(history):
+    gate = Story("wide")
+    gate.approve(*"ABCDEF")
+    gate.passes("AB", "ABCD", "ABCDEF")
+    gate.fails("ABCDE", "ABC", "A", test="test_clock")
+    gate.play()
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.failures) == ("test_clock", 3)
+
+
+async def test_a_busy_queue_lists_each_flaky_test_though_few_of_its_passes_land(tmp_path, monkeypatch):
+    monkeypatch.setattr(replay, "RECORDS_BETWEEN_ARCHIVES", math.inf)
+    play = Play(changes(400, 150), flake_rate=0.05, flaky_tests=5, run_spread=0.1)
+    play.to_the_end()
+    indexer = Indexer(play.sim.config, tmp_path, EmptyStore(), play.state)
+    listed = {flake.test for flake in (await HistoryQueries(indexer).flakes(10)).flakes}
+    indexer.catalog.close()
+    failed = Counter(build.failure.test for build in play.builds if build.failure)
+    assert listed >= {test for test, count in failed.items() if count > 3} > set()
 
 
 async def test_a_failure_that_a_later_pass_carried_is_only_a_guess(history):

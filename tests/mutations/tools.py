@@ -13,4 +13,10 @@ MUTATIONS = {
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""
     ): AUDIT,
+    Mutation(
+        "coordinator/history/outages.py",
+        "an outage is no flake",
+        "if later.began < earlier.over:",
+        "if False:",
+    ): ["tests/coordinator/test_flakes.py"],
 }

@@ -51,11 +51,13 @@ CREATE TABLE children (parent INTEGER, change INTEGER, PRIMARY KEY (parent, chan
 
 CREATE TABLE builds (
     id INTEGER PRIMARY KEY, final INTEGER, change INTEGER, kind TEXT, state TEXT, hung INTEGER,
-    base TEXT, tree TEXT, selection INTEGER, started_at REAL, ended_at REAL, worker_seconds REAL
+    base TEXT, tree TEXT, selection INTEGER, started_at REAL, ended_at REAL, worker_seconds REAL,
+    subject INTEGER, excused INTEGER
 );
 CREATE INDEX builds_by_time ON builds (ended_at);
 CREATE INDEX builds_by_change ON builds (change);
 CREATE INDEX builds_passed ON builds (tree) WHERE state = 'passed';
+CREATE INDEX controls_passed ON builds (subject) WHERE state = 'passed' AND subject IS NOT NULL;
 CREATE INDEX builds_provisional ON builds (id) WHERE NOT final;
 CREATE TABLE failures (build INTEGER, test TEXT, ahead_runs TEXT, PRIMARY KEY (build, test)) WITHOUT ROWID;
 """
@@ -226,10 +228,10 @@ def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool
             (
                 *(build.id, final, build.change, build.kind, build.state, has_hung(build)),
                 *(build.base[:DIGITS], tree, selection),
-                *(build.started_at, build.ended_at, worker_seconds(build)),
+                *(build.started_at, build.ended_at, worker_seconds(build), build.subject, build.excused),
             )
         )
-        if build.excused or build.subject or build.purpose == "partner":
+        if build.purpose == "partner":
             continue
         tests = {each.test for each in build.symptoms if each.test}
         tests |= {each.test for each in build.results if each.test and each.outcome == "failed"}

@@ -3,19 +3,25 @@
 A flake is proven if the same tree also passed with the same diff and jobs. With another diff, a job may have
 skipped the test. It is only a guess if every change in the build went on to merge as it was, since what
 landed in between may have repaired it. A failure that repeats for one change supports no guess.
+A test is listed only if one of its failures can't be put down to an outage.
 """
 
+import json
 import sqlite3
+from collections.abc import Iterator
 
 import msgspec
 
 from tollgate.api.schemas import Flake
+from tollgate.coordinator.history import outages
 from tollgate.core.doubt import RED_AFTER_FAILURES
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0
+# So many builds may pass during an outage for want of a test to run. They are looked for among the next few.
+OTHER_PASSES, NEAR_BUILDS = 5, 200
 
-FLAKES = """
+FLAKED = """
 WITH red AS (
     SELECT base FROM builds AS b WHERE change IS NULL AND tree IS NOT NULL AND state = 'failed'
     GROUP BY base
@@ -28,7 +34,7 @@ WITH red AS (
         count(*) OVER (PARTITION BY f.test, b.change) > 1 AS repeated,
         own.state = 'merged' AS merged, own.build AS decider
     FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build LEFT JOIN endings AS own ON own.id = b.change
-    WHERE b.base NOT IN red
+    WHERE b.base NOT IN red AND b.subject IS NULL AND NOT b.excused
 ), flaked AS (
     SELECT *, state = 'failed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
     WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
@@ -36,7 +42,26 @@ WITH red AS (
         WHERE ahead.state != 'merged'
             AND ahead.id BETWEEN json_extract(run.value, '$[0]') AND json_extract(run.value, '$[1]')
     )
-), fallout AS (
+)"""
+# The failures of good trees, of controls and of known outages, each with the passes that end its spell:
+# of its tree, of a control of its change, the one that landed that, and the next after `OTHER_PASSES`.
+FAILURES = f"""{FLAKED}, alike AS (
+    SELECT test, id FROM flaked UNION ALL
+    SELECT test, id FROM failures CROSS JOIN builds ON id = build WHERE subject IS NOT NULL OR excused
+)
+SELECT test, b.id, b.started_at, b.ended_at, (
+    SELECT json_group_array(json_array(id, started_at, ended_at)) FROM builds WHERE id IN (
+        SELECT id FROM builds WHERE state = 'passed' AND tree = b.tree AND selection = b.selection
+        UNION ALL SELECT id FROM builds WHERE state = 'passed' AND subject = coalesce(b.subject, b.change)
+        UNION ALL SELECT build FROM endings WHERE state = 'merged' AND id = coalesce(b.subject, b.change)
+        UNION ALL SELECT (
+            SELECT id FROM builds WHERE state = 'passed' AND id BETWEEN b.id AND b.id + {NEAR_BUILDS}
+            ORDER BY id LIMIT 1 OFFSET {OTHER_PASSES}
+        )
+    )
+) FROM alike CROSS JOIN builds AS b USING (id)
+"""
+FLAKES = f"""{FLAKED}, fallout AS (
     SELECT f.id, f.test, count(*) AS runs,
         sum(c.worker_seconds) AS work, sum(c.ended_at - c.started_at) AS wait
     FROM flaked AS f CROSS JOIN builds AS c INDEXED BY builds_by_time
@@ -59,7 +84,7 @@ WITH red AS (
 SELECT test, max(same_tree) AS proven, count(*) AS failures, sum(same_tree) AS same_tree_passed, since_change,
     min(id) AS first_build, max(id) AS last_build, min(ended_at) AS first_at, max(ended_at) AS last_at,
     sum(runs) AS wasted_runs, sum(work) AS worker_seconds, sum(wait) AS wait_seconds
-FROM costed GROUP BY test
+FROM costed GROUP BY test HAVING NOT min(id IN (SELECT value FROM json_each(:struck)))
 ORDER BY proven DESC, wasted_runs DESC, failures DESC, wait_seconds DESC, test LIMIT :limit
 """
 RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state IN ('passed', 'failed')"
@@ -67,9 +92,10 @@ RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state I
 
 def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
     """The proven ones first, and then the worst first."""
+    struck = json.dumps([*outages.struck_builds(_failures(db))])
     db.row_factory = sqlite3.Row
     rows = db.execute(
-        FLAKES, {"red": RED_AFTER_FAILURES, "fallout": FALLOUT_SECONDS, "limit": limit}
+        FLAKES, {"red": RED_AFTER_FAILURES, "fallout": FALLOUT_SECONDS, "struck": struck, "limit": limit}
     ).fetchall()
     # One pass over the builds, from the newest, counts those since each test's first flake.
     runs_since, runs, below = {}, 0, 2**62
@@ -78,3 +104,9 @@ def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
         below = first
     found = [{**row, "runs": max(row["failures"], runs_since[row["first_build"]])} for row in rows]
     return msgspec.convert(found, list[Flake], strict=False)
+
+
+def _failures(db: sqlite3.Connection) -> Iterator[outages.Failure]:
+    for test, id, started_at, ended_at, passes in db.execute(FAILURES, {"red": RED_AFTER_FAILURES}):
+        began = (started_at, id)
+        yield outages.Failure(test, began, id, outages.over(began, ended_at, json.loads(passes)))
