@@ -7,7 +7,7 @@ from tests.audit.story import Story
 from tests.audit.test_checks import drops_part_of_a_parent, revert_outside
 from tests.git.rig import Host
 from tollgate.audit import checks, evidence
-from tollgate.audit.git_checks import DRY_RUN, FOREIGN
+from tollgate.audit.git_checks import DRY_RUN, FOREIGN, RESTORED
 from tollgate.audit.origin import Origin
 from tollgate.audit.shell import Git
 from tollgate.cli.main import main
@@ -96,6 +96,23 @@ def test_a_take_over_of_a_gate_that_squashed(story):
     story.configure("job")
     story.merge(story.approve({"readme": "third"}, on=a))
     assert story.audit().breaches == []
+
+
+@pytest.mark.parametrize("is_lost_later", [False, True])
+def test_a_landing_that_was_forced_off_main_in_lost_records(story, is_lost_later):
+    story.merge(a := story.approve())
+    told = {"id": a, "commit": story.commits[a], "state": "merged", "merged_as": story.main, "build": 1}
+    story.events, story.clients, story.ran = [], [], []
+    story.record("elected", epoch=2, leader="two")
+    story.record("restored", next_change=2, next_build=2)
+    story.record("recovered", change=a, ending={"change": told})
+    story.record("caught_up")
+    story.move_main(story.main if is_lost_later else story.first)
+    story.main = story.first
+    findings = story.audit()
+    # Once the record has seen it on main, only a rewind on record excuses its loss.
+    assert [breach.check for breach in findings.breaches] == ["overwritten"] * is_lost_later
+    assert RESTORED in findings.unchecked
 
 
 def test_a_dry_run_beside_a_live_gate(story):

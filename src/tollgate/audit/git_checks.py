@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from functools import cached_property
 
-from tollgate.audit.evidence import Evidence
+from tollgate.audit.evidence import Event, Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.history import History, Merge
 from tollgate.audit.merge_checks import GONE, MergeChecks
@@ -42,7 +42,7 @@ class GitChecks:
         commits = self._origin.commits(merge.commit for merge in self._history.merges)
         merges = []
         for merge in self._history.merges:
-            self._on_main(merge.commit, merge.landed["index"], f"changes {merge.step['changes']}")
+            self._on_main(merge.commit, merge.landed, f"changes {merge.step['changes']}")
             if commit := commits.get(merge.commit):
                 self._shape(merge, commit)
                 merges.append((merge, commit))
@@ -53,10 +53,14 @@ class GitChecks:
         self._main_line()
         self._outside_pushes()
 
-    def _on_main(self, commit: str, index: int, what: str) -> bool:
+    def _on_main(self, commit: str, ending: Event, what: str) -> bool:
         held = commit in self._line or self._origin.holds(self._evidence.main, commit)
-        if not held and index < self._rewound_at:
+        if not held and ending["index"] < self._rewound_at:
             self._skip(REWOUND)
+            return False
+        if not held and ending["type"] == "recovered":
+            # The lost records may have had a rewind too. `_outside_pushes` checks each main seen since.
+            self._skip(RESTORED)
             return False
         return self._require("on-main", held, f"{what} merged as {commit[:12]}, which is not on main")
 
@@ -105,7 +109,7 @@ class GitChecks:
             ending, commit, merged_as = change.ending, self._history.commit_of(id), change.merged_as
             if not (ending and ending["type"] in ("arrived", "recovered") and commit and merged_as):
                 continue
-            if self._on_main(merged_as, ending["index"], f"change {id}"):
+            if self._on_main(merged_as, ending, f"change {id}"):
                 own = self._landings[merged_as].changes if merged_as in self._landings else []
                 held = commit in named or (str(id), commit) in own or grafted.holds(merged_as, commit)
                 self._require("on-main", held, f"change {id} is said to be in {merged_as[:12]}, and is not")
