@@ -232,11 +232,10 @@ async def test_a_backup_from_between_two_restores_learns_of_a_change_that_it_too
     assert (await site.change(change.id)).state == "merged"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="packs are made only at the approval")
 async def test_an_upgraded_dry_run_keeps_the_commits_that_it_had_queued(site):
     leader = await lead(site, dry_run=True)
     change = await site.approve(site.host.change("A"))
     # As an earlier release left the store.
     await site.store.delete(leader.term, kept_commits._row(1), kept_commits._row(2))
-    await (await lead(site, dry_run=True)).checkpoints.lander_has_had_its_turn()
-    assert await kept(site) == [change.id]
+    await lead(site, dry_run=True)
+    await until_kept(site, [change.id])

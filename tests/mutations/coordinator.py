@@ -100,6 +100,11 @@ LISTED = {
     ],
     "coordinator/storage/kept_commits.py": [
         ("a commit that is gone is noticed", "if not mirror.has(each.commit)}", "if False}"),
+        (
+            "an upgraded dry run keeps its commits",
+            "if ids := self._missing[:MISSING_AT_ONCE]:",
+            "if ids := []:",
+        ),
     ],
     "coordinator/landing/restore_notes.py": [
         ("a withdrawal is kept for its own gate", " if note.gate == gate", ""),

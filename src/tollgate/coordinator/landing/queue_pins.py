@@ -82,6 +82,7 @@ class QueuePins:
         """The fence does not stop an old leader's late pin, and any writer may delete one."""
         if self._dry_run:
             await self._kept.drop_ended()
+            await self._kept.add_missing()
         elif (now := time.monotonic()) >= self._sweep_at:
             self._sweep_at = now
             await self._origin.read_pins()

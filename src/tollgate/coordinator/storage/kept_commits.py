@@ -19,6 +19,8 @@ MOST_BYTES_EACH = 2 * 2**20
 MOST_BYTES = 64 * 2**20
 # Nor do they take more than this share of the store's quota.
 MOST_SHARE = 1 / 16
+# So many are packed between two reads of main.
+MISSING_AT_ONCE = 100
 GONE_COMMIT = "its commit is gone from the origin, where it had no pin: push it, and approve it again"
 
 
@@ -28,6 +30,8 @@ class KeptCommits:
         self._most_bytes = min(MOST_BYTES, MOST_SHARE * quota_bytes)
         # By change, the size of its pack.
         self._sizes: dict[int, int] = {}
+        # Those that had none when this term began, as after an upgrade.
+        self._missing: list[int] = []
         self._is_cleared = False
 
     async def load(self) -> None:
@@ -35,6 +39,7 @@ class KeptCommits:
         queue = list(self._state.queue)
         packs = await self._store.get([*map(_row, queue)])
         self._sizes = {id: len(pack) for id, pack in zip(queue, packs, strict=True) if pack}
+        self._missing = [id for id in queue if id not in self._sizes]
         await self._store.delete(self._term, _row(0), _row(min(queue, default=self._state.next_change)))
 
     async def add(self, approvals: Sequence[Approval]) -> None:
@@ -48,6 +53,14 @@ class KeptCommits:
                 packs[approval.id], room = pack, room - len(pack)
         await self._store.put(self._term, {_row(id): pack for id, pack in packs.items()})
         self._sizes |= {id: len(pack) for id, pack in packs.items()}
+
+    async def add_missing(self) -> None:
+        if ids := self._missing[:MISSING_AT_ONCE]:
+            known = filter(None, map(self._state.changes.get, ids))
+            changes = [each for each in known if each.state == "queued"]
+            gone = await self.gone(changes)
+            await self.add([each for each in changes if each.id not in gone])
+            del self._missing[: len(ids)]
 
     async def require_room_for(self, commit: str) -> None:
         """For a commit that the gate has made, before it is approved."""
