@@ -17,8 +17,7 @@ neither confirmed nor shown until the gate is live again. The testers' own scrip
 **Test.** `test_an_ending_is_not_shown_while_the_origin_lacks_it`, `test_a_change_that_the_origin_has_no_trace_of_lands_only_once_it_is_confirmed` and
 `test_pins_that_are_older_than_the_lost_records_are_no_trace`. For dry runs, `tests/coordinator/test_dry_runs.py`.
 
-**Cost.** One more record for each push of endings. While the origin takes no push, a reader of events waits at the first ending. The counts in `report` and `trends`
-still include hidden endings. In a dry run, a withdrawal takes one more sync of a file, and each standby holds the state in memory. The sync is [hard to see](../restores.md#measured), and the memory was not measured.
+**Cost.** One more record for each push of endings. While the origin takes no push, a reader of events waits at the first ending. In a dry run, a withdrawal takes one more sync of a file, and each standby holds the state in memory. The sync is [hard to see](../restores.md#measured), and the memory was not measured.
 
 **What did not work.** The first fix trusted any pin. Then an independent, model-run tester of the first fix showed pins from before a dry run, and refs that were set
 back, and a build's note that gave the ending away.

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_history import all_archived, three_endings
 from tests.stories.story import Story
@@ -12,6 +13,7 @@ from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.history import indexer, service
 from tollgate.coordinator.history.catalog import CatalogError
+from tollgate.coordinator.landing import recovery
 from tollgate.runtime.tokens import Caller
 
 
@@ -67,6 +69,24 @@ async def test_a_new_leader_indexes_the_newest_first_and_says_how_much_it_lacks(
     await site.elect()
     page = await site.ask(lambda service: service.changes(ended=True))
     assert ([change.id for change in page.changes], page.unindexed) == ([3], 2)
+
+
+@pytest.mark.usefixtures("eager_snapshots")
+async def test_changes_that_one_restore_lacked_are_found_after_the_next(site, monkeypatch):
+    monkeypatch.setattr(recovery, "CHANGE_ID_GAP", 100)
+    site.disk = site.folder
+    site.configure("repo", dry_run=True)
+    await lead_until_caught_up(site)
+    backups = []
+    for name in ("too old", "right"):
+        change = await site.approve(site.host.change(name))
+        site.host.git("update-ref", "refs/heads/main", change.commit, site.host.main)
+        await site.verdict(change.id)
+        await all_archived(site)
+        backups.append(await take_backup(site, name))
+    for backup, ids in zip(backups, ([1], [2, 1]), strict=True):
+        await catch_up_from(site, backup)
+        assert await found(site) == ids
 
 
 @pytest.mark.usefixtures("eager_snapshots")

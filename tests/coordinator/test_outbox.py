@@ -34,6 +34,13 @@ async def states_shown(site, change):
     ended = await site.ask(lambda service: service.changes(ended=True))
     builds = (await site.ask(lambda service: service.story(change.id))).builds
     assert endings or "withdrawn" not in " ".join(build.note for build in builds)
+    total = (await site.ask(lambda service: service.report(2, 10))).total
+    periods = (await site.ask(lambda service: service.trends())).periods
+    verdicts = sum(view.state in ("merged", "failed") for view in views[:1])
+    assert total.merged + total.failed == sum(each.merged + each.failed for each in periods) == verdicts
+    assert verdicts or not (total.worker_seconds.useful or any(each.wait_seconds_max for each in periods))
+    assert sum(each.withdrawn for each in periods) == (views[0].state == "withdrawn")
+    assert [each.queued for each in periods if each.queued is not None][-1] == (views[0].state == "queued")
     return [view.state for view in views], len(endings), ended.total
 
 

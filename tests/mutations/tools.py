@@ -9,6 +9,15 @@ MUTATIONS = {
         "cli/launch.py", "a node waits to be on record", "if not os.read(go_ahead, 1):", "if False:"
     ): UP,
     Mutation("local/cluster.py", "down finds unknown nodes", " + self._unrecorded())", ")"): UP,
+    Mutation(
+        "coordinator/history/catalog.py",
+        "a restore voids the index",
+        "project_depth, *restores)",
+        "project_depth)",
+    ): ["tests/coordinator/test_catalog.py"],
+    Mutation(
+        "coordinator/history/indexer.py", "a report counts no hidden ending", "[*self._state.unsaved, ", "["
+    ): ["tests/coordinator/test_outbox.py"],
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""

@@ -1,5 +1,9 @@
 """The last day's queue, verdicts and worker time, in a few hundred periods. A young gate has shorter ones."""
 
+import copy
+import itertools
+from collections.abc import Iterable
+
 from msgspec import Struct, field
 
 from tollgate.core.model import Build, Change
@@ -38,6 +42,21 @@ class Period(Struct, gc=False):
         self.worker_seconds += later.worker_seconds
         self.wasted_seconds += later.wasted_seconds
         self.scout_seconds += later.scout_seconds
+
+    def remove_ending(self, part: "Period") -> None:
+        self.merged -= part.merged
+        self.failed -= part.failed
+        self.withdrawn -= part.withdrawn
+        has_verdicts = self.merged or self.failed
+        self.wait_seconds_sum = self.wait_seconds_sum - part.wait_seconds_sum if has_verdicts else 0.0
+        self.wait_seconds_max = min(self.wait_seconds_max, self.wait_seconds_sum)
+
+
+def _ending(change: Change, at: float, queued: int | None = None) -> Period:
+    if change.state == "withdrawn":
+        return Period(int(at), withdrawn=1, queued=queued)
+    wait, merged = max(0.0, at - change.approved_at), change.state == "merged"
+    return Period(int(at), int(merged), int(not merged), wait, wait, queued=queued)
 
 
 def worker_seconds(build: Build) -> float:
@@ -89,11 +108,21 @@ class Trend(Struct):
         self._add(Period(int(at), approved=1, queued=queued))
 
     def add_ending(self, change: Change, at: float, queued: int) -> None:
-        if change.state == "withdrawn":
-            self._add(Period(int(at), withdrawn=1, queued=queued))
-            return
-        wait, merged = max(0.0, at - change.approved_at), change.state == "merged"
-        self._add(Period(int(at), int(merged), int(not merged), wait, wait, queued=queued))
+        self._add(_ending(change, at, queued))
+
+    def periods_without(self, ended: Iterable[Change]) -> list[Period]:
+        """A copy in which those are still queued. A period's longest wait may still be one of theirs."""
+        periods = list(map(copy.copy, self.periods))
+        places = {period.start: place for place, period in enumerate(periods)}
+        left = [0] * len(periods)
+        for part in (_ending(change, change.ended_at or 0.0) for change in ended):
+            place = places.get(part.start - part.start % self.period_seconds)
+            left[place or 0] += 1
+            if place is not None:
+                periods[place].remove_ending(part)
+        for period, still_queued in zip(periods, itertools.accumulate(left), strict=True):
+            period.queued = None if period.queued is None else period.queued + still_queued
+        return periods
 
     def add_build(self, build: Build, at: float) -> None:
         if build.started_at is None:

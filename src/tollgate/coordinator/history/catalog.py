@@ -69,14 +69,18 @@ class Catalog:
 
     def __init__(self, path: Path, settings: Queue) -> None:
         self._path, self._settings = path, settings
-        self._version = zlib.crc32(repr((SCHEMA, settings.projects, settings.project_depth)).encode()) >> 1
         self._writer, self._readers = ThreadPoolExecutor(1), ThreadPoolExecutor(READERS)
         self._connection: sqlite3.Connection | None = None
         self._closed = False
 
-    async def open(self, *, afresh: bool = False) -> dict[Table, bytearray]:
-        """Returns, for each table, a byte for each id: 1 if it needs no more work."""
-        return await self._in(self._writer, lambda: self._open(afresh))
+    async def open(self, restores: Sequence[object], *, afresh: bool = False) -> dict[Table, bytearray]:
+        """Returns, for each table, a byte for each id: 1 if it needs no more work.
+
+        `restores` tells those of the store apart. An id that one restore lacked may come with the next.
+        """
+        made_for = (SCHEMA, self._settings.projects, self._settings.project_depth, *restores)
+        version = zlib.crc32(repr(made_for).encode()) >> 1
+        return await self._in(self._writer, lambda: self._open(version, afresh))
 
     def close(self) -> None:
         self._closed = True
@@ -122,7 +126,7 @@ class Catalog:
         except (sqlite3.Error, OSError) as error:
             raise CatalogError(error) from error
 
-    def _open(self, afresh: bool) -> dict[Table, bytearray]:
+    def _open(self, version: int, afresh: bool) -> dict[Table, bytearray]:
         self._close()
         if afresh:
             for suffix in ("", "-wal", "-shm"):
@@ -131,9 +135,9 @@ class Catalog:
         db = self._connection = sqlite3.connect(self._path)
         db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
         if afresh:
-            db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {self._version}; COMMIT")
-        elif db.execute("PRAGMA user_version").fetchone()[0] != self._version:
-            return self._open(afresh=True)
+            db.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {version}; COMMIT")
+        elif db.execute("PRAGMA user_version").fetchone()[0] != version:
+            return self._open(version, afresh=True)
         with db:
             _remove_changes(db, "NOT final")
             db.execute("DELETE FROM failures WHERE build IN (SELECT id FROM builds WHERE NOT final)")

@@ -39,6 +39,8 @@ class Indexer:
         # How many ids had left the state when nothing was found to be missing.
         self._level_at: dict[Table, int] = {}
         self._damaged = False
+        # Each restore skips some ids of builds. These had been skipped when the catalog was opened.
+        self._restores: list[tuple[int, int]] = []
 
     async def run(self) -> NoReturn:
         try:
@@ -69,6 +71,11 @@ class Indexer:
             if not missing or time.monotonic() >= deadline:
                 return missing
 
+    @property
+    def not_shown_as_ended(self) -> list[int]:
+        """The catalog has endings that the origin lacks, and may get more before it is read."""
+        return [*self._state.unsaved, *self._state.queue]
+
     def note(self, error: CatalogError) -> None:
         """The catalog is opened again at the next step, or built again if it is damaged."""
         self._done, self._damaged = {}, error.damaged
@@ -76,7 +83,7 @@ class Indexer:
     async def _step(self, table: Table, *, provisional: bool = False) -> int:
         async with self._lock:
             try:
-                if not self._done:
+                if not self._done or self._restores != self._state.skipped_builds:
                     await self._open()
                 # The state goes first, so that what is archived meanwhile is found in one or the other.
                 if provisional:
@@ -87,14 +94,15 @@ class Indexer:
                 raise
 
     async def _open(self) -> None:
-        done = await self.catalog.open(afresh=self._damaged)
+        restores = list(self._state.skipped_builds)
+        done = await self.catalog.open(restores, afresh=self._damaged)
         latest = "SELECT id, ended_at FROM endings ORDER BY ended_at DESC LIMIT 1"
         if row := await self.catalog.read(lambda db: db.execute(latest).fetchone()):
             # After a restore, or with another gate's store, the archive no longer has the latest ending.
             stored = await self._archive.packed_changes([row[0]])
             if [unpack(each, ChangeRow).change.ended_at for each in stored] != [row[1]]:
-                done = await self.catalog.open(afresh=True)
-        self._done, self._damaged, self._level_at = done, False, {}
+                done = await self.catalog.open(restores, afresh=True)
+        self._done, self._damaged, self._level_at, self._restores = done, False, {}, restores
         self._provisional = {table: set() for table in done}
 
     @property

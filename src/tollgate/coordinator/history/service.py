@@ -48,7 +48,8 @@ class HistoryQueries:
     async def report(self, now: float, days: int, limit: int, slow_now: list[Delay]) -> Report:
         unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)
         since = (now // DAY_SECONDS - days + 1) * DAY_SECONDS
-        total, by_day, by_project = await self._read(lambda db: usage(db, since))
+        not_shown = self._indexer.not_shown_as_ended
+        total, by_day, by_project = await self._read(lambda db: usage(db, since, not_shown))
         return Report(
             since=since,
             slow_now=slow_now,

@@ -1,5 +1,6 @@
 """Waits and worker time, by day and by project."""
 
+import json
 import math
 import sqlite3
 import time
@@ -13,16 +14,18 @@ from tollgate.coordinator.history.catalog import DAY_SECONDS
 NO_PROJECT, TOP_LEVEL, MAIN_ALONE = "(not known)", "(top level)", "(main alone)"
 
 PROJECT = f"coalesce(iif(project = '', '{TOP_LEVEL}', project), '{NO_PROJECT}')"
+NOT_SHOWN = "(SELECT value FROM json_each(:not_shown))"
 WAITS = f"""
 SELECT day, {PROJECT}, sum(state = 'merged'), json_group_array(waited_ms)
-FROM endings WHERE day >= ? AND state != 'withdrawn' GROUP BY day, project
+FROM endings WHERE day >= :day AND state != 'withdrawn' AND id NOT IN {NOT_SHOWN} GROUP BY day, project
 """
 # The third column names a field of `WorkerTime`.
 WORK = f"""
 SELECT CAST(b.ended_at / {DAY_SECONDS} AS INTEGER), iif(b.change IS NULL, '{MAIN_ALONE}', {PROJECT}), CASE
     WHEN hung THEN 'hung' WHEN kind = 'scout' THEN 'scouts' WHEN kind = 'main' THEN 'main'
     WHEN e.build = b.id THEN 'useful' ELSE 'discarded' END, sum(worker_seconds)
-FROM builds AS b LEFT JOIN endings AS e ON e.id = b.change WHERE b.ended_at >= ? GROUP BY 1, 2, 3
+FROM builds AS b LEFT JOIN endings AS e ON e.id = b.change
+WHERE b.ended_at >= :since AND coalesce(e.id, 0) NOT IN {NOT_SHOWN} GROUP BY 1, 2, 3
 """
 
 
@@ -48,15 +51,18 @@ class _Tally:
         )
 
 
-def usage(db: sqlite3.Connection, since: float) -> tuple[Usage, list[Usage], list[Usage]]:
+def usage(
+    db: sqlite3.Connection, since: float, not_shown: list[int]
+) -> tuple[Usage, list[Usage], list[Usage]]:
     """In all, by UTC day with the latest first, and by project with the costliest first."""
+    values = {"since": since, "day": since // DAY_SECONDS, "not_shown": json.dumps(not_shown)}
     whole, days, projects = _Tally(), defaultdict[int, _Tally](_Tally), defaultdict[str, _Tally](_Tally)
-    for day, project, merged, text in db.execute(WAITS, [since // DAY_SECONDS]):
+    for day, project, merged, text in db.execute(WAITS, values):
         waits = msgspec.json.decode(text)
         for tally in (whole, days[day], projects[project]):
             tally.merged += merged
             tally.waits += waits
-    for day, project, use, seconds in db.execute(WORK, [since]):
+    for day, project, use, seconds in db.execute(WORK, values):
         for tally in (whole, days[day], projects[project]):
             tally.work[use] += seconds
     by_day = [

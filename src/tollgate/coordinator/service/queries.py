@@ -1,7 +1,6 @@
 """Questions about the gate. None of them changes it."""
 
 import asyncio
-import copy
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -176,8 +175,9 @@ class Queries:
 
     async def trends(self) -> Trends:
         async with self._guard.confirmed():
+            hidden = [each for each in await self._shown_as_queued() if each.state != "queued"]
             trend = self._engine.state.trend
-            return Trends(period_seconds=trend.period_seconds, periods=list(map(copy.copy, trend.periods)))
+            return Trends(period_seconds=trend.period_seconds, periods=trend.periods_without(hidden))
 
     async def _build(self, id: int) -> BuildRow:
         for row in await self._archive.builds([id]):
