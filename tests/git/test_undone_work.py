@@ -44,8 +44,8 @@ class Parent:
         for files in edits:
             self.host.set_main(self.host.commit(self.host.main, files))
 
-    async def is_undone(self, *queued: str) -> bool:
-        leader, commit = self.leader, self.host.commit(self.commit, {"child": "child\n"})
+    async def is_undone(self, *queued: str, child: Files | None = None) -> bool:
+        leader, commit = self.leader, self.host.commit(self.commit, child or {"child": "child\n"})
         main = await leader.origin.read_main()
         onto = leader.merger.start_from(main.history)
         for each in queued:
@@ -192,6 +192,38 @@ async def test_a_look_alike_is_not_the_file_moved(parent, at_once):
         *[{"a": None, "b": LINES + "theirs\n"}] if at_once else ({"a": None}, {"b": LINES + "mine\n"})
     )
     assert await parent.is_undone()
+
+
+@pytest.mark.parametrize("main_moves_it_too", [False, True])
+async def test_a_child_that_moves_a_file_has_not_taken_its_work_back(parent, main_moves_it_too):
+    await parent.land({}, {"a": LINES + "mine\n"})
+    parent.push({"a": LINES}, *[{"a": None, "b": LINES}] * main_moves_it_too)
+    assert await parent.is_undone(child={"a": None, "b": LINES + "mine\n"})
+
+
+async def test_a_child_may_delete_the_file_that_main_has_deleted(parent):
+    await parent.land({}, {"a": LINES})
+    parent.push({"a": None})
+    assert not await parent.is_undone(child={"a": None})
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+async def test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike(parent, is_back):
+    await parent.land({"a": LINES}, {"a": None})
+    parent.push(*[{"a": LINES}, {"a": None, "b": LINES}] if is_back else [{"b": LINES}])
+    assert await parent.is_undone() == is_back
+
+
+@pytest.mark.parametrize(
+    ("later", "is_undone"), [(None, False), ("limit = 61\n", False), ("limit = 30\n", True)]
+)
+async def test_a_file_may_be_moved_before_the_parent_lands(parent, host, later, is_undone):
+    parent.push({"a": LINES + "limit = 30\n"})
+    parent.commit = host.commit(host.main, {"a": LINES + "limit = 60\n"})
+    parent.push({"a": None, "b": LINES + "limit = 30\n"})
+    await parent.leader.land(parent.commit)
+    parent.push(*[{"b": LINES + later}] if later else [])
+    assert await parent.is_undone() == is_undone
 
 
 async def test_the_lines_of_a_file_that_the_parent_moved_are_not_its_work(parent):

@@ -11,8 +11,10 @@ LISTED = {
         ("a draft is not back", "Versions(draft, old, new)", "Versions(work.before, old, new)"),
         ("each queued change is a step", "return [*futures, onto]", "return [onto]"),
         ("a long queue is gone through", "while heads[0] in graph:", "while False:"),
-        ("a moved file arrives whole", "await self._is_whole(work, self._file_in(removal, path))", "True"),
-        ("files past the limit are not excused", "if not 0 < len(files) <= MOST_FILES:", "if not files:"),
+        ("a moved file arrives whole", "olds == {ABSENT} or ", ""),
+        ("a child's move takes nothing back", "if path in moved", "if False"),
+        ("a deleted file is followed", "if old in deleted:", "if False:"),
+        ("files past the limit are not excused", "if len(files) > MOST_FILES or not", "if not"),
         ("steps past the limit are not excused", "return self._steps_left >= 0", "return True"),
     ],
     ("git/merge/undone.py", "tests/coordinator/test_squashed_work.py"): [

@@ -61,25 +61,36 @@ class UndoneWork:
                 shown_from = await self._merger.fork_of(commit, main.commit, unsquashed)
                 undone = await self._undone(forks, shown_from, merged_from, onto, main)
             self._found = (self._found if len(self._found) < REMEMBERED else {}) | {key: undone}
-        if len(undone) <= MOST_FILES:
-            # The change may have taken that work back itself, or have come to the same file as main.
-            own = _files_in(self._mirror, commit)
-            undone = {
-                path: file
-                for path, file in undone.items()
-                if _file(own.entry(path)) not in (file.before, file.later)
-            }
+        if 0 < len(undone) <= MOST_FILES:
+            undone = await self._left_by(commit, forks, undone)
         return _advice(undone, self._mirror.repo.branch) if undone else None
+
+    async def _left_by(self, commit: str, forks: Set[str], undone: Files) -> Files:
+        """The change may have taken that work back itself, or have come to the same file as main."""
+        own = _files_in(self._mirror, commit)
+        moved = {path for fork in forks for path in await _moves(self._mirror, fork, commit)}
+        return {
+            path: file
+            for path, file in undone.items()
+            if path in moved
+            or _file(own.entry(path)) not in (file.later, file.before if file.before.id else None)
+        }
 
     async def _undone(
         self, forks: Set[str], shown_from: str, merged_from: str, onto: Merged, main: Main
     ) -> Files:
-        files = await self._edited_since(shown_from, merged_from, onto)
-        if not 0 < len(files) <= MOST_FILES:
+        files, deleted = await self._edited_since(shown_from, merged_from, onto)
+        if len(files) > MOST_FILES or not (files or deleted):
             return files
+        # A file that the work has deleted may be back under another name.
+        moves, now = await _moves(self._mirror, shown_from, merged_from), self._files_of(onto)
+        if deleted := {path: file for path, file in deleted.items() if path not in moves}:
+            for old, new in (await _moves(self._mirror, shown_from, onto.tree)).items():
+                if old in deleted:
+                    files[old] = deleted[old]._replace(later=now.entry(new))
         # A file that the work has moved is compared with what it was under its old name.
         work, first = dict(files), _files_in(self._mirror, shown_from)
-        for old, new in (await _moves(self._mirror, shown_from, merged_from)).items():
+        for old, new in moves.items():
             if new in files:
                 work[new] = files[new]._replace(before=first.entry(old))
         found = dict(zip(work, await fates(self._mirror, list(work.values())), strict=True))
@@ -95,19 +106,27 @@ class UndoneWork:
         excuses = _Excuses(self._mirror, forks, shown_from, tip)
         return {path: file for path, file in missing.items() if not await excuses.has_one(path, work[path])}
 
-    async def _edited_since(self, shown_from: str, merged_from: str, onto: Merged) -> Files:
-        """The files of the work that `onto` has in another form. It stops at one more than `MOST_FILES`."""
+    async def _edited_since(self, shown_from: str, merged_from: str, onto: Merged) -> tuple[Files, Files]:
+        """The files of the work that `onto` has in another form, and those that both lack.
+
+        It stops at one more than `MOST_FILES` of the former.
+        """
         self._merger.save(onto)
-        files, now, turns = Files(), Folders(self._objects, bytes.fromhex(onto.tree)), Turns()
+        files, deleted, now, turns = Files(), Files(), self._files_of(onto), Turns()
         trees = (bytes.fromhex(self._objects.tree_of(each)) for each in (shown_from, merged_from))
         for path, _, old, new in differences(self._objects.read_tree, *trees):
             file = Versions(_file(old), _file(new), _file(now.entry(path)))
             if file.before != file.edited != file.later:
                 files[path] = file
+            elif file.before.id and not file.edited.id:
+                deleted[path] = file
             if len(files) > MOST_FILES:
                 break
             await turns.take()
-        return files
+        return files, deleted
+
+    def _files_of(self, merged: Merged) -> Folders:
+        return Folders(self._objects, bytes.fromhex(merged.tree))
 
     async def _settled_by_git(
         self, files: Files, shown_from: str, merged_from: str, onto: Merged
@@ -155,6 +174,8 @@ class _Excuses:
         self._steps_left = MOST_STEPS
 
     async def has_one(self, path: bytes, work: Versions) -> bool:
+        if not work.edited.id:
+            return not self._file_in(self._tip, path).id and not await self._moved_to(path)
         if not (found := await self._after_moves(path, work)):
             return False
         path_now, work = found
@@ -172,28 +193,33 @@ class _Excuses:
         return len(commits) <= MOST_STEPS
 
     async def _after_moves(self, path: bytes, work: Versions) -> tuple[bytes, Versions] | None:
-        """Only the commit that removed it can have moved it. A look-alike may have come at another time."""
-        while work.edited.id and not work.later.id and self._take_step():
-            removal = next(iter(await self._edits_of(path, [self._tip])), self._tip)
-            parents = self._mirror.objects.parents_of(removal)
-            names = [(await _moves(self._mirror, parent, removal)).get(path) for parent in parents]
-            if not (path := next(filter(None, names), b"")):
+        while not work.later.id and self._take_step():
+            if not (path := await self._moved_to(path)):
                 return None
             work = work._replace(later=self._file_in(self._tip, path))
-            if not await self._is_whole(work, self._file_in(removal, path)):
-                return None
-        return (path, work) if work.edited.id and work.later.id else None
+        return (path, work) if work.later.id else None
+
+    async def _moved_to(self, path: bytes) -> bytes:
+        """Only the commit that removed it can have moved it. A look-alike may have come at another time."""
+        removal = next(iter(await self._edits_of(path, [self._tip])), self._tip)
+        parents = self._mirror.objects.parents_of(removal)
+        names = [(await _moves(self._mirror, parent, removal)).get(path) for parent in parents]
+        return next(filter(None, names), b"")
 
     async def _steps_at(self, path: bytes, work: Versions) -> set[tuple[Entry, Entry]] | None:
-        """The file before and after each commit that edited it at the work's lines. None if too many."""
+        """The file before and after each commit that edited it at the work's lines.
+
+        None if they are too many, or if the file has never had the work whole since it came to `path`.
+        """
         commits, steps = await self._edits_of(path, [self._tip]), set[tuple[Entry, Entry]]()
         wanted = set(list(commits)[:1])
         for commit, earlier in commits.items():
             if commit not in wanted or await self._is_whole(work, new := self._file_in(commit, path)):
                 continue
-            if not self._take_step():
+            olds = {self._file_in(parent, path) for parent in self._mirror.objects.parents_of(commit)}
+            if olds == {ABSENT} or not self._take_step():
                 return None
-            for old in {self._file_in(parent, path) for parent in self._mirror.objects.parents_of(commit)}:
+            for old in olds:
                 was, now = await traces(self._mirror, [work._replace(later=each) for each in (old, new)])
                 if was != now:
                     steps.add((old, new))

@@ -1,0 +1,23 @@
+# Moved files misled the check for undone work in three ways
+
+**Found by** an independent, model-run tester of the clients and connectors.
+
+**How it showed.** All three are under `squash`.
+
+1. A parent added a file, and a line of it was reverted. A child that moved the file was merged without the line that its comparison showed.
+2. A parent deleted a file and was reverted, and someone then renamed the folder. The child was merged, and the file stayed.
+3. A file was moved on main before a parent that edited it landed. Every child was refused as undone, though nothing was.
+
+**Cause.** In the first two, [the check](../undone-work.md) compared entries at one path, and took one absent file for another: the child's for the state before the parent, and main's for the parent's deletion.
+In the third it wanted the work to be whole in the commit that moved the file, which was older than the work's landing.
+
+**Fix.** A child has taken work back only if it has not moved the file. A deleted file counts as back if git finds it under another name, and the last commit to remove it moved it.
+A moved file must have had the work whole at its present path at some time, and no longer at each move.
+
+**Tests.** `test_a_child_that_moves_a_file_has_not_taken_its_work_back`, `test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike` and `test_a_file_may_be_moved_before_the_parent_lands`. Five of their seven cases failed before the fix. The first 600 seeded stories hold.
+
+**Cost.** A child whose parent deleted a file costs up to two more searches for renames, which were not timed. A child that both moves a file and takes its work back must now merge main.
+
+**Dropped unbuilt.** Refusing for any look-alike of a deleted file would be simpler, but every new empty `__init__.py` is one.
+
+**Left as it is.** A child must merge main if its parent deleted a function and someone then put a like one in exactly that gap. That refused 3 of 80 good children in an earlier tester's trial, and it is in the manual's table: the same bytes come from an undoing and an edit.
