@@ -8,19 +8,21 @@ import gzip
 import json
 import re
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from math import inf
 from pathlib import Path
 
 from verification import history
 from verification.history import Commit, Merge, Tree
-from verification.library import Gitlink
+from verification.library import FOLDER, Gitlink
 from verification.tape import FORMAT
 from verification.wire import UNSETTLED
 
 Entry = dict
 # The reports after which a job exits with a failure.
 FAILURES = ("fail", "flake", "outage")
+# The answers to a request that may have made a change.
+NOT_REFUSED = (200, 201, *UNSETTLED)
 
 
 def load(folder: Path, scratch: Path) -> "Run":
@@ -31,7 +33,8 @@ def load(folder: Path, scratch: Path) -> "Run":
     outages = folder / "outages.jsonl"
     if outages.exists():
         record += [{"kind": "outage"} | json.loads(line) for line in outages.read_text().splitlines()]
-    main = history.History(folder / "main.bundle", scratch, record[0]["branch"])
+    dropped = [(entry["commit"], entry["dropped"]) for entry in record if entry.get("dropped")]
+    main = history.History(folder / "main.bundle", scratch, record[0]["branch"], dropped)
     return Run(record, main.line, main.merge)
 
 
@@ -45,6 +48,12 @@ def grouped(entries, key) -> defaultdict:
 def target(call: Entry) -> int:
     """The id in a call's path."""
     return int(call["path"].split("/")[3])
+
+
+def reverted(change: Entry) -> int | None:
+    """The change that this one was made to undo."""
+    named = re.match(r"tollgate-revert-(\d+)-", change["key"])
+    return named and int(named[1])
 
 
 class Run:
@@ -69,10 +78,15 @@ class Run:
         self.approvals = self.calls("POST", "/v1/changes")
         self._asked = grouped(self.approvals, lambda call: (call["body"]["commit"], call["body"]["key"]))
         self.acks = grouped(self.calls("POST", "/v1/changes", 200, 201), lambda call: call["reply"]["id"])
+        self.retries = self.calls("POST", "/v1/retries", *NOT_REFUSED)
+        self.reverts = grouped(self.calls("POST", "/v1/changes/ID/revert", *NOT_REFUSED), target)
         self.withdrawals = grouped(self.calls("DELETE", "/v1/changes/ID", 200, *UNSETTLED), target)
         self.promotes = self.calls("POST", "/v1/changes/ID/promote", 200, *UNSETTLED)
         # Every reply that shows a change or a build, and the last word on each.
         shown = self.calls("GET", "/v1/changes/ID", 200) + self.calls("POST", "/v1/changes", 200, 201)
+        shown += self.calls("POST", "/v1/changes/ID/revert", 200, 201)
+        for call in self.calls("POST", "/v1/retries", 200, 201):
+            shown += [call | {"reply": change} for change in call["reply"]["changes"]]
         self.views = grouped(sorted(shown, key=lambda call: call["sent"]), lambda call: call["reply"]["id"])
         self.changes = {change: calls[-1]["reply"] for change, calls in self.views.items()}
         self.build_views = grouped(self.calls("GET", "/v1/builds/ID", 200), target)
@@ -84,6 +98,8 @@ class Run:
         # The index at which the gate landed each change.
         self.landed = {change: i for i, commit in self.landings for change, _, _ in commit.changes}
         self.came = self._when_commits_came()
+        self.brought_at = self._when_work_came(squashed=True)
+        self._merged_at = self._when_work_came(squashed=False)
 
     def calls(self, method: str, path: str, *statuses: int) -> list[Entry]:
         calls = [call for call in self._calls[method, path] if not statuses or call["status"] in statuses]
@@ -105,11 +121,48 @@ class Run:
 
     def lineage(self, commit: str) -> list[str]:
         """The commit, and its ancestors back to where it left main."""
-        return [commit, *self.lineage(self.commits[commit]["parent"])] if commit in self.commits else []
+        if not (made := self.commits.get(commit)):
+            return []
+        return [
+            commit,
+            *(each for up in (made["parent"], *made.get("merging", ())) for each in self.lineage(up)),
+        ]
 
-    def files(self, commit: str) -> Tree:
-        made = [self.commits[each]["files"] for each in reversed(self.lineage(commit))]
+    def files(self, commit: str, without: Container[str] = ()) -> Tree:
+        made = [self.commits[each]["files"] for each in reversed(self.lineage(commit)) if each not in without]
         return history.blobs({path: text for files in made for path, text in files.items()})
+
+    def _when_work_came(self, *, squashed: bool) -> dict[str, int]:
+        came = {}
+        for index, commit in enumerate(self.line):
+            tips = [*commit.parents[1:], *(approved for _, approved, _ in commit.changes if squashed)]
+            for each in (each for tip in tips for each in self.lineage(tip)):
+                came.setdefault(each, index)
+        return came
+
+    def brought(self, index: int, *, squashed: bool = True) -> set[str]:
+        """The clients' commits that main had by then, with or without those that it has only squashes of."""
+        came = self.brought_at if squashed else self._merged_at
+        return {commit for commit, at in came.items() if at <= index}
+
+    def fork(self, commit: str) -> int:
+        """The index of the newest commit of main that it is built on."""
+        return max(
+            (self.index.get(self.commits[each]["parent"], 0) for each in self.lineage(commit)), default=0
+        )
+
+    def hidden(self, commit: str, index: int) -> set[str]:
+        """What a comparison of the commit with that main leaves out. It still shows later squashes' work."""
+        return self.brought(index, squashed=False) | self.brought(self.fork(commit))
+
+    def lost_its_ground(self, commit: str, index: int) -> bool:
+        """It is built on a commit that was forced off main, or on squashed work that main has undone."""
+        lineage, tree = self.lineage(commit), self.tree(index)
+        dropped = {self.outside.get(each.id, {}).get("dropped") for each in self.line[: index + 1]}
+        squashed = self.brought(index) - self.hidden(commit, index)
+        work = self.files(commit, without=set(lineage) - squashed)
+        is_undone = any(not path.startswith(FOLDER) and tree.get(path) != blob for path, blob in work.items())
+        return is_undone or any(self.commits[each]["parent"] in dropped for each in lineage)
 
     def tree(self, index: int) -> Tree:
         return {path: blob for commit in self.line[: index + 1] for path, blob in commit.difference.items()}
@@ -143,7 +196,12 @@ class Run:
 
     def asked_at(self, change: Entry) -> float:
         """When the first request that could have made the change was sent."""
-        return min((call["sent"] for call in self._asked[change["commit"], change["key"]]), default=0)
+        calls = self._asked[change["commit"], change["key"]] + self.retried_by(change)
+        return min((call["sent"] for call in calls + self.reverts[reverted(change)]), default=0)
+
+    def retried_by(self, change: Entry) -> list[Entry]:
+        """The copies of the retry that made it. Its key has that of the request."""
+        return [call for call in self.retries if call["body"]["key"] in change["key"]]
 
     def ending(self, change: int) -> tuple[float, float]:
         """The change ended between these two times."""

@@ -10,7 +10,8 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from verification.clients import Client
+from verification import network
+from verification.client import Client
 from verification.local import LocalGate
 from verification.recorder import Recorder
 from verification.tape import now
@@ -39,6 +40,9 @@ class Scene:
         workers = self.gate.nodes("worker")
         name = self.random.choice(workers)["machine"]
         return [node for node in workers if node["machine"] == name]
+
+    def client(self) -> Client:
+        return Client(f"fault-{now():.0f}", self.recorder)
 
     def freeze(self, nodes: list[dict], seconds: float) -> dict:
         self.gate.signal(nodes, signal.SIGSTOP)
@@ -256,14 +260,13 @@ def restore(scene: Scene):
 def restore_after_outage(scene: Scene):
     """Since the backup, a change got a second key and was withdrawn. Then the origin took no pushes, while
     the same was tried with two more. The store is lost before the origin is back."""
-    recorder, name = scene.recorder, f"restore-{now():.0f}"
-    client = Client(name, recorder.gate, recorder.origin, recorder.acknowledged, scene.options)
+    recorder, client = scene.recorder, scene.client()
     commits = [client.commit() for _ in range(3)]
     changes = [client.approve(commit) for commit in commits]
     backup = scene.back_up()
 
     def second_key(number: int) -> None:
-        client.approve(commits[number], f"{name}/second-{number}", expect=(200, 201, 409))
+        client.approve(commits[number], f"{client.name}/second-{number}", expect=(200, 201, 409))
 
     second_key(0)
     client.withdraw(changes[0])
@@ -280,6 +283,115 @@ def restore_after_outage(scene: Scene):
     second_key(0)
     second_key(2)
     return facts
+
+
+def restore_after_orders(scene: Scene):
+    """Since the backup, an admin has drained a machine, and a change was promoted past a held one."""
+    backup, client = scene.back_up(), scene.client()
+    path = f"/v1/machines/{scene.machine()[0]['machine']}/drain"
+    client.gate.settle("PUT", path, expect=(200,))
+    with client.holding() as held:
+        client.approve(client.commit(held))
+        client.promote(client.approve(client.commit(held | client.marker("promoted"))))
+        stopped = now()
+        scene.gate.kill(scene.gate.nodes("coordinator"))
+    facts = scene.restore(*backup, stopped)
+    time.sleep(3 * client.run)
+    client.gate.settle("DELETE", path, expect=(200,))
+    return facts
+
+
+def _refuse_to_restore(scene: Scene, backups: list[Path]) -> dict:
+    """None of them may replace the store. If one does, a sound backup follows, so that the trial goes on."""
+    sound, stopped = scene.back_up(), now()
+    scene.gate.kill(scene.gate.nodes("coordinator"))
+    tries = {each.name: scene.gate.store("restore", each, "--replace", check=False) for each in backups}
+    if accepted := [name for name, done in tries.items() if not done.returncode]:
+        return scene.restore(*sound, stopped) | {"accepted": accepted}
+    scene.gate.up()
+    return {"accepted": []}
+
+
+def damaged_backup(scene: Scene):
+    """One copy lacks its last byte, and the others have a flipped bit."""
+    backup, _ = scene.back_up()
+    data, copies = backup.read_bytes(), []
+    middle = len(data) // 2
+    for how, damaged in {
+        "cut": data[:-1],
+        "middle": data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :],
+        "checksum": data[:-8] + bytes([data[-8] ^ 1]) + data[-7:],
+    }.items():
+        copies.append(backup.with_name(f"{backup.name}-{how}"))
+        copies[-1].write_bytes(damaged)
+    return _refuse_to_restore(scene, copies)
+
+
+def foreign_backup(scene: Scene):
+    """It is of a gate on another repository."""
+    other = LocalGate(scene.gate.folder.with_name(f"other-{now()}"), scene.gate.command)
+    backup = other.folder.with_name(f"foreign-{now()}")
+    try:
+        other.up("--job", "true", "--workers", 1)
+        other.store("backup", backup)
+    finally:
+        other.down()
+    return _refuse_to_restore(scene, [backup])
+
+
+def rewritten_main(scene: Scene):
+    """A secret is forced off main while a change that is built on it is queued. Its author then retries."""
+    client = scene.client()
+    with client.origin.secret_on_main({f"{client.project}/secret-{client.name}": "secret"}) as secret:
+        change = client.approve(client.commit(parent=secret))
+    if client.ending(change) == "failed":
+        client.retry([change], "again")
+
+
+def other_merge_method(scene: Scene):
+    """It holds from a parent's landing until its child's, which deletes a file of the parent."""
+    client, settings = scene.client(), scene.gate.folder / "tollgate.toml"
+    usual, method = settings.read_text(), scene.options.merge_method
+    other = {"merge": "squash", "squash": "merge"}[method]
+    parent = client.commit()
+    client.ending(client.approve(parent))
+    with client.holding() as held:
+        child = client.approve(client.commit(dict.fromkeys(client.own_file(0)) | held, parent))
+        settings.write_text(usual.replace(f'merge_method = "{method}"', f'merge_method = "{other}"'))
+        scene.gate.up()
+    client.ending(child)
+    settings.write_text(usual)
+    scene.gate.up()
+
+
+def _cut_off(nodes: list[dict], seconds: float) -> dict:
+    with network.unreachable(nodes):
+        start = now()
+        time.sleep(seconds)
+        return {"from": start, "to": now()}
+
+
+def unreachable_leader(scene: Scene):
+    """Its own connections work, so it keeps its lease unless it makes way."""
+    return _cut_off(scene.leader(), 40) | {"survivable": scene.options.coordinators > 1}
+
+
+def unreachable_member(scene: Scene):
+    return _cut_off([scene.random.choice(scene.gate.nodes("store"))], 20) | {"survivable": True}
+
+
+def unreachable_cell(scene: Scene):
+    cells = scene.gate.nodes("cell")
+    return _cut_off([scene.random.choice(cells)], 30) | {"survivable": len(cells) > 1}
+
+
+def unreachable_store(scene: Scene):
+    return _cut_off(scene.gate.nodes("store"), 10) | {"of": "quorum"}
+
+
+def lossy_network(scene: Scene):
+    with network.unreachable(scene.gate.nodes("store", "coordinator", "cell"), percent=20):
+        time.sleep(20)
 
 
 def take_over(scene: Scene):
@@ -366,6 +478,7 @@ def upgrade(scene: Scene):
 
 # These need no access to the gate's machines.
 ANYWHERE = [fault.__name__ for fault in (service_blinks, service_flaps, service_down, service_hangs)]
+PARTITIONS = (unreachable_leader, unreachable_member, unreachable_cell, unreachable_store, lossy_network)
 FAULTS = {
     fault.__name__: fault
     for fault in (
@@ -374,6 +487,8 @@ FAULTS = {
         *(old_leader, old_member),
         *(killed_cell, killed_machine, frozen_machine, wiped_machine, workers),
         *(damaged_caches, damaged_checkouts, damaged_mirror, damaged_at_rest, killed_git),
-        *(restore, restore_after_outage, take_over, rival, dry_run),
+        *(restore, restore_after_outage, restore_after_orders, damaged_backup, foreign_backup),
+        *(take_over, rival, dry_run, rewritten_main, other_merge_method),
+        *PARTITIONS,
     )
 }

@@ -1,8 +1,12 @@
-"""Main's first-parent line as git shows it, and what plain git makes of a merge onto it."""
+"""Main's first-parent line as git shows it, and what plain git makes of a merge onto it.
+
+A commit that was forced off main stays on the line, before the one that took its place.
+"""
 
 import hashlib
 import re
 import subprocess
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import unquote
@@ -12,6 +16,8 @@ from verification.origin import git
 
 # Blob ids by path. In a difference, None is a deleted file.
 Tree = dict[str, str | None]
+# Each forced push, with the commit that it dropped.
+Dropped = Sequence[tuple[str, str]]
 
 
 @dataclass
@@ -36,7 +42,7 @@ class Merge:
 
 
 class History:
-    def __init__(self, bundle: Path, scratch: Path, branch: str = "main") -> None:
+    def __init__(self, bundle: Path, scratch: Path, branch: str = "main", dropped: Dropped = ()) -> None:
         git(Path(), "clone", "--bare", f"--branch={branch}", str(bundle), str(scratch))
         # A bare repository reads no attributes from its trees. No client changes them.
         (scratch / "info").mkdir(exist_ok=True)
@@ -44,14 +50,16 @@ class History:
         self._repo = scratch
         options = ["--first-parent", "--reverse", "--raw", "--no-abbrev", "--no-renames"]
         fields = "%x00%H%n%T%n%P%n%an%n%(trailers:key=Signed-off-by,separator=%x2C)%n%B%x01"
+        for forced, secret in dropped:
+            git(scratch, "replace", "--graft", forced, secret)
         log = git(scratch, "log", *options, f"--format={fields}", branch, "--")
         self.line = [_commit(entry) for entry in log.split("\0")[1:]]
-        # Each commit of the line, or after a squash a stand-in that has all landed commits as ancestors.
-        self._tips = [self.line[0].id]
-        for commit in self.line[1:]:
-            ancestors = [self._tips[-1], *(approved for _, approved, _ in commit.changes)]
-            whole = set(ancestors) <= set(commit.parents)
-            self._tips.append(commit.id if whole else self._join(commit.tree, commit.id, *ancestors))
+        for forced, _ in dropped:
+            git(scratch, "replace", "--delete", forced)
+        # Merges take a squash as if its approved commit were its second parent.
+        for commit in self.line:
+            if squashed := [each for _, each, _ in commit.changes if each not in commit.parents]:
+                git(scratch, "replace", "--graft", commit.id, *commit.parents, *squashed)
 
     def _join(self, tree: str, *parents: str) -> str:
         identity = ["-c", "user.name=checker", "-c", "user.email=checker@example.com"]
@@ -59,7 +67,7 @@ class History:
 
     def merge(self, index: int, commits: list[str]) -> Merge:
         """Merges the commits one by one onto that commit of the line, up to the first conflict."""
-        tip, tree = self._tips[index], self.line[index].tree
+        tip, tree = self.line[index].id, self.line[index].tree
         for commit in commits:
             options = ["--write-tree", "--name-only", "--no-messages"]
             try:
@@ -114,7 +122,7 @@ def is_broken(tree: Tree, selected: set[str] | None = None) -> bool:
     return is_unbuildable(tree) or any(
         "/broken-" in path
         or "/hang-" in path
-        or ("/left-" in path and tree.get(path.replace("/left-", "/right-")))
+        or (re.search("(^|/)left-", path) and tree.get(path.replace("left-", "right-")))
         for path, blob in tree.items()
         if blob and (selected is None or path.partition("/")[0] in selected)
     )

@@ -36,7 +36,8 @@ grep -qszx -e --tokens-dir /proc/[0-9]*/cmdline && reached=processes
 
 report() {
     read -r uptime _ </proc/uptime
-    curl --silent --fail --noproxy '*' --max-time 3 --output /dev/null "$RECORDER" --data \
+    { [ "$1" = started ] || printf %s "$changed"; } |
+        curl --silent --fail --noproxy '*' --max-time 3 --output /dev/null "$RECORDER" --data-urlencode shown@- --data \
         "build=$TOLLGATE_BUILD&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree&$facts\
 &run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$machine&cause=$cause&reached=$reached\
 &build_kind=$TOLLGATE_KIND&test=$test"
@@ -48,7 +49,8 @@ if [ $outcome = error ]; then
     exit 1
 fi
 
-if [ "$SELECTS" = 1 ] && [ "$TOLLGATE_BASE" ] && [ -z "$changed" ]; then
+# Nothing tests the docs.
+if [ "$SELECTS" = 1 ] && [ "$TOLLGATE_BASE" ] && ! printf %s "$changed" | grep -qv ^docs/; then
     report started
     until report pass; do sleep 1; done
     exit 0
@@ -102,6 +104,18 @@ if [ $outcome != pass ]; then
     sleep "$((ms - before))e-3"
     exit 1
 fi
+
+# A story holds the passes of each tree that has a file of its choice, to put events in an order.
+is_held() {
+    until held=$(curl --silent --fail --noproxy '*' --max-time 3 "$RECORDER/held"); do sleep 1; done
+    for file in $held; do [ -e "$file" ] && return; done
+    return 1
+}
+set -- */held-*
+while [ -e "$1" ] && is_held; do
+    echo "waiting for $file"
+    sleep 0.3
+done
 
 # Half way, a test needs a service. It waits in silence while that hangs.
 ask_service() { service=$(curl --silent --fail --noproxy '*' --max-time 3 "$RECORDER"); }

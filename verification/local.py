@@ -35,8 +35,8 @@ class LocalGate:
         with (self.folder / "logs" / f"{node['name']}-upgraded.log").open("ab") as log:
             return subprocess.Popen([self.command, node["role"], *options], stdout=log, stderr=log)
 
-    def store(self, *arguments: object) -> None:
-        self.cli("store", *arguments, "--config", self.folder / "tollgate.toml")
+    def store(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess:
+        return self.cli("store", *arguments, "--config", self.folder / "tollgate.toml", check=check)
 
     @property
     def manifest(self) -> dict:

@@ -16,10 +16,12 @@ SIGN_OFF = "Signed-off-by: {0} <{0}@example.com>"
 HOOKS = {
     # While `refuse-BRANCH` exists, refuses each push to that branch, and notes a landing's first commit.
     # A leader's check of the host is none. While `read-only` exists, refuses every push.
+    # `still-BRANCH` keeps that branch as it is, and notes nothing.
     "pre-receive": f"""#!/bin/sh
 [ -e read-only ] && echo "the host is read-only" >&2 && exit 1
 while read -r old new ref; do
     branch=${{ref#refs/heads/}}
+    [ -e "refuse-$branch" ] || [ ! -e "still-$branch" ] || exit 1
     [ -e "refuse-$branch" ] || continue
     first=$(git rev-list --first-parent "$old..$new" | tail -n 1)
     trailers=$(git log -1 --format=%B "$first" | grep ^Tollgate-) && echo "$trailers" >>"refused-$branch"
@@ -43,9 +45,14 @@ def git(repo: Path, *args: str, stdin: str = "") -> str:
     return subprocess.run(command, input=stdin, capture_output=True, text=True, check=True).stdout.strip()
 
 
-def write_commit(repo: Path, ref: str, author: str, files: Files, parents: list[str]) -> str:
-    lines = [f"commit {ref}", "mark :1", f"committer {author} <{author}@example.com> {int(now())} +0000"]
-    lines += ["data <<END", f"Work on {ref}", "", SIGN_OFF.format(author), "END"]
+def write_commit(
+    repo: Path, ref: str, author: str, files: Files, parents: list[str], *, skew: int = 0, utf_7: str = ""
+) -> str:
+    """The author's clock is `skew` seconds ahead. `utf_7` is a subject in that encoding."""
+    date = int(now()) + skew
+    lines = [f"commit {ref}", "mark :1", f"committer {author} <{author}@example.com> {date} +0000"]
+    lines += ["encoding UTF-7"] if utf_7 else []
+    lines += ["data <<END", utf_7 or f"Work on {ref}", "", SIGN_OFF.format(author), "END"]
     lines += [f"{'merge' if index else 'from'} {parent}" for index, parent in enumerate(parents)]
     for path, text in files.items():
         mode = 755 if isinstance(text, Executable) else 644
@@ -83,17 +90,44 @@ class Origin:
         self._made: set[str] = set()
         # The commit of each acknowledged change, until it is first found without a pin.
         self._pinned: dict[int, str] = {}
+        # The parent of each commit that is forced off main.
+        self._below_secret: dict[str, str] = {}
+        self._pushing = threading.RLock()
 
     def main(self) -> str:
         return (self.repo / self.ref).read_text().strip()
 
-    def commit(self, name: str, author: str, files: Files, parent: str | None = None) -> str:
-        parent = parent or self.main()
-        commit = write_commit(self.repo, f"refs/heads/work/{self.branch}/{name}", author, files, [parent])
+    def base(self) -> str:
+        """The newest commit that stays on main."""
+        tip = self.main()
+        return self._below_secret.get(tip, tip)
+
+    def commit(
+        self, name: str, author: str, files: Files, parent: str | None = None, merging: str = "", **oddities
+    ) -> str:
+        """It has the parent's tree, with these files. So they must hold whatever `merging` adds."""
+        parents = [parent or self.base(), *merging.split()]
+        ref = f"refs/heads/work/{self.branch}/{name}"
+        commit = write_commit(self.repo, ref, author, files, parents, **oddities)
+        self._note(commit, parents, author, files)
+        return commit
+
+    def adopt(self, commit: str) -> None:
+        """Notes a commit that the gate made, as for a revert."""
+        if commit not in self._made:
+            author, *parents = git(self.repo, "log", "-1", "--format=%an%n%P", commit).split("\n")
+            listed = git(self.repo, "diff", "--name-status", "--no-renames", f"{commit}^", commit)
+            files = {
+                path: None if status == "D" else git(self.repo, "cat-file", "blob", f"{commit}:{path}")
+                for status, path in (line.split("\t") for line in listed.splitlines())
+            }
+            self._note(commit, parents[0].split(), author, files, by_gate=True)
+
+    def _note(self, commit: str, parents: list[str], author: str, files: Files, **facts) -> None:
         self._made.add(commit)
         links = [path for path, text in files.items() if isinstance(text, Gitlink)]
-        self._tape.write("commit", commit=commit, parent=parent, author=author, files=files, links=links)
-        return commit
+        facts |= {"parent": parents[0], "merging": parents[1:], "links": links}
+        self._tape.write("commit", commit=commit, author=author, files=files, **facts)
 
     def delete_branch(self, name: str) -> None:
         ref = f"refs/heads/work/{self.branch}/{name}"
@@ -116,20 +150,34 @@ class Origin:
         ticket.unlink(missing_ok=True)
         return (self.repo / "lost" / ticket.name).exists()
 
-    def push_past_the_gate(self, files: Files, merging: list[str]) -> None:
-        for _ in range(100):
-            old, sent = self.main(), now()
-            commit = write_commit(
-                self.repo, f"refs/heads/outside/{self.branch}", "outsider", files, [old, *merging]
-            )
-            try:
-                git(self.repo, "update-ref", self.ref, commit, old)
-            except subprocess.CalledProcessError:
+    def push_past_the_gate(self, files: Files, merging: list[str], *, is_secret: bool = False) -> str:
+        """If main is at a secret, this takes its place."""
+        ref = f"refs/heads/outside/{self.branch}"
+        with self._pushing:
+            for _ in range(100):
+                old, sent = self.main(), now()
+                parent = self._below_secret.get(old, old)
+                commit = write_commit(self.repo, ref, "outsider", files, [parent, *merging])
+                self._below_secret |= {commit: parent} if is_secret else {}
+                with contextlib.suppress(subprocess.CalledProcessError):
+                    git(self.repo, "update-ref", self.ref, commit, old)
+                    dropped = None if parent == old else old
+                    self._tape.write("outside", commit=commit, sent=sent, merging=merging, dropped=dropped)
+                    return commit
                 time.sleep(0.1)
-            else:
-                self._tape.write("outside", commit=commit, sent=sent, merging=merging)
-                return
         raise TimeoutError("main stayed locked")
+
+    @contextlib.contextmanager
+    def secret_on_main(self, files: Files):
+        """Pushes a commit, and then forces it off. Nothing else moves main meanwhile."""
+        still = self.repo / f"still-{self.branch}"
+        with self._pushing:
+            still.touch()
+            try:
+                yield self.push_past_the_gate(files, [], is_secret=True)
+            finally:
+                self.push_past_the_gate({}, [])
+                still.unlink()
 
     def refuse_pushes(self, patience: float, wait: Callable[[], None]) -> None:
         """Refuses every push to main, and goes on during `wait` once it has refused a landing."""
@@ -208,5 +256,5 @@ class Origin:
         self._tape.write("end", moves=moves, pins=pins, held=held, lost_replies=lost)
         # The checker merges the commits that did not land, too.
         made = f"refs/heads/made/{self.branch}"
-        write_commit(self.repo, made, "recorder", {}, sorted(self._made))
+        write_commit(self.repo, made, "recorder", {}, sorted({*self._made, *self._below_secret}))
         git(self.repo, "bundle", "create", str(folder.resolve() / "main.bundle"), self.ref, made)

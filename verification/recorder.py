@@ -7,8 +7,10 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-from verification import clients
+from verification import stories
+from verification.client import Client
 from verification.origin import Origin
+from verification.sequels import SEQUELS
 from verification.tape import FORMAT, Tape, now
 from verification.wire import Gate, JobReports
 
@@ -22,14 +24,15 @@ SWEEP_SECONDS = 30
 def schedule(options) -> list:
     """(second, story) for the whole run, from the seed alone."""
     dice = random.Random(options.seed)
-    stories, weights, _ = zip(*clients.EVERYDAY, strict=True)
-    changes_per_story = sum(weight * size for _, weight, size in clients.EVERYDAY) / sum(weights)
-    plan = [(share * options.duration, story) for story, share in clients.RARE]
+    everyday, weights, _ = zip(*stories.EVERYDAY, strict=True)
+    changes_per_story = sum(weight * size for _, weight, size in stories.EVERYDAY) / sum(weights)
+    plan = [(share * options.duration, story) for story, share in stories.RARE]
     second = 0.0
     while (second := second + dice.expovariate(options.rate / changes_per_story)) < options.duration:
-        plan.append((second, dice.choices(stories, weights)[0]))
+        plan.append((second, dice.choices(everyday, weights)[0]))
     if options.selective:
-        plan += [(dice.uniform(0, options.duration), clients.rename) for _ in range(RENAMES)]
+        plan += [(dice.uniform(0, options.duration), stories.rename) for _ in range(RENAMES)]
+    plan += [(dice.uniform(0, options.duration), story) for story in SEQUELS * options.sequels]
     plan = [(second, story) for second, story in plan if story.__name__ not in options.without]
     return sorted(plan, key=lambda entry: entry[0])
 
@@ -106,8 +109,8 @@ class Recorder:
             thread.join()
 
     def tell(self, story, name: str) -> None:
-        client = clients.Client(name, self.gate, self.origin, self.acknowledged, self.options)
-        if story in clients.SINCE_0_2:
+        client = Client(name, self)
+        if story in stories.SINCE_0_2 or story in SEQUELS:
             self.upgraded.wait(self.deadline - now())
         story(client)
         client.tidy()
@@ -167,7 +170,7 @@ class Recorder:
             if status == 200 and reply["leader"] and not reply["queued"]:
                 break
             # A frozen coordinator can deliver a copy of the pause long after the resume.
-            if status == 200 and clients.PAUSE_REASON in (reply["paused"] or ""):
+            if status == 200 and stories.PAUSE_REASON in (reply["paused"] or ""):
                 self.gate.once("POST", "/v1/resume", {"pause": reply.get("pause_id")})
             time.sleep(1)
         deadline = now() + SWEEP_SECONDS
@@ -175,12 +178,16 @@ class Recorder:
             time.sleep(1)
 
     def read_everything(self) -> None:
-        """Every id, acknowledged or not, and every deciding build."""
+        """Every id, acknowledged or not, every deciding build, and every chain build that ran."""
 
         def read(change: int) -> None:
             status, reply = self.gate.settle("GET", f"/v1/changes/{change}")
+            if status == 200:
+                self.origin.adopt(reply["commit"])
             if status == 200 and reply["build"]:
                 self.gate.settle("GET", f"/v1/builds/{reply['build']}", expect=(200,))
 
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(read, range(1, max(self.acknowledged, default=0) + 20)))
+            paths = [f"/v1/builds/{build}" for build in self.reports.chain_builds.copy()]
+            list(pool.map(lambda path: self.gate.settle("GET", path), paths))

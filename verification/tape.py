@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-FORMAT = 4
+FORMAT = 5
 _OFFSET = time.time() - time.monotonic()
 
 

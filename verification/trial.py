@@ -6,7 +6,7 @@ import socket
 import time
 from pathlib import Path
 
-from verification import faults, origin
+from verification import faults, network, origin
 from verification.checks.failures import SHORTEST_HANG_SECONDS
 from verification.local import LocalGate
 from verification.recorder import Recorder
@@ -73,6 +73,8 @@ def record(options) -> None:
 def run(options) -> None:
     if options.upgrade_from and not options.job_timeout:
         raise SystemExit("--upgrade-from needs --job-timeout, or a hang would last for an hour")
+    if any(faults.FAULTS[name] in faults.PARTITIONS for name in options.faults):
+        network.make_private()
     folder = options.folder.resolve()
     folder.mkdir(parents=True)
     if not options.origin:

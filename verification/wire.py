@@ -54,7 +54,10 @@ class Gate:
         delay = 0.2
         while True:
             status, reply = self.once(method, path, body, **options)
-            if status not in UNSETTLED or now() > self._deadline:
+            if status not in UNSETTLED:
+                return status, reply
+            if now() > self._deadline:
+                self._tape.write("unanswered", method=method, path=path, body=body, reply=reply)
                 return status, reply
             time.sleep(delay)
             delay = min(delay * 1.5, 3)
@@ -73,6 +76,10 @@ class JobReports(ThreadingHTTPServer):
         # "up", "down" or "hung".
         self.service = "up"
         self.outage_met = threading.Event()
+        # A job that has one of these files waits, until that time at most.
+        self.held: dict[str, float] = {}
+        self.chain_builds: set[int] = set()
+        self.failed_in_chain: set[str] = set()
         self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
         # The test that a build of main alone has failed last, if it was no outage or flake that did.
         self.main_fails = ""
@@ -89,7 +96,8 @@ class _Report(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.send_response(200)
         self.end_headers()
-        self.wfile.write(self.server.service.encode())
+        held = " ".join(path for path, until in self.server.held.copy().items() if now() < until)
+        self.wfile.write((held if self.path == "/held" else self.server.service).encode())
 
     def do_POST(self) -> None:
         length = int(self.headers["Content-Length"])
@@ -98,9 +106,13 @@ class _Report(BaseHTTPRequestHandler):
             return  # The job was killed half way.
         report = dict(parse_qsl(body.decode(), keep_blank_values=True))
         numbers = {name: int(report[name]) for name in ("build", "shard", "shards")}
-        self.server.tape.write("job", **report | numbers | {"uptime": float(report["uptime"])})
+        parsed = {"uptime": float(report["uptime"]), "shown": report.get("shown", "").split()}
+        self.server.tape.write("job", **report | numbers | parsed)
+        if report["build_kind"] == "chain":
+            self.server.chain_builds.add(numbers["build"])
         if (report["outcome"], report["build_kind"]) == ("fail", "chain"):
             self.server.failing_chain_builds.put(numbers["build"])
+            self.server.failed_in_chain.add(report["test"])
         if report["outcome"] == "outage":
             self.server.outage_met.set()
         if report["build_kind"] == "main" and report["outcome"] not in ("started", "pass"):

@@ -33,6 +33,9 @@ class Sample:
         self.builds, self.verdicts = {}, {}
         self.land(10, 1)
         self.fail(20, 2, "tests")
+        self.first_failure = self.find("job", build=2, outcome="fail")[0] | {"build": 19, "run": "19/0"}
+        self.first_failure |= {"place": "earlier", "at": 12, "uptime": 12}
+        self.record.append(self.first_failure)
         self.control(of=1)
         self.fail(24, 3, "conflict", 1)
         self.withdrawal = self.call(26, "DELETE", "/v1/changes/4", {})
@@ -82,7 +85,7 @@ class Sample:
     def control(self, of: int) -> None:
         """Build 50 passes the tree of that build again, once it is main."""
         for job in self.find("job", build=of, outcome="pass"):
-            again = {"build": 50, "build_kind": "main", "run": f"50/{job['shard']}", "at": 19, "uptime": 19}
+            again = {"build": 50, "build_kind": "main", "run": f"50/{job['shard']}", "at": 14, "uptime": 14}
             again |= {"place": f"control-{job['shard']}"} | dict.fromkeys(("base", "fork"), f"main-{of}")
             self.record.append(job | again)
 
@@ -125,6 +128,22 @@ class Sample:
             self.read(100 + (number - 99) * seconds_each, 8, id=number, state="withdrawn")
         for second in range(110, 140):
             self.call(second, "GET", "/v1/status", STATUS | {"workers": {"live": 16}})
+
+    def later(self, number: int, commit: str, key: str, **fields) -> dict:
+        """A change that the gate makes of a request, and that is first seen when it has ended."""
+        change = self.verdicts[4] | {"id": number, "seq": number, "commit": commit, "key": key}
+        change |= {"covers": [commit]} | fields
+        self.call(302, "DELETE", f"/v1/changes/{number}", {})
+        return self.call(303, "GET", f"/v1/changes/{number}", change)
+
+    def retry(self, named: list[int], key: str = "again") -> None:
+        self.call(3, "POST", "/v1/retries", {"error": "later"}, {"changes": named, "key": key}, 503)
+
+    def revert(self, number: int, undone: dict, **body) -> None:
+        """That change is made to undo change 1."""
+        self.call(301, "POST", "/v1/changes/1/revert", {"error": "later"}, body, 503)
+        self.note("commit", 301, commit=f"undo-{number}", parent="main-6", files=undone, links=[])
+        self.later(number, f"undo-{number}", f"tollgate-revert-1-{number}")
 
     def note(self, kind: str, at: float, **fields) -> dict:
         self.record.append({"kind": kind, "at": at, **fields})
@@ -171,6 +190,8 @@ class Sample:
                 "reached": "",
                 "build_kind": "chain",
                 "cause": "",
+                "test": next(iter(FILES[number])) if result == "fail" else "",
+                "shown": [*FILES[number]],
             }
             job |= {"commit": f"head-{number}", "date": at - 4}
             job |= dict.fromkeys(("base", "fork"), self.line[-1].id)

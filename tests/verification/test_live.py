@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import ROOT, run
+from verification import stories
 
 SMALL = ["--store", "sqlite", "--workers", 8, "--shards", 1, "--job-seconds", 0.5, "--drain", 200]
 # These take 30 s or more, whatever the length of a job.
@@ -15,7 +16,7 @@ SEED = 3
 
 
 def trial(folder: Path, command: Path, *options: object, status: int | None) -> str:
-    arguments = ["trial", folder / "trial", "--tollgate", command, *SMALL, *options]
+    arguments = ["trial", folder / "trial", "--tollgate", command, *SMALL, "--sequels", 0, *options]
     return run([sys.executable, "-m", "verification", *arguments], cwd=ROOT, status=status).stdout
 
 
@@ -49,8 +50,8 @@ def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_pat
 
 
 def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_path):
-    stories = "refusal", "freeze", "missing_lfs", "missing_submodule", *LONG_STORIES
-    load = "--coordinators", 1, "--rate", 2, "--duration", 10, "--selective", "--without", *stories
+    left_out = "refusal", "freeze", "missing_lfs", "missing_submodule", *LONG_STORIES
+    load = "--coordinators", 1, "--rate", 2, "--duration", 10, "--selective", "--without", *left_out
     report = sound_trial(tmp_path, *load, "--withdraw-on-pause", "--faults", "service_down", "service_flaps")
     assert "'outage': " in report and "'fail': " in report
     check_pace(report)
@@ -58,9 +59,17 @@ def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_
         pytest.xfail(f"a break that landed unseen paused the gate, until {withdrawn} withdrawals")
 
 
+def test_retries_reverts_and_undoings_under_squash_bring_only_what_was_asked_for(tmp_path):
+    """A fifth of its changes are broken or held on purpose, so its pace says nothing."""
+    others = [story.__name__ for story, *_ in (*stories.EVERYDAY, *stories.RARE) if story is not stories.good]
+    load = "--coordinators", 1, "--rate", 0.5, "--duration", 10, "--sequels", 1, "--without", *others
+    report = sound_trial(tmp_path, *load, "--merge-method", "squash", "--faults", "rewritten_main")
+    assert "retried changes: {'" in report and "reverts made: {'" in report
+
+
 def test_a_gate_without_isolation_whose_job_hides_its_failures_is_caught(tmp_path):
     sabotage = """[ "$1" = up ] && sed -i 's/exit 1/exit 0/g' "$5" && set -- "$@" --no-isolation"""
-    stories = "refusal", "freeze", "red_main", "missing_lfs", "missing_submodule", *LONG_STORIES
-    load = "--coordinators", 1, "--rate", 5, "--duration", 3, "--seed", SEED, "--without", *stories
+    left_out = "refusal", "freeze", "red_main", "missing_lfs", "missing_submodule", *LONG_STORIES
+    load = "--coordinators", 1, "--rate", 5, "--duration", 3, "--seed", SEED, "--without", *left_out
     report = trial(tmp_path, wrapper(tmp_path, sabotage), *load, status=1)
     assert breaches(report) >= {"isolation", "passed", "content"}

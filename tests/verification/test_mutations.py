@@ -10,8 +10,8 @@ import pytest
 
 import verification
 from tests.cluster.harness import until
-from tests.verification.sample import Sample
-from verification import checks, history, library, origin
+from tests.verification.sample import STATUS, Sample
+from verification import checks, history, library, network, origin
 from verification.tape import Tape
 
 APPROVE = ("POST", "/v1/changes")
@@ -78,6 +78,35 @@ def control(s: Sample, kind: str, beside: int = 6) -> None:
     s.record.append(job | made)
 
 
+def retried_child(s: Sample, named: list[int]) -> None:
+    """Change 6 is built on the withdrawn 4, and came of a retry."""
+    s.edit("commit", {"commit": "work-6"}, parent="work-4")
+    s.verdicts[6].update(key="retry-again-work-6")
+    s.retry(named)
+
+
+def void_failure(s: Sample, landed: dict) -> None:
+    """Change 6 has failed a test that needs the left half, which main has."""
+    s.fail_first("pushed")
+    s.edit("job", {"build": 60}, test="left-x/half.0")
+    s.line[0].difference.update({"left-x/half.0": "00"})
+    s.line[4].difference.update(landed)
+
+
+def cut_off(s: Sample, leader: str | None) -> None:
+    s.note("outage", 140, of="unreachable_leader", survivable=True, **{"from": 100, "to": 140})
+    s.call(130, "GET", "/v1/status", STATUS | {"leader": leader, "paused": None if leader else "no leader"})
+
+
+def secret(s: Sample, parent: str) -> None:
+    """The outside push drops a commit. Change 6 is built on `parent`."""
+    s.push.update(dropped="main-1")
+    s.edit("commit", {"commit": "work-6"}, parent=parent)
+    s.builds[6].update(conflicts=[])
+    s.verdicts[6].update(state="failed", reason="conflict")
+
+
+UNDO = {"p/shared": None}
 # By check and lie.
 LIES = {
     "forward: an overwritten push": lambda s: s.end["moves"].insert(2, "gone"),
@@ -121,6 +150,7 @@ LIES = {
     "pins: the fence holds a failed change": lambda s: s.end["held"].append("work-2"),
     "answers: a token without the right": lambda s: s.pause.update(expect=[401, 403]),
     "answers: a crash": lambda s: again(s, 1, {"error": "oops"}, 500),
+    "answers: never": lambda s: s.note("unanswered", 99, method="POST", path="/", body={}, reply="later"),
     "answers: no message": lambda s: again(s, 1, {}, 503),
     "answers: in main, but it is not": lambda s: again(s, 6, {"error": "in main"}, 409, key="b"),
     "acknowledgement_order: overtaken": lambda s: s.verdicts[1].update(seq=10),
@@ -149,7 +179,7 @@ LIES = {
     "refused_push: no message": lambda s: s.refused["reply"].update(paused="for some reason"),
     "refused_push: a verdict": lambda s: s.refusal.update(first=15),
     "refused_push: built again": lambda s: s.refusal.update(refused="Tollgate-Change: 1 \nTollgate-Build: 9"),
-    "one_flake: no retry": lambda s: s.edit("job", {"outcome": "fail"}, outcome="flake"),
+    "one_flake: no retry": lambda s: s.edit("job", {"build": 2, "outcome": "fail"}, outcome="flake"),
     "void_stays_void: revived": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1] | {"state": "lost"}),
     "outside_push_voids: an old build": lambda s: s.edit("job", {"build": 7, "outcome": "started"}, at=33),
     "true_passes: early": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1]),
@@ -223,6 +253,26 @@ LIES = {
     ),
     "no_crawl: one change in 10 s": lambda s: s.back_up(20, seconds_each=10),
     "no_crawl: behind a missing submodule": lambda s: crawl_behind(s, "vendor/missing"),
+    "whole_diff: its own file is missing": lambda s: s.edit("job", {"build": 6, "shard": 1}, shown=["p/7"]),
+    "failures_bind: the failed build became void": lambda s: void_failure(s, {"right-x/half.0": "00"}),
+    "retries: a stranger": lambda s: (s.retry([2]), s.later(9, "work-3", "retry-again-work-3")),
+    "retries: a withdrawn parent that nobody named": lambda s: retried_child(s, named=[6]),
+    "retries: a copy of the request queues again": lambda s: (
+        s.retry([2]),
+        [s.later(number, "work-2", f"retry-again-{number}") for number in (9, 10)],
+    ),
+    "asked_for: a retry": lambda s: s.later(9, "work-2", "retry-again-work-2"),
+    "asked_for: a revert": lambda s: s.later(9, "work-2", "tollgate-revert-1-1"),
+    "reverts: another's file too": lambda s: s.revert(9, UNDO | {"p/7": None}),
+    "reverts: a late copy makes another": lambda s: (s.revert(9, UNDO), s.revert(10, UNDO)),
+    "conditions: a repeat's is dropped": lambda s: again(s, 6, s.approved[6]["reply"], 200, key="b", after=2),
+    "in_turn: one failure": lambda s: s.record.remove(s.first_failure),
+    "in_turn: the first was another change's": lambda s: s.first_failure.update(shown=["p/other"]),
+    "in_turn: the control began before it": lambda s: s.first_failure.update(at=15),
+    "in_turn: the control overlaps the deciding build": lambda s: s.edit("job", {"build": 50}, at=18),
+    "bad_backups: one was taken": lambda s: s.restore.update(accepted=["foreign"]),
+    "carries_on: nobody leads": lambda s: cut_off(s, leader=None),
+    "justified: a forced push that dropped nothing of it": lambda s: secret(s, parent="root"),
     "under_load: an empty queue": lambda s: s.rival.update({"from": 350}),
 }
 
@@ -245,6 +295,9 @@ TRUTHS = {
         s.edit("job", {"build": 60}, base="root", fork="root"),
         s.call(50, "GET", "/v1/builds/60", s.builds[6] | {"kind": "main", "state": "running"}),
     ),
+    "a revert, and one that replaces it": lambda s: (s.revert(9, UNDO), s.revert(10, UNDO, replaces=9)),
+    "a retry": lambda s: (s.retry([2]), s.later(9, "work-2", "retry-again-work-2", state="withdrawn")),
+    "a standby takes over from a leader that is cut off": lambda s: cut_off(s, leader="two"),
     "a scout of one shard": lambda s: one_shard(s, "scout", listed=0),
     "a control": lambda s: control(s, "main"),
 }
@@ -255,6 +308,9 @@ NEAR_MISSES = {
         s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
+    "retries: the withdrawn parent was named": lambda s: retried_child(s, named=[4, 6]),
+    "failures_bind: that test passes on what landed": lambda s: void_failure(s, {}),
+    "justified: it is built on a commit that was forced off main": lambda s: secret(s, parent="main-1"),
     "pauses_end: nobody promotes the fix": lambda s: red_main(s, fix=None),
     "no_crawl: behind missing LFS content": lambda s: crawl_behind(s, "p/missing-x.lfs"),
     "no_crawl: one change in 2 s": lambda s: s.back_up(20, seconds_each=2),
@@ -326,6 +382,23 @@ def test_the_child_of_a_squashed_change_can_undo_it(trial, tmp_path):
     main = history.History(tmp_path / "main.bundle", tmp_path / "scratch")
     assert main.line[1].difference == history.blobs({"p/a": "one"})
     assert main.merge(1, [child]).tree == main.line[0].tree
+
+
+def test_a_commit_that_is_forced_off_main_stays_on_the_line_and_out_of_merges(trial, tmp_path):
+    root = trial.main()
+    with trial.secret_on_main({"p/secret": "x"}) as dropped:
+        good = trial.commit("good", "ann", {"p/a": "one"})
+    trial.save(tmp_path)
+    main = history.History(tmp_path / "main.bundle", tmp_path / "scratch", dropped=[(trial.main(), dropped)])
+    assert [commit.id for commit in main.line] == [root, dropped, trial.main()]
+    assert main.line[2].difference == {"p/secret": None}
+    assert main.merge(2, [good]).tree == origin.git(trial.repo, "rev-parse", f"{good}^{{tree}}")
+
+
+def test_no_packet_is_dropped_in_a_network_that_the_trial_did_not_make(monkeypatch):
+    monkeypatch.setattr(subprocess, "run", lambda *_, **__: pytest.fail("nft was run"))
+    with pytest.raises(RuntimeError), network.unreachable([{"url": "http://127.0.0.1:1"}]):
+        pass
 
 
 def test_a_pin_is_any_ref_of_the_gate_that_reaches_the_commit(trial):

@@ -3,10 +3,10 @@
 from collections import Counter
 
 from verification import library
-from verification.checks import approvals, builds, failures, order, pauses, progress, trees
-from verification.evidence import Run
+from verification.checks import approvals, builds, failures, order, pauses, progress, requests, trees
+from verification.evidence import Run, reverted
 
-MODULES = (trees, approvals, order, failures, builds, pauses, progress)
+MODULES = (trees, approvals, requests, order, failures, builds, pauses, progress)
 CHECKS = [check for module in MODULES for check in module.CHECKS]
 
 
@@ -33,6 +33,8 @@ def coverage(run: Run) -> dict[str, object]:
         "landings": len(run.landings),
         "landings that carry": sum(len(commit.changes) > 1 for _, commit in run.landings),
         "outside pushes": len(run.outside),
+        "retried changes": dict(Counter(c["state"] for c in run.changes.values() if run.retried_by(c))),
+        "reverts made": dict(Counter(c["state"] for c in run.changes.values() if reverted(c))),
         "leaders' terms": len({status["epoch"] for status in statuses if status["leader"]}),
         "longest queue": max((status["queued"] for status in statuses), default=0),
         "pauses seen": dict(Counter(" ".join(s["paused"].split()[:3]) for s in statuses if s["paused"])),

@@ -2,11 +2,12 @@
 
 from math import inf
 
-from verification.evidence import Run, grouped, target
+from verification.evidence import Run, grouped, reverted, target
 from verification.wire import UNSETTLED
 
 FACTS = ("seq", "commit", "key", "after")
 VERDICT = ("state", "build", "reason", "merged_as")
+NEVER = (inf, inf)
 
 
 def never_lost(run: Run):
@@ -67,26 +68,27 @@ def asked_for(run: Run):
     bodies = [call["body"] for call in run.approvals if call["status"] in (201, *UNSETTLED)]
     asked = {(body["commit"], body["key"], body.get("after")) for body in bodies}
     for change in run.changes.values():
-        if (change["commit"], change["key"], change["after"]) not in asked:
+        is_made_for_one = run.retried_by(change) or run.reverts[reverted(change)]
+        if (change["commit"], change["key"], change["after"]) not in asked and not is_made_for_one:
             yield f"no request could have made change {change['id']}"
 
 
 def covers(run: Run):
-    """Only a parent's commits may be left out, unless that parent had failed or been withdrawn."""
-    arrived: dict[str, float] = {}
-    for index, commit in enumerate(run.line):
-        for tip in [*commit.parents[1:], *(approved for _, approved, _ in commit.changes)]:
-            for each in run.lineage(tip):
-                arrived.setdefault(each, run.came[index][1])
+    """Only a parent's commits may be left out, unless that parent had failed or been withdrawn.
+
+    So may one that another change has landed since.
+    """
+    arrived = {commit: run.came[index] for commit, index in run.brought_at.items()}
     for number, change in run.changes.items():
         asked = run.asked_at(change)
-        most = {each for each in run.lineage(change["commit"]) if arrived.get(each, inf) > asked}
+        most = {each for each in run.lineage(change["commit"]) if arrived.get(each, NEVER)[1] > asked}
         least = set(most)
         for parent in run.parents(change):
             if parent["state"] == "merged" or run.ending(parent["id"])[1] > asked:
                 least -= set(run.lineage(parent["commit"]))
         for call in run.views[number]:
-            if not least <= set(call["reply"]["covers"]) <= most:
+            landed = {each for each in least - {change["commit"]} if arrived.get(each, NEVER)[0] < call["at"]}
+            if not least - landed <= set(call["reply"]["covers"]) <= most:
                 yield f"change {number} covers {call['reply']['covers']} at {call['at']}, not {sorted(most)}"
 
 
@@ -147,8 +149,14 @@ def answers(run: Run):
     merged = {change["commit"]: change for change in run.ended("merged")}
     for call in run.calls("POST", "/v1/changes", 409):
         change = merged.get(call["body"]["commit"], {"merged_as": None})
-        if 200 in call["expect"] and call["at"] < run.came[run.index.get(change["merged_as"], -1)][0]:
+        if 200 not in call["expect"] or call["body"].get("after"):
+            continue
+        latest = sum(since < call["at"] for since, _ in run.came) - 1
+        is_early = call["at"] < run.came[run.index.get(change["merged_as"], -1)][0]
+        if is_early and not run.lost_its_ground(call["body"]["commit"], latest):
             yield f"{call['body']} got 409 before it was in main: {call['reply']}"
+    for call in run.entries["unanswered"]:
+        yield f"{call['method']} {call['path']} {call['body']} was never answered: {call['reply']}"
     for crash in run.entries["crash"]:
         yield f"the recorder crashed in {crash['story']}: {crash['error']}"
 

@@ -70,7 +70,9 @@ def drains(run: Run):
     for drain in run.entries["call"]:
         if (drain["method"], drain["status"]) == ("PUT", 200):
             machine = drain["path"].split("/")[3]
-            end = min((call["sent"] for call in run.calls("DELETE", drain["path"])), default=run.end["at"])
+            undrains = run.calls("DELETE", drain["path"])
+            later = [call for call in undrains if call["status"] != 200 or call["at"] > drain["sent"]]
+            end = min((call["sent"] for call in later), default=run.end["at"])
             busy = sum(each["busy"] for each in drain["reply"]["machines"] if each["name"] == machine)
             places = [
                 report["place"]

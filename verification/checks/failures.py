@@ -1,6 +1,7 @@
 """Promise 3: a change fails only by a build on exactly what landed ahead of it."""
 
 import re
+from math import inf
 
 from verification.evidence import FAILURES, Run
 from verification.history import is_broken, is_unbuildable
@@ -55,6 +56,8 @@ def justified(run: Run):
                 yield f"change {number} was blamed on a red main"
         elif reason == "conflict":
             named = run.builds[change["build"]]["conflicts"]
+            if run.lost_its_ground(change["commit"], index):
+                continue
             if merge.conflicts is None or _paths(merge.conflicts) != _paths(named):
                 yield f"change {number} conflicts in {merge.conflicts}, and its build says {named}"
         elif reason == "parent":
@@ -102,6 +105,26 @@ def controls(run: Run):
             continue
         if not any(run.passed_at(build, run.line[index].tree) < ended_by for build in mains):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
+
+
+def in_turn(run: Run):
+    """No one outage explains a verdict: a failure, a passing control and the deciding build come in turn."""
+    mains = {report["build"]: report["tree"] for report in run.jobs if report["build_kind"] == "main"}
+    for change in run.ended("failed", "tests"):
+        deciding = run.results(change["build"], *FAILURES)
+        if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
+            continue
+        own = {path for path, blob in run.files(change["commit"]).items() if blob}
+        earlier = (each for each in run.jobs if each["outcome"] in FAILURES and each["build"] not in mains)
+        first = min((each["at"] for each in earlier if own & set(each["shown"])), default=inf)
+        began = _began(run, change["build"])
+        if not any(first < _began(run, each) and run.passed_at(each, mains[each]) < began for each in mains):
+            yield f"no control passed between two failures of change {change['id']}"
+
+
+def _began(run: Run, build: int) -> float:
+    """At the latest."""
+    return min(report["at"] for report in run.reports[build])
 
 
 def one_flake(run: Run):
@@ -160,11 +183,24 @@ def because_of(run: Run):
             continue
         ended = [call["reply"] for call in run.views[change["id"]] if call["reply"]["state"] != "queued"]
         possible = _possible_causes(run, change) if change["state"] == "failed" else set()
+        has_rival = change["reason"] == "conflict" and not run.lost_its_ground(
+            change["commit"], run.prefix(change) or 0
+        )
         for named in {tuple(view.get("because_of", ())) for view in ended}:
-            if not set(named) <= possible or (change["reason"] in ("parent", "conflict") and not named):
+            if not set(named) <= possible or ((change["reason"] == "parent" or has_rival) and not named):
                 yield f"change {change['id']} ({change['reason']}) names {named}, of {sorted(possible)}"
         if any(view.get("because_of") for view in ended) and not change["because_of"]:
             yield f"change {change['id']} no longer says whom its failure is due to"
 
 
-CHECKS = [exact_prefix, justified, outages_blame_nobody, own_fault, controls, one_flake, timeouts, because_of]
+CHECKS = [
+    exact_prefix,
+    justified,
+    outages_blame_nobody,
+    own_fault,
+    controls,
+    in_turn,
+    one_flake,
+    timeouts,
+    because_of,
+]

@@ -69,6 +69,7 @@ def too_few_workers(run: Run):
 
 def refused_push(run: Run):
     voiding = [entry["sent"] for entry in [*run.promotes, *run.outside.values()]]
+    voiding += [each["from"] for each in run.outages("other_merge_method")]
     for refusal in run.entries["refusal"]:
         start, end = refusal["first"], refusal["at"]
         statuses = [c for c in run.calls("GET", "/v1/status", 200) if start < c["sent"] and c["at"] < end]
@@ -112,4 +113,10 @@ def restores(run: Run):
             yield f"nothing was restored, and at {call['at']} status said: {call['reply']['paused']}"
 
 
-CHECKS = [admin_pause, no_quorum, too_few_workers, refused_push, visible_pause, restores]
+def bad_backups(run: Run):
+    for outage in run.entries["outage"]:
+        for name in outage.get("accepted", ()):
+            yield f"`store restore` took {name}"
+
+
+CHECKS = [admin_pause, no_quorum, too_few_workers, refused_push, visible_pause, restores, bad_backups]

@@ -118,8 +118,9 @@ def pauses_end(run: Run):
 
 
 def _held_up(run: Run) -> list[tuple[float, float]]:
-    """When main or the order was upset, or a change that hangs, is slow or is refused was first."""
+    """When main or the order was upset, or a change that hangs, is held, is slow or is refused was first."""
     spans = [(entry["sent"], entry["at"]) for entry in [*run.outside.values(), *run.promotes]]
+    spans += [(hold["from"], hold["to"]) for hold in run.entries["hold"]]
     spans += [
         (report["at"], report["at"] + SHORTEST_HANG_SECONDS) for report in run.jobs if _by_chance(report)
     ]
@@ -175,6 +176,17 @@ def no_crawl(run: Run):
             yield f"{pace.ended} changes ended from {pace.start} to {pace.end}, and not {pace.least}"
 
 
+def carries_on(run: Run):
+    """If a node with a healthy peer is cut off, a leader has enough workers before the cut is mended."""
+    for outage in run.entries["outage"]:
+        late = (outage["from"] + outage["to"]) / 2
+        answers = (call for call in run.calls("GET", "/v1/status", 200) if call["at"] < outage["to"])
+        led = (call["reply"] for call in answers if late < call["sent"] and call["reply"]["leader"])
+        is_able = any(status["workers"]["live"] >= run.start["min_workers"] for status in led)
+        if outage.get("survivable") and not is_able:
+            yield f"nobody led the workers in the second half of `{outage['of']}` at {outage['from']}"
+
+
 def queued_at(run: Run, moment: float) -> int:
     """How many changes surely were."""
     return sum(run.acknowledged_at(change) < moment < run.ending(change)[0] for change in run.changes)
@@ -187,4 +199,4 @@ def under_load(run: Run):
             yield f"the fault `{outage['of']}` at {outage['from']} found no change queued"
 
 
-CHECKS = [stalls_show, progress, pauses_end, no_crawl, under_load]
+CHECKS = [stalls_show, progress, pauses_end, no_crawl, carries_on, under_load]

@@ -38,19 +38,27 @@ def _own_files(tree: Tree) -> Tree:
     return {path: blob for path, blob in tree.items() if not path.startswith(library.FOLDER)}
 
 
+def _versions(run: Run, commit: str, path: str):
+    """Those that its author has seen."""
+    yield from (run.files(each).get(path) for each in run.lineage(commit))
+    yield run.tree(run.fork(commit)).get(path)
+
+
 def content(run: Run):
     """Outside the library, no merge is needed to tell what a tree should be."""
     tree = {}
     for index, commit in enumerate(run.line):
         if index and commit.id not in run.outside:
-            wanted = {}
+            wanted, carried = {}, set()
             for change, approved, _ in commit.changes:
-                for path, blob in _own_files(run.files(approved)).items():
+                work = run.files(approved, without=run.hidden(approved, index - 1) | carried)
+                for path, blob in _own_files(work).items():
                     held = wanted.get(path, tree.get(path))
-                    if blob and held not in (None, blob):
+                    if blob and held and held not in _versions(run, approved, path):
                         yield f"change {change} landed over a conflict in {path}"
-                    if held != blob:
-                        wanted[path] = blob
+                    wanted[path] = blob
+                carried.update(run.lineage(approved))
+            wanted = {path: blob for path, blob in wanted.items() if tree.get(path) != blob}
             if _own_files(commit.difference) != wanted:
                 yield f"{commit.id} changes {sorted(commit.difference)}, and its changes {sorted(wanted)}"
             selected = folders(commit.difference) if run.start["selective"] else None
@@ -69,13 +77,18 @@ def plain_merge(run: Run):
 
 
 def shape(run: Run):
-    squash = run.start["merge_method"] == "squash"
+    switches = run.outages("other_merge_method")
     for index, commit in run.landings:
+        squash = run.start["merge_method"] == "squash"
+        if any(each["from"] < run.came[index][1] and run.came[index][0] < each["to"] for each in switches):
+            squash = len(commit.parents) == 1
         approved = [each for _, each, _ in commit.changes]
         if not 1 <= len(approved) <= (1 if squash else MAX_CARRY):
             yield f"{commit.id} carries {len(approved)} changes"
         elif commit.parents[1:] != ([] if squash else approved):
             yield f"{commit.id} has the parents {commit.parents}"
+        elif run.commits.get(approved[0], {}).get("by_gate"):
+            continue
         elif squash and commit.author != run.commits.get(approved[0], {}).get("author"):
             yield f"{commit.id} lost its author"
         elif squash and run.came[index][0] > run.left_0_1_at and commit.author not in commit.sign_offs:
@@ -104,4 +117,32 @@ def same_tests(run: Run):
                     yield f"change {change} failed in build {number}, and landed on a smaller diff"
 
 
-CHECKS = [forward, passed, same_base, same_tests, content, plain_merge, shape]
+def whole_diff(run: Run):
+    """The diff of a pass that lands shows each file of its changes, even one that another of them undoes."""
+    for index, commit in run.landings:
+        before = run.brought(index - 1)
+        own = {path for _, each, _ in commit.changes for path in _own_files(run.files(each, without=before))}
+        for report in run.results(commit.build, "pass"):
+            if (hidden := own.difference(report["shown"])) and report["at"] > run.upgraded_at:
+                yield f"build {commit.build} landed {sorted(hidden)}, which its job's diff did not show"
+                break
+
+
+def failures_bind(run: Run):
+    """A change does not land and break a test that a chain build of it had failed, void or not."""
+    for number, calls in run.build_views.items():
+        seen = [call for call in calls if call["reply"]["state"] == "failed"]
+        build = calls[-1]["reply"]
+        if not seen or build["kind"] != "chain" or not (index := run.landed.get(build["change"])):
+            continue
+        known_at, commit = min(call["at"] for call in seen), run.line[index]
+        passed_at = run.passed_at(commit.build, commit.tree)
+        # A restore loses the builds that decided nothing.
+        is_lost = any(each["backup"] < known_at and each["from"] < passed_at for each in run.outages("store"))
+        selected = folders(report["test"] for report in run.results(number, "fail"))
+        breaks = is_broken(run.tree(index), selected) and not is_broken(run.tree(index - 1), selected)
+        if breaks and run.upgraded_at < known_at < passed_at and not is_lost:
+            yield f"change {build['change']} broke {sorted(selected)}, which had failed its build {number}"
+
+
+CHECKS = [forward, passed, same_base, same_tests, whole_diff, failures_bind, content, plain_merge, shape]

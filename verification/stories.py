@@ -1,71 +1,19 @@
 """What the clients do. Each story runs in a thread of its own, so the stories overlap."""
 
 import itertools
-import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from verification import library
-from verification.library import Files, Gitlink
-from verification.origin import Origin
+from verification.client import Client
+from verification.library import Gitlink
 from verification.tape import now
-from verification.wire import Gate
 
 PAUSE_REASON = "verification"
 DENIED = (401, 403)
-PROJECTS = 150
 # Longer than any fault leaves the gate without a leader.
 LEADERLESS_SECONDS = 120
 _reworkings = itertools.count()
-
-
-class Client:
-    def __init__(self, name: str, gate: Gate, origin: Origin, acknowledged: set[int], options) -> None:
-        self.name, self.gate, self.origin, self.acknowledged = name, gate, origin, acknowledged
-        self.run, self.job_timeout = options.job_seconds, options.job_timeout
-        self.rate = options.rate
-        self.random = random.Random(f"{options.seed}/{name}")
-        # A few projects get most of the changes.
-        self.project = f"p{int(PROJECTS * self.random.random() ** 3)}"
-        self.shard = self.random.randrange(options.shards)
-        self.branches: list[str] = []
-
-    def commit(self, extra: Files | None = None, parent: str | None = None) -> str:
-        """Each commit adds a file of its own, so a tree shows which commits are in it."""
-        branch = f"{self.name}-{len(self.branches)}"
-        self.branches.append(branch)
-        files = {f"{self.project}/{branch}": branch} | (extra or {})
-        return self.origin.commit(branch, f"author-{self.name}", files, parent)
-
-    def approve(self, commit: str, key: str = "", expect=(200, 201), **fields) -> int | None:
-        body = {"commit": commit, "key": key or f"review/{commit[:12]} é", **fields}
-        status, change = self.gate.settle("POST", "/v1/changes", body, expect=expect, right="approver")
-        if status == 201:
-            self.origin.expect_pin(change["id"], commit)
-        if status not in (200, 201):
-            return None
-        self.acknowledged.add(change["id"])
-        self.gate.once("GET", f"/v1/changes/{change['id']}", right="viewer")
-        return change["id"]
-
-    def withdraw(self, change: int | None) -> None:
-        if change:
-            self.gate.settle("DELETE", f"/v1/changes/{change}", expect=(200, 409), right="approver")
-
-    def promote(self, change: int | None, urgent: bool = False) -> None:
-        if change:
-            self.gate.settle("POST", f"/v1/changes/{change}/promote", {"urgent": urgent}, expect=(200, 409))
-
-    def wait(self, most_runs: float) -> None:
-        time.sleep(self.random.uniform(0, most_runs * self.run))
-
-    def marker(self, word: str) -> Files:
-        return {f"{self.project}/{word}-{self.name}.{self.shard}": word}
-
-    def tidy(self) -> None:
-        """From here on, only a pin holds a queued commit."""
-        for branch in self.branches:
-            self.origin.delete_branch(branch)
 
 
 def good(client: Client) -> None:
@@ -91,14 +39,14 @@ def pair(client: Client) -> None:
 
 def rename(client: Client) -> None:
     """The second change breaks only a test of the first one's package, which its own diff does not select."""
-    base = client.origin.main()
+    base = client.origin.base()
     for side in ("left", "right"):
         client.approve(client.commit({f"{side}-{client.name}/half.{client.shard}": side}, base))
         client.wait(0.5)
 
 
 def conflict(client: Client) -> None:
-    base, path = client.origin.main(), f"{client.project}/contested-{client.name}"
+    base, path = client.origin.base(), f"{client.project}/contested-{client.name}"
     for text in ("ours", "theirs"):
         client.approve(client.commit({path: text}, base))
         client.wait(1)
@@ -106,7 +54,7 @@ def conflict(client: Client) -> None:
 
 def rework(client: Client) -> None:
     """Takes each pair in turn, and the next time round in the other order."""
-    number, base = next(_reworkings), client.origin.main()
+    number, base = next(_reworkings), client.origin.base()
     lap, place = divmod(number, len(library.PAIRS))
     for side, name in enumerate(library.PAIRS[place][:: -1 if lap % 2 else 1]):
         files = library.reworkings(library.module(number), f"{client.name}-{side}")[name]
@@ -203,7 +151,7 @@ def bad_requests(client: Client) -> None:
     client.approve(other, after=10**9, expect=(400,))
     client.approve(other[:12], expect=(400,))
     client.approve(f"{client.random.getrandbits(160):040x}", expect=(400,))
-    client.approve(client.origin.main(), f"{client.name}/main", expect=(409,))
+    client.approve(client.origin.base(), f"{client.name}/main", expect=(409,))
     for right, expect in (("none", (401,)), ("worker", DENIED), ("viewer", DENIED)):
         client.gate.settle("POST", "/v1/changes", {"commit": other, "key": other}, right=right, expect=expect)
     client.gate.settle("GET", "/v1/machines", right="worker", expect=DENIED)
@@ -250,7 +198,7 @@ def outside_push(client: Client) -> None:
     client.origin.push_past_the_gate({}, [])
     # Both come before the gate's next poll of main.
     with ThreadPoolExecutor() as pool:
-        refused = pool.submit(client.approve, client.origin.main(), f"{client.name}/main", (409,))
+        refused = pool.submit(client.approve, client.origin.base(), f"{client.name}/main", (409,))
         client.approve(client.commit())
         refused.result()
 
@@ -258,7 +206,7 @@ def outside_push(client: Client) -> None:
 def outside_merge(client: Client) -> None:
     commit = client.commit()
     client.approve(commit)
-    client.origin.push_past_the_gate({f"{client.project}/{client.branches[0]}": client.branches[0]}, [commit])
+    client.origin.push_past_the_gate(client.own_file(0), [commit])
 
 
 def red_main(client: Client) -> None:
