@@ -80,6 +80,30 @@ async def test_a_retry_does_not_bring_back_what_was_forced_off_main(site):
         await retry(site, failed.id)
 
 
+@pytest.mark.parametrize("method", ["merge", "squash"])
+@pytest.mark.parametrize("way", ["a sibling", "a push"])
+async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_ended(site, method, way):
+    site.configure("repo", merge_method=method)
+    await site.elect()
+    host, site.farm.held = site.host, True
+    secret = host.change("Secret")
+    sibling = await site.approve(host.change("C", secret)) if way == "a sibling" else None
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
+    site.farm.held = False
+    if sibling:
+        await site.verdict(sibling.id)
+    else:
+        host.set_main(secret)
+        await site.verdict((await site.approve(host.change("Later"))).id)
+    host.set_main(host.first)
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
+
+    await withdraw(site, anew := await site.approve(host.change("broken", secret)))
+    assert await retry(site, anew.id, key="again")
+
+
 async def test_a_retry_does_not_bring_back_a_parent_that_landed_and_was_forced_off_main(held):
     parent, child = await stack(held, "AB")
     await withdraw(held, child)

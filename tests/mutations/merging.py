@@ -62,6 +62,9 @@ LISTED = {
     ("coordinator/approvals/admission.py", "tests/coordinator/test_what_is_approved.py"): [
         ("what lands meanwhile is not covered", " if commit not in landed)", ")"),
     ],
+    ("coordinator/approvals/retry.py", "tests/coordinator/test_what_is_approved.py"): [
+        ("a retry brings back nothing that was forced off", "lost.get(c, 0) > change.id", "False"),
+    ],
     ("audit/merge_checks.py", "tests/audit/test_checks.py"): [
         ("no part of squashed work is dropped", '"content", not paths,', '"content", True,'),
         ("a refusal at assembly has a cause", '"conflict", has_cause,', '"conflict", True,'),

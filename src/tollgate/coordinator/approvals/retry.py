@@ -27,6 +27,8 @@ class Renewal(NamedTuple):
 
 
 Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
+# By commit that main has lost: the id of the first change that was approved after that.
+ReadLost = Callable[[], Awaitable[Mapping[str, int]]]
 
 
 async def latest_approval(change: Change, state: State, archive: Archive, history: HistoryQueries) -> Change:
@@ -38,18 +40,25 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
     return [change, *await archive.changes(later[-1:])][-1]
 
 
-def _still_approved(change: Change, merged_in: Mapping[str, int]) -> frozenset[str]:
+def _still_approved(change: Change, merged_in: Mapping[str, int], lost: Mapping[str, int]) -> frozenset[str]:
     """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
     later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in change.needs)
-    return frozenset(change.covers).difference(later, change.landed_meanwhile)
+    taken_off = (c for c in change.covers if lost.get(c, 0) > change.id)
+    return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
 
 
 class Retry:
     """One request. It goes by commits, so a change stands for the latest approval of its commit."""
 
     def __init__(
-        self, request: RetryRequest, state: State, archive: Archive, history: HistoryQueries
+        self,
+        request: RetryRequest,
+        state: State,
+        archive: Archive,
+        history: HistoryQueries,
+        read_lost: ReadLost,
     ) -> None:
+        self._read_lost = read_lost
         self._request, self._state, self._archive, self._history = request, state, archive, history
         # By commit: what is to be approved again, and the changes that this made.
         self._chosen: dict[str, Change] = {}
@@ -87,13 +96,15 @@ class Retry:
         """
         wave: dict[str, Renewal] = {}
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
+        lost = await self._read_lost()
         for change in await self._parents_first():
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
             if not awaited.isdisjoint(wave):
                 await self._send(wave, approve)
             try:
-                request, within = await self._approval(change, *parents), _still_approved(change, landed)
+                request = await self._approval(change, *parents)
+                within = _still_approved(change, landed, lost)
                 needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
                 asked_at = (
                     None if change.id in self._request.changes else change.asked_at or change.approved_at

@@ -1,0 +1,26 @@
+"""Which commits a forced push took off main."""
+
+from collections.abc import Sequence
+
+from tollgate.base.errors import Unavailable
+from tollgate.git.commits import read_landings
+from tollgate.git.mirror.mirror import Main, Mirror
+
+# A branch that holds more of a rewritten main is too long to be approved.
+MOST_LOST = 50_000
+
+
+async def lost_from(mirror: Mirror, tips: Sequence[str], main: Main, *, fetching: bool) -> list[str]:
+    """What earlier `tips` of main had, children first, and then what their squashes stood for."""
+
+    async def outside_main(commits: Sequence[str]) -> list[str]:
+        for problem in (await mirror.fetch(commits)).values() if fetching else ():
+            if isinstance(problem, Unavailable):
+                raise problem
+        known = [*filter(mirror.has, commits)]
+        return [*await mirror.ancestry.between(known, [main.history], limit=MOST_LOST)] if known else []
+
+    lost = await outside_main(tips)
+    # A squash is no child of the commit that it stands for, and only names it.
+    named = [each.commit for landed in await read_landings(mirror.git, lost) for each in landed.changes]
+    return [*lost, *await outside_main(named)]
