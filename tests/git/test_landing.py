@@ -85,6 +85,23 @@ async def test_a_ref_that_is_named_like_mains_full_name_stops_no_landing(host, l
     assert host.main == host.first
 
 
+async def test_branches_that_are_named_like_the_gates_refs_stop_no_landing_and_fence_no_less(host, leaders):
+    old = await leaders.next()
+    base, steps = await prepare(old, host.change("a"))
+    pins = await old.origin.pin(1, 5, steps[0].changes)
+    for ref in host.git("for-each-ref", "--format=%(refname)", "refs/tollgate").split():
+        host.git("update-ref", f"refs/heads/{ref}", host.first)
+    namesakes = host.git("for-each-ref", "refs/heads/refs")
+
+    commits, _ = await old.origin.land(old.mark, "one", base, steps, pins)
+
+    base, steps = await prepare(old, host.change("b"))
+    await leaders.next()
+    with pytest.raises(Fenced):
+        await old.origin.land(old.mark, "two", base, steps)
+    assert (host.main, host.git("for-each-ref", "refs/heads/refs")) == (commits[0], namesakes)
+
+
 @pytest.mark.parametrize("rewind", [False, True])
 async def test_an_outside_push_is_never_overwritten(host, leader, rewind):
     await leader.land(host.change("a"))

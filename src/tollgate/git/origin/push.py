@@ -9,6 +9,8 @@ from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
 
+_AMBIGUOUS = " matches more than one"
+
 
 class PushRefused(Unavailable):
     """The push certainly did not happen. The text has the host's own message."""
@@ -24,7 +26,7 @@ async def push(mirror: Mirror, refspecs: Sequence[str], leases: Mapping[str, str
         try:
             await mirror.push("--atomic", *conditions, *refspecs)
         except GitFailed as error:
-            if f"dst refspec {mirror.branch} matches more than one" not in str(error):
+            if _AMBIGUOUS not in str(error):
                 raise
             await _push_past_namesake(mirror, conditions, refspecs)
     except GitFailed as error:
@@ -33,23 +35,33 @@ async def push(mirror: Mirror, refspecs: Sequence[str], leases: Mapping[str, str
 
 
 async def _push_past_namesake(mirror: Mirror, conditions: Sequence[str], refspecs: Sequence[str]) -> None:
-    """A branch or tag is itself named `refs/heads/main`. Only a pattern is taken literally."""
-    (move,) = [each for each in refspecs if each.endswith(f":{mirror.branch}")]
-    folder = f"refs/outgoing/{secrets.token_hex(8)}"
-    await mirror.git("update-ref", ref := f"{folder}/{mirror.repo.branch}", move.partition(":")[0])
+    """A branch or tag is itself named `refs/heads/main`, or like a ref of the gate.
+
+    Only a pattern is taken literally, and that can't delete.
+    """
+    folder, patterns, made, deleted = f"refs/outgoing/{secrets.token_hex(8)}", [], "", ""
+    for number, refspec in enumerate(refspecs):
+        source, _, target = refspec.partition(":")
+        if not source:
+            patterns.append(refspec)
+            continue
+        made += f"create {folder}/{number}/{target} {source.lstrip('+')}\n"
+        deleted += f"delete {folder}/{number}/{target}\n"
+        patterns.append(f"{'+' * source.startswith('+')}{folder}/{number}/refs/*:refs/*")
+    await mirror.git("update-ref", "--stdin", stdin=made.encode())
     try:
-        others = (each for each in refspecs if each != move)
-        await mirror.push("--atomic", *conditions, f"{folder}/*:refs/heads/*", *others)
+        await mirror.push("--atomic", *conditions, *patterns)
     finally:
         with contextlib.suppress(GitFailed):
-            await mirror.git("update-ref", "-d", ref)
+            await mirror.git("update-ref", "--stdin", stdin=deleted.encode())
 
 
 def _explain(error: GitFailed) -> Unavailable:
     # `FLAG<tab>FROM:TO<tab>SUMMARY` for each ref. A "remote failure" is a reply that never came.
     rows = [line.split("\t") for line in error.output.splitlines() if line.count("\t") == 2]
     states = {summary if flag == "!" else "ok" for flag, _, summary in rows}
-    if any("rejected]" in state for state in states) or "does not support --atomic" in str(error):
+    was_not_sent = any(why in str(error) for why in ("does not support --atomic", _AMBIGUOUS))
+    if was_not_sent or any("rejected]" in state for state in states):
         said = [part for part in str(error).split("; ") if not part.startswith("error: failed to push")]
         refusal = PushRefused("the origin refused the push: " + "; ".join([*said, *sorted(states - {"ok"})]))
         refusal.states = states
