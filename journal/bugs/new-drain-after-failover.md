@@ -12,3 +12,7 @@
 
 An independent, model-run tester of this fix found the same mistake in `machines`: for a few seconds it listed a busy machine as drained, since none of its workers had reported yet.
 That list now gets 503 in the same window, if a drained machine is still silent (`test_a_new_leader_calls_no_drained_machine_idle_before_it_has_reported`).
+
+That 503 had a bug of its own, which an independent, model-run tester of the operator's tools found: it blanked the dashboard's whole front page while the leader had no cell, and for good on a backup that was only looked at.
+The pool's card now shows the reason by itself, and a backup lists what it holds. The same tester saw the page say "drained" of a machine that still ran a job, where `machines` says "draining". It now says the same.
+The tests are `test_a_drained_machine_is_not_called_idle_and_hides_no_queue` and `test_up_does_not_wait_for_the_workers_of_a_backup_that_is_only_looked_at`. Neither fix costs anything.

@@ -34,6 +34,7 @@ def test_a_standby_remembers_a_withdrawal_and_the_rest_waits_to_be_named(gate, p
 def test_up_does_not_wait_for_the_workers_of_a_backup_that_is_only_looked_at(gate, project):
     api, settings = gate.up(), gate.folder / "tollgate.toml"
     api.verdict(change := api.approve(project.branch("a")))
+    gate.cli("drain", "machine-1")
     tollgate("store", "backup", backup := gate.folder.parent / "backup", "--config", settings)
     asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
     tollgate("store", "restore", backup, "--replace", "--config", settings)
@@ -41,3 +42,4 @@ def test_up_does_not_wait_for_the_workers_of_a_backup_that_is_only_looked_at(gat
     settings.write_text(text.replace("[repo]\n", "[repo]\ndry_run = true\n"))
     gate.cli("up")
     assert "this is a backup" in api.status()["paused"] and api.change(change)["state"] == "merged"
+    assert "machine-1" in gate.cli("machines").stdout

@@ -59,6 +59,23 @@ def many_commits(project, count):
     return project.origin_git("for-each-ref", "--format=%(objectname)", "refs/heads/many").split()
 
 
+def test_a_drained_machine_is_not_called_idle_and_hides_no_queue(gate, page):
+    api = gate.up("--workers", 1, "--coordinators", 2)
+    gate.hold()
+    api.approve(gate.project.branch("queued-one"))
+    until(gate.runs)
+    gate.cli("drain", "machine-1")
+    visit(page, gate)
+    expect(page.locator(".pool")).to_contain_text("machine-1draining")
+
+    gate.cluster.send(cells := gate.cluster.nodes("cell"), signal.SIGSTOP)
+    leader = api.status()["leader"]
+    gate.cluster.send([each for each in gate.cluster.nodes() if each.name == leader], signal.SIGKILL)
+    expect(page.locator(".pool")).to_contain_text("has yet to hear from a drained machine")
+    expect(page.locator("main")).to_contain_text("queued-one")
+    gate.cluster.send(cells, signal.SIGCONT)
+
+
 def test_a_link_asks_for_the_token_once_and_then_leads_to_its_page(gate, page):
     api = gate.up("--workers", 1)
     change = api.approve(gate.project.branch("linked"))

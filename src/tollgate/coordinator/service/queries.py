@@ -159,6 +159,8 @@ class Queries:
     async def machines(self) -> list[MachineSummary]:
         async with self._guard.confirmed():
             machines = self._pool.summary()
+            if self._engine.view.pauses.find("backup"):
+                return machines
             # A drained one is listed before its workers report, and would look idle.
             if not (self._pool.knows_all_machines or all(each.workers for each in machines)):
                 raise Unavailable("the leader has yet to hear from a drained machine: try again")

@@ -31,12 +31,12 @@ export function overviewPage() {
 }
 
 async function everything(status, parameters) {
-  const [front, queue, ended, { machines }, trends] = await Promise.all([
+  const [front, queue, ended, machines, trends] = await Promise.all([
     get("changes", { limit: CHAIN_LENGTH }),
     queueList("/", parameters),
-    // The queue is worth showing even if the history can't be read.
+    // The queue is worth showing even if the history or the pool can't be read.
     get("changes", { state: "ended", limit: LIST_ROWS }).catch((error) => error),
-    get("machines"),
+    get("machines").catch((error) => error),
     get("trends"),
   ]);
   const side = h("div.side", {}, suspects(front.changes), endings(ended), pool(machines));

@@ -1,13 +1,14 @@
 // The worker machines, each shaded by how busy it is.
 
 import { h } from "./dom.js";
-import { percent, plural } from "./format.js";
+import { percent, plural, sentence } from "./format.js";
 import { card, empty } from "./parts.js";
 
 const MOST_MACHINES = 1000;
 const MOST_EXPLAINED = 8;
 
-export function pool(machines) {
+export function pool({ machines, message }) {
+  if (!machines) return card("pool", "Pool", null, empty(`${sentence(message)}.`));
   if (!machines.length) return card("pool", "Pool", null, empty("No worker is connected."));
   const resting = machines.filter((machine) => machine.quarantined || machine.drained || !machine.cell);
   const explained = machines
@@ -25,7 +26,7 @@ export function pool(machines) {
 
 function trouble(machine) {
   if (machine.quarantined) return `quarantined: ${machine.quarantined}`;
-  if (machine.drained) return "drained";
+  if (machine.drained) return machine.busy ? "draining" : "drained";
   if (!machine.cell) return "not connected";
   return machine.slow ? `avoided: ${machine.slow}` : "";
 }
