@@ -76,3 +76,11 @@ The same checker compared the two catalogues entry by entry. They had 470 and 65
 | "a restore checks the file first", "no variable holds the password" | Other entries guard the same checks: "a backup must be whole" and "no variable holds a token". |
 
 The changed entries of `core.py` and `forge.py` follow moved or reworded code, and remove no less than before.
+
+Three older mutations had gone unnoticed. None of the checks is redundant, and a test now notices each:
+
+| Check | Why no test noticed, and why it is needed |
+| --- | --- |
+| A refusal needs a whole main | The test's hole was just below the tip, where git's exact walk now fails by itself. Git 2.39 and 2.56 both pass over a deeper one that the commit graph lacks. |
+| A key that was just added is taken | Admission itself no longer adds a key in mid-batch. A leader that puts its fence back does, from its pins. |
+| An older fence is noticed | The repair of endings had hidden it. Without it a landing would build on the older fence. |

@@ -8,6 +8,8 @@ from tests.coordinator.rig import Trap, loop_runs_dry, until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals import admission
+from tollgate.coordinator.merging.coverage import Coverage
+from tollgate.core.requests import Requests
 
 
 def request(commit, key=None, **more):
@@ -102,6 +104,22 @@ async def test_one_key_never_comes_to_name_two_changes(site):
     queued = await site.approve(site.host.change("A"))
     answers = await at_once(site, request(site.host.change("B"), "key"), request(queued.commit, "key"))
     assert sorted(isinstance(answer, Conflict) for answer in answers) == [False, True]
+
+
+async def test_a_key_that_a_pin_brings_back_during_an_approval_names_no_second_change(site, monkeypatch):
+    """A leader adopts the keys of its pins whenever it puts its fence back, whatever is being admitted."""
+    leader = (await site.elect()).leader
+    site.farm.held = True
+    queued = await site.approve(site.host.change("A"))
+    inspect = Coverage.inspect
+
+    async def inspect_while_the_key_comes_back(*arguments):
+        leader.engine.request(Requests.repeat, queued.commit, "key")
+        return await inspect(*arguments)
+
+    monkeypatch.setattr(Coverage, "inspect", inspect_while_the_key_comes_back)
+    [answer] = await at_once(site, request(site.host.change("B"), "key"))
+    assert isinstance(answer, Conflict) and leader.engine.state.keys["key"] == queued.id
 
 
 async def test_a_parent_that_lands_while_its_child_is_being_pinned_is_not_waited_for(site):

@@ -56,14 +56,19 @@ async def test_damage_under_a_running_leader(host, leader, files, harm, seed):
     host.git("fsck")
 
 
-async def test_a_hole_in_mains_history_refuses_no_approval(host, leader):
+@pytest.mark.parametrize("depth", [1, 3])
+async def test_a_hole_in_mains_history_refuses_no_approval(host, leader, depth):
+    """Git reports one just below the tip. A deeper one, which the commit graph lacks, it passes over."""
     commit = host.change("a")
     await leader.mirror.require([commit])
+    if depth > 1:
+        await leader.mirror.inspect([commit], await leader.origin.read_main())
     before = set(leader.folder.glob("fetched.git/objects/pack/*"))
     host.set_main(host.change("hole"))
     await leader.origin.read_main()
     hole = set(leader.folder.glob("fetched.git/objects/pack/*")) - before
-    host.set_main(host.change("tip", host.main))
+    for number in range(depth):
+        host.set_main(host.change(f"tip-{number}", host.main))
     main = await leader.origin.read_main()
     for path in hole:
         path.unlink()

@@ -154,9 +154,6 @@ LISTED = {
         ),
         ("a freeze that came back outlasts a restore's pause", "is_restored and each.came_back", "False"),
     ],
-    "git/origin/origin.py": [
-        ("an older fence is noticed", "seen.commit not in self._own_fences", "not seen.commit")
-    ],
     "coordinator/landing/takeover.py": [
         (
             "a new leader moves the fence",
@@ -228,3 +225,5 @@ LISTED = {
 MUTATIONS = {
     Mutation(file, *check): ["tests/coordinator"] for file, checks in LISTED.items() for check in checks
 }
+OLDER_FENCE = "an older fence is noticed", "seen.commit not in self._own_fences", "not seen.commit"
+MUTATIONS[Mutation("git/origin/origin.py", *OLDER_FENCE)] = ["tests/git/test_fence.py"]
