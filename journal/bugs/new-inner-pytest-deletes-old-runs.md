@@ -6,3 +6,5 @@
 The evidence is that the job's own numbered folder was left behind from that minute, and that the earlier run's was gone. The hang itself was not reproduced.
 
 **Fix.** The job gets a temporary folder of its own. This was a fault of the test, and not of the gate.
+
+**Cost.** None: only the test changed.

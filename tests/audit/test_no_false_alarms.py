@@ -84,14 +84,19 @@ def test_a_rewritten_main_keeps_trailers_and_committers(story):
     assert story.audit().breaches == []
 
 
-def test_a_take_over_of_a_gate_that_squashed(story):
-    story.merge(a := story.approve({"readme": "second"}))
+def recover_only(story, a):
+    """All records are lost, and a new gate learns from the origin that this first change has merged."""
     told = {"id": a, "commit": story.commits[a], "state": "merged", "merged_as": story.main, "build": 1}
     story.events, story.clients, story.ran = [], [], []
     story.record("elected", epoch=2, leader="two")
     story.record("restored", next_change=2, next_build=2)
     story.record("recovered", change=a, ending={"change": told})
     story.record("caught_up")
+
+
+def test_a_take_over_of_a_gate_that_squashed(story):
+    story.merge(a := story.approve({"readme": "second"}))
+    recover_only(story, a)
     story.move_main(story.main)
     story.configure("job")
     story.merge(story.approve({"readme": "third"}, on=a))
@@ -101,12 +106,7 @@ def test_a_take_over_of_a_gate_that_squashed(story):
 @pytest.mark.parametrize("is_lost_later", [False, True])
 def test_a_landing_that_was_forced_off_main_in_lost_records(story, is_lost_later):
     story.merge(a := story.approve())
-    told = {"id": a, "commit": story.commits[a], "state": "merged", "merged_as": story.main, "build": 1}
-    story.events, story.clients, story.ran = [], [], []
-    story.record("elected", epoch=2, leader="two")
-    story.record("restored", next_change=2, next_build=2)
-    story.record("recovered", change=a, ending={"change": told})
-    story.record("caught_up")
+    recover_only(story, a)
     story.move_main(story.main if is_lost_later else story.first)
     story.main = story.first
     findings = story.audit()

@@ -43,6 +43,22 @@ class OldData:
         else:
             until(lambda: asyncio.run(copy_rows(self.files / "store.rows", cluster.config)))
 
+    def start_from_early_backup(self, origin, is_written=lambda: True, *, stops_all=False):
+        """Unless the origin is "as it was", this release first runs on the old data until `is_written`."""
+        gate = self.gate
+        if origin == "as it was":
+            self.install(restored_from="early.backup")
+        else:
+            self.install()
+            gate.cli("up")
+            until(is_written)
+            if stops_all:
+                gate.cli("down")
+            else:
+                asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
+            self.restore("early.backup")
+        gate.cli("up")
+
     def check_answers(self):
         """The started gate answers as the old one did, and has found out that the last push happened."""
         api = self.gate.api

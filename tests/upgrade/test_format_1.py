@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.cluster.harness import run, until
+from tests.cluster.harness import run
 from tests.upgrade.make_fixture import METHODS
 
 STORED_FORMAT = 1
@@ -35,17 +35,9 @@ def test_a_live_queue_opens_whole_and_an_old_leader_can_push_no_more(old):
 @pytest.mark.parametrize("origin", ["as it was", "upgraded since"])
 def test_a_backup_of_format_1_catches_up_and_lands_nothing_that_had_ended(old, origin):
     gate, ids = old.gate, old.ids
-    if origin == "as it was":
-        old.install(restored_from="early.backup")
-    else:
-        old.install()
-        gate.cli("up")
-        # Release 0.1.0 wrote no endings, so the upgrade writes them, those in the archive too.
-        ended = {change["id"] for change in old.answers["changes"] if change["state"] != "queued"}
-        until(lambda: ended <= ended_on_origin(old.project))
-        gate.cli("down")
-        old.restore("early.backup")
-    gate.cli("up")
+    # Release 0.1.0 wrote no endings, so the upgrade writes them, those in the archive too.
+    ended = {change["id"] for change in old.answers["changes"] if change["state"] != "queued"}
+    old.start_from_early_backup(origin, lambda: ended <= ended_on_origin(old.project), stops_all=True)
     api = gate.api
 
     assert "caught up from the origin" in api.status()["paused"]

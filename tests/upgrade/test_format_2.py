@@ -3,7 +3,6 @@
 import msgspec
 import pytest
 
-from tests.cluster.harness import until
 from tests.upgrade.make_fixture import METHODS
 from tests.upgrade.old_data import events
 from tollgate.coordinator.storage.upgrade import upgrade_snapshot
@@ -25,17 +24,11 @@ def test_a_live_queue_opens_whole(old):
 
 @pytest.mark.parametrize("origin", ["as it was", "upgraded since"])
 def test_a_backup_of_format_2_catches_up(old, origin):
-    gate = old.gate
-    if origin == "as it was":
-        old.install(restored_from="early.backup")
-    else:
-        old.install()
-        gate.cli("up")
-        until(lambda: "a second key" in old.project.origin_git("for-each-ref", "--format=%(contents)"))
-        gate.cli("down")
-        old.restore("early.backup")
-    gate.cli("up")
-    api = gate.api
+    def has_pinned_the_key():
+        return "a second key" in old.project.origin_git("for-each-ref", "--format=%(contents)")
+
+    old.start_from_early_backup(origin, has_pinned_the_key, stops_all=True)
+    api = old.gate.api
 
     assert "caught up from the origin" in api.status()["paused"]
     for change in old.answers["changes"]:

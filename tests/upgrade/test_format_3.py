@@ -1,6 +1,5 @@
 """What release 0.3.0 really wrote, in the store and on the origin, opens whole. See make_fixture.py."""
 
-import asyncio
 import json
 
 import pytest
@@ -32,15 +31,6 @@ def test_a_live_queue_opens_whole(old):
 @pytest.mark.parametrize("old", METHODS, indirect=True)
 @pytest.mark.parametrize("origin", ["as it was", "upgraded since"])
 def test_a_backup_of_format_3_catches_up(old, origin):
-    gate = old.gate
-    if origin == "as it was":
-        old.install(restored_from="early.backup")
-    else:
-        old.install()
-        gate.cli("up")
-        until(lambda: fence(old).get("orders"))
-        asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
-        old.restore("early.backup")
-    gate.cli("up")
-    assert ("for the upgrade" in gate.api.status()["paused"]) == (origin == "upgraded since")
+    old.start_from_early_backup(origin, lambda: fence(old).get("orders"))
+    assert ("for the upgrade" in old.gate.api.status()["paused"]) == (origin == "upgraded since")
     old.check_that_it_has_caught_up()

@@ -1,7 +1,5 @@
 """What the first code with this format wrote opens whole, though fields have been added since."""
 
-import asyncio
-
 import pytest
 
 from tests.upgrade.make_fixture import METHODS
@@ -21,14 +19,6 @@ def test_a_live_queue_opens_whole(old):
     ("old", "origin"), [("sqlite", "as it was"), ("etcd", "used since")], indirect=["old"]
 )
 def test_a_backup_catches_up(old, origin):
-    gate = old.gate
-    if origin == "as it was":
-        old.install(restored_from="early.backup")
-    else:
-        old.install()
-        gate.cli("up")
-        asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
-        old.restore("early.backup")
-    gate.cli("up")
-    assert "for the upgrade" in gate.api.status()["paused"]
+    old.start_from_early_backup(origin)
+    assert "for the upgrade" in old.gate.api.status()["paused"]
     old.check_that_it_has_caught_up()
