@@ -16,7 +16,7 @@ from tollgate.coordinator.landing import lander
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.model import Approval
-from tollgate.core.requests import Requests
+from tollgate.core.requests import Requests, needs_of
 from tollgate.core.state import State
 from tollgate.git.mirror import inspection
 from tollgate.git.objects import Commit
@@ -143,6 +143,25 @@ def test_an_ending_costs_nothing_for_the_changes_that_do_not_need_it():
         apply(state, r.Arrived(0, id, "later", ""))
     assert time.thread_time() - began < LONGEST_TURN_SECONDS
     assert [state.changes[id].needs for id in state.queue[:2]] == [(), (1001,)]
+
+
+def test_a_deep_stack_is_approved_in_a_short_turn():
+    state, commits = State(), tuple(map(str, range(1000, 0, -1)))
+    apply(state, r.MainMoved(0, "main", "tree", 1))
+    for id in range(1, 1001):
+        apply(state, r.Approved(0, Approval(id=id, commit=str(id), key=str(id), covers=commits[-id:])))
+    top = Approval(id=1001, commit="top", key="top", covers=("top", *commits[:-1]))
+    began = time.thread_time()
+    for _ in range(admission.BATCH):
+        assert needs_of(state, top) == tuple(range(2, 1001))
+    assert time.thread_time() - began < LONGEST_TURN_SECONDS
+
+
+async def test_a_batch_covers_only_so_many_commits_and_leaves_none_unanswered(site, monkeypatch):
+    monkeypatch.setattr(admission, "BATCH_COMMITS", 1)
+    await site.elect()
+    commits = [site.host.change(name) for name in "ABC"]
+    assert [each.commit for each in await asyncio.gather(*map(site.approve, commits))] == commits
 
 
 async def test_many_arrivals_are_recorded_in_turns(site, monkeypatch):

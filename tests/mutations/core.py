@@ -118,7 +118,7 @@ LISTED = {
         ("a commit inside a queued change is refused", "if bringing := ", "if bringing := [] and "),
         ("a repeat can't drop its condition", "if parent and parent.state", "if False and parent.state"),
         ("a doomed change brings nothing", "if may_land.issuperset(change.needs):", "if True:"),
-        ("a contained change is a parent", "for commit in approval.covers:", "for commit in ():"),
+        ("a contained change is a parent", "for commit in approval.covers}", "for commit in ()}"),
         ("no withdrawal during its push", "if landing and any(", "if False and any("),
         ("no promotion during a push", "if self._state.landing:", "if False:"),
         ("a promotion takes parents along", "state.with_parents(change)", "[change]"),

@@ -27,6 +27,8 @@ from tollgate.git.mirror.path_check import survey_whole
 from tollgate.runtime.tasks import Background, both, race
 
 BATCH = 500
+# What the approvals of one batch cover, counted for each. They are recorded in one turn of the event loop.
+BATCH_COMMITS = 50_000
 # A batch costs about as much as one approval. So while several are in hand, batches begin up to this far
 # apart: less if the origin is quick, since each then costs little.
 BATCH_SECONDS = 0.45
@@ -233,7 +235,7 @@ class Admission:
                         applicant.refuse(error)
 
     async def _admit(self, batch: list[_Applicant]) -> None:
-        """Those left without an answer overlap with another of the batch, and go in the next."""
+        """Those left without an answer overlap with another, or find the batch full, and go in the next."""
         await self._answer_from_record(_pending(batch))
         if not (unanswered := _pending(batch)):
             return
@@ -250,7 +252,7 @@ class Admission:
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
-        commits: set[str] = set()
+        commits, covered = set[str](), 0
         for applicant, result in zip(unanswered, results, strict=True):
             key = applicant.request.key
             if key in keys or key in self._state.keys or applicant.request.commit in commits:
@@ -263,6 +265,9 @@ class Admission:
                 applicant.is_aside = True
                 self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
+                if covered >= BATCH_COMMITS:
+                    break
+                covered += len(result.covers)
                 keys.add(key)
                 commits.update(result.covers)
                 accepted.append((applicant, self._approval(applicant, result)))

@@ -42,7 +42,8 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
 
 def _still_approved(change: Change, merged_in: Mapping[str, int], lost: Mapping[str, int]) -> frozenset[str]:
     """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
-    later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in change.needs)
+    needs = set(change.needs)
+    later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in needs)
     taken_off = (c for c in change.covers if lost.get(c, 0) > change.id)
     return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
 
