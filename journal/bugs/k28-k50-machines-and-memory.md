@@ -14,6 +14,14 @@ The other two parts are limits of size: a cell has one core for its workers' log
 
 ## K28: the wrong machine is blamed
 
-This was settled by reading `pool/diagnosis.py`, and not by a run. The judgment of a machine decides only where builds go. A wrong one costs time: at most a quarter of the machines are taken out, never below `min_workers`, and each is tried again.
+Each row is one run of a real gate: 100 changes on four machines of two workers, with the leader killed half way. Every change got its right ending, and `audit` passed.
+
+| fault | what the gate made of it |
+| --- | --- |
+| Five changes name a submodule commit that does not exist | They failed as `unbuildable`, after 23 lost builds in all. No machine was avoided. |
+| One machine fails every build | It ended out of service, so the new leader had found it by itself. |
+| One machine fails a third of its builds | It was never noticed. The gate ran 261 builds, against 214 with the one that fails all. |
+
+A slow machine and a repaired one were not tried. The judgment of a machine decides only where builds go. A wrong one costs time: at most a quarter of the machines are taken out, never below `min_workers`, and each is tried again.
 Its one use in a verdict is to keep a retry away from a doubtful machine. Losses over a change's missing content count as a server's, which can't take a machine out of service.
 A machine that spoils fewer than about 40% of its builds is still seldom noticed, and its failures then count as flakes. The [runbook](../../docs/runbook.md#sick-machines) states the rules. Nothing was changed, so there is no test and no cost.
