@@ -1,5 +1,6 @@
 """The forge is asked just before each push. Here no webhook and no sync tells the gate anything."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -202,19 +203,48 @@ def test_a_withdrawal_is_taken_while_the_forge_is_being_asked(github_team):
     assert team.main().keys() == {"README", "after"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the API and the push share no transaction")
-def test_a_cancel_while_the_push_is_on_its_way_stops_it(github_team, tmp_path):
-    team, arrived = github_team, tmp_path / "arrived"
-    (pull,) = queue(team, "late")
+@contextlib.contextmanager
+def push_on_its_way(team, arrived):
     (team.project.origin / "hooks" / "pre-receive").write_text(
         f"#!/bin/sh\ngrep -q ' refs/heads/main$' || exit 0\n"
         f"touch '{arrived}'\nwhile [ -e '{arrived}' ]; do sleep 0.1; done\n"
     )
-    team.gate.release()
+    team.gate.cli("resume")
     until(arrived.exists)
-    pull.say("/cancel")
+    yield
     arrived.unlink()
+
+
+def passed_in_a_pause(team, *names):
+    pulls = queue(team, *names)
+    team.gate.cli("pause")
+    team.gate.release()
+    until(lambda: all(team.api.change(pull.id)["phase"] == "passed" for pull in pulls))
+    return pulls
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the API and the push share no transaction")
+def test_a_cancel_while_the_push_is_on_its_way_stops_it(github_team, tmp_path):
+    (pull,) = passed_in_a_pause(team := github_team, "late")
+    with push_on_its_way(team, tmp_path / "arrived"):
+        pull.say("/cancel")
     assert team.api.endings(pull.id) == ["withdrawn"]
+
+
+def test_whoever_came_too_late_to_stop_a_landing_is_told_so(github_team, tmp_path):
+    team = github_team
+    *late, heckled = passed_in_a_pause(team, "cancelled", "refused", "closed", "heckled")
+    with push_on_its_way(team, tmp_path / "arrived"):
+        late[0].say("/cancel")
+        late[1].review(event="REQUEST_CHANGES")
+        late[2].edit(state="closed")
+        heckled.say("/cancel", team.reader)
+    for pull in (*late, heckled):
+        pull.shows("Merged as")
+    for pull in late:
+        (comment,) = pull.comments()
+        assert "**Not stopped.**" in comment and f"`tollgate revert {pull.id}`" in comment
+    assert heckled.comments() == []
 
 
 def land_together(team, pulls):

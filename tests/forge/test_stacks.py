@@ -501,19 +501,26 @@ def test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines(team):
     assert team.api.endings(change["id"]) == ["merged"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no change whose ending could be told")
-def test_a_bottom_that_is_squashed_inside_its_top_is_closed(github_team):
-    team = github_team
-    team.start(method="squash", connected=True)
+@pytest.mark.parametrize("method", ["squash", "merge"])
+def test_a_bottom_that_lands_inside_its_top_is_closed(new_team, method):
+    team = new_team
+    team.start(method=method, connected=True)
     team.gate.hold()
-    commit = team.project.branch("bottom")
-    top = team.open("top", on=commit)
+    commit, issue = team.project.branch("bottom"), team.new_issue()
+    top = team.open("top", {"bottom": "corrected"}, on=commit)
     top.review()
-    top.queued()
-    (bottom := team.propose("bottom", commit)).review()
+    change = top.queued()
+    (bottom := team.propose("bottom", commit, body=f"Fixes #{issue}")).say(f"/merge {commit}")
+    bottom.shows(f"change {change['id']}")
     team.gate.release()
-    until(lambda: bottom.state() != "open" or "already in main" in bottom.status()["description"])
-    assert bottom.state() != "open"
+    assert bottom.shows(f"Merged inside change {change['id']}")["status"] == "pending"
+    until(lambda: bottom.state() == team.landed_state)
+    assert not team.is_open(issue)
+    seconds_pass(2)
+    bottom.say("/merge")
+    bottom.is_told(f"the pull request is {team.landed_state}")
+    assert sum("**Not queued" in each for each in bottom.comments()) == 1
+    assert sum("**Merged" in each for each in bottom.texts()) == 1
 
 
 def test_a_repeated_webhook_does_not_move_a_head_back(github_team):

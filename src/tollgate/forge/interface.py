@@ -279,6 +279,9 @@ class Commits(Protocol):
 
     async def adds_nothing(self, commit: str, /) -> bool: ...
 
+    async def first_landed_with(self, commit: str, /) -> list[int]:
+        """The changes that the first landing on main to hold it names, as it is or squashed."""
+
     async def is_undone(self, commit: str, /) -> bool:
         """Of one that has landed: whether a plain merge of it would change main again."""
 

@@ -80,6 +80,12 @@ class Messages:
         why = _line(f"Failed: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
         return CommitStatus("failure", why, link, detail)
 
+    def landed_inside(self, carrier: ChangeView) -> CommitStatus:
+        text = f"Merged inside change {carrier.id}, as {(carrier.merged_as or '')[:10]}"
+        detail = f"**Merged.** It landed inside {self.name(carrier)}, as {carrier.merged_as}."
+        # No build had it alone. Green would open the merge button of any pull request with that head.
+        return CommitStatus("pending", text, self._link(carrier), detail)
+
     def comment(self, story: Story, head: str) -> str:
         """For a suspect, or a change that has ended. `head` is the pull request's."""
         change, parts = story.change, self._account(story)
@@ -103,6 +109,11 @@ class Messages:
     def not_withdrawn(self, command: Event, change: ChangeView) -> str:
         how = f"An admin queued it as {self.name(change)}, which only `tollgate withdraw {change.id}` ends."
         return f"{answer_marker(command)}\n\n**Not withdrawn.** {how}"
+
+    def not_stopped(self, objection: Event, change: ChangeView) -> str:
+        landed = f"It has landed as {change.merged_as}, in {self.name(change)}."
+        how = f"To undo that, an admin can run `tollgate revert {change.id}`."
+        return f"{answer_marker(objection)}\n\n**Not stopped.** {landed} {how}"
 
     def name(self, change: ChangeView) -> str:
         return f"[change {change.id}]({self._link(change)})"

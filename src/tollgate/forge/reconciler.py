@@ -4,6 +4,7 @@ A signal's id is part of its approval's key, and a marker in each comment tells 
 """
 
 import asyncio
+import contextlib
 import weakref
 from collections.abc import Container
 
@@ -71,14 +72,18 @@ class Reconciler:
             is_again = await self._is_proposed_again(pull, latest, changes)
             signals = self._signals(judged, latest, changes, joins=not beneath.obstacle)
             changes |= {change.id: change for change in signals.values() if change}
+            if carrier := await self._carrier(judged, latest, beneath):
+                signals |= {each: carrier for each in signals if self._has_landed(each, carrier)}
             outcome = Outcome(
                 pull=judged.pull,
                 mergers=judged.ruling.mergers,
                 signals=signals,
                 changes=[changes[id] for id in sorted(changes)],
                 latest=latest,
+                carrier=carrier,
                 is_proposed_again=is_again,
                 watched=watched,
+                attempts_to_stop=self._terms.timeline(judged.pull).last_attempts_to_stop,
                 obstacle=beneath.obstacle,
                 elsewhere=self._elsewhere(pull),
                 answers_commands=self._answers_commands(pull),
@@ -88,7 +93,7 @@ class Reconciler:
                 (self._watched.add if change.state == "queued" else self._watched.discard)(change.id, number)
             if told and pull.state != "open":
                 self._watched.latest.pop(number, None)
-            return settled and told and not beneath.obstacle
+            return settled and told and bool(carrier or not beneath.obstacle)
 
     async def _changes_of(self, judged: Judged, watched: list[int]) -> dict[int, ChangeView]:
         pull = judged.pull
@@ -201,6 +206,25 @@ class Reconciler:
             return Beneath(obstacle=str(refusal)), None
         self._watched.add(change.id, pull.number)
         return beneath, change
+
+    async def _carrier(
+        self, judged: Judged, latest: ChangeView | None, beneath: Beneath
+    ) -> ChangeView | None:
+        """The change that landed its head after it was asked for. It was opened too late to have its own."""
+        pull, is_open = judged.pull, judged.pull.state == "open"
+        if pull.target != self._terms.branch or (latest and latest.state in ("queued", "merged")):
+            return None
+        signals = self._spent.current_signals(judged)
+        asked = [each for each in signals if not (each.void if is_open else each.event.ended)]
+        if not asked or (is_open and not beneath.obstacle):
+            return None
+        for id in await self._commits.first_landed_with(pull.head):
+            # The trailers may be another gate's.
+            with contextlib.suppress(NotFound):
+                change = await self._service.change(id)
+                if pull.head in change.covers and any(self._has_landed(each, change) for each in asked):
+                    return change
+        return None
 
     def _has_landed(self, signal: Signal, latest: ChangeView | None) -> bool:
         if not latest or latest.state != "merged":

@@ -28,8 +28,12 @@ class Outcome(Struct, frozen=True, kw_only=True):
     latest: ChangeView | None
     # That change merged, and main has undone it.
     is_proposed_again: bool
+    # The change of another commit, inside which its head has landed.
+    carrier: ChangeView | None
     # The ids of those that were still queued at the last look.
     watched: list[int]
+    # What would have withdrawn it since the last request, if it came in time. Latest first.
+    attempts_to_stop: list[Event]
     # What keeps a signal that stands from queuing it.
     obstacle: str
     # Why it is not this gate's to land at all.
@@ -49,10 +53,12 @@ class Reporter:
             return True
         done = [await _unless_deferred(self._tell(outcome, change)) for change in outcome.changes]
         done += [await _unless_deferred(self._answer(outcome, signal)) for signal in outcome.signals]
-        done += [
-            await _unless_deferred(each(outcome)) for each in (self._confirm_cancel, self._decline_cancel)
-        ]
-        return await _unless_deferred(self._show(outcome)) and all(done)
+        for reply in (self._confirm_cancel, self._decline_cancel, self._admit_lateness):
+            done.append(await _unless_deferred(reply(outcome)))
+        showing = (
+            self._close_inside(outcome.pull, outcome.carrier) if outcome.carrier else self._show(outcome)
+        )
+        return await _unless_deferred(showing) and all(done)
 
     async def _tell(self, outcome: Outcome, change: ChangeView) -> None:
         pull, queued = outcome.pull, change.state == "queued"
@@ -124,6 +130,38 @@ class Reporter:
         for event in cancels[:1]:
             if not self._said(pull, answer_marker(event)):
                 await self._forge.comment(pull.number, self._messages.not_withdrawn(event, change))
+
+    async def _admit_lateness(self, outcome: Outcome) -> None:
+        """The forge's last answer and the push share no transaction."""
+        pull, clock = outcome.pull, self._forge.clock
+        change = outcome.latest or next(reversed(outcome.changes), None)
+        if not (change and change.state == "merged" and change.build and change.ended_at):
+            return
+        if time.time() - change.ended_at > ANSWER_SECONDS:
+            return
+        if not (outcome.answers_commands or change.pull == pull.number):
+            return
+        for event in outcome.attempts_to_stop:
+            is_meanwhile = (
+                int(clock.earliest(change.approved_at)) <= event.at <= clock.latest(change.ended_at)
+            )
+            if not is_meanwhile or event.by in ("", self._forge.standing.account):
+                continue
+            if self._said(pull, answer_marker(event)):
+                return
+            if event.by == pull.author or await self._forge.may_write(event.by):
+                await self._forge.comment(pull.number, self._messages.not_stopped(event, change))
+                return
+
+    async def _close_inside(self, pull: Pull, carrier: ChangeView) -> None:
+        status, shown = self._messages.landed_inside(carrier), await self._forge.status(pull)
+        if not (self._forge.terse or self._said(pull, marker(carrier))):
+            await self._forge.comment(pull.number, f"{marker(carrier)}\n\n{status.detail}")
+        if not shown or shown.text != status.text:
+            await self._forge.close_issues(pull)
+            await self._forge.set_status(pull.head, status)
+        if pull.state == "open":
+            await self._forge.mark_merged(pull, carrier)
 
     async def _show(self, outcome: Outcome) -> None:
         """The status of a queued change is the ticker's to keep."""

@@ -136,6 +136,18 @@ class Timeline:
         # A forge's times are whole seconds.
         return next((each.why for each in resets if each and each.why and each.at >= int(moment)), "")
 
+    @property
+    def last_attempts_to_stop(self) -> list[Event]:
+        """Those on this pull request since the last request, whoever made them. Latest first."""
+        since = itertools.takewhile(lambda each: not self._asks(each), reversed(self._pull.events))
+        # GitHub lists a merge as a close too.
+        ignored = ("hidden", "close") if self._pull.state == "merged" else ("hidden",)
+        return [
+            each
+            for each in since
+            if not each.twin and each.kind not in ignored and self._reset(each, {each.by})
+        ]
+
     def _requests(self, mergers: Set[str]) -> list[Signal]:
         """Walks back in time, so that each knows what has happened since."""
         signals, reset, pushed = [], "", False

@@ -7,7 +7,7 @@ from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.service.gate_service import GateService
-from tollgate.git.commits import read_landings
+from tollgate.git.commits import parse_landed, read_landings
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.inspection import Inspected
@@ -90,6 +90,18 @@ class CommitsForForge:
     async def adds_nothing(self, commit: str) -> bool:
         main = self._assembler.require_main()
         return not await self._inspect(commit, main) or await self._merged_tree(commit, main) == main.tree
+
+    async def first_landed_with(self, commit: str) -> list[int]:
+        mirror = self._mirror
+        if not mirror.has(commit):
+            return []
+        main = self._assembler.require_main()
+        later = await mirror.ancestry.between([main.history], [commit], "--ancestry-path")
+        for each, parents in reversed(later.items()):
+            landing = parents[0] if mirror.squashes.is_history(each) else each
+            if landed := parse_landed(landing, "", mirror.objects.message_of(landing)):
+                return [change.id for change in landed.changes]
+        return []
 
     async def is_undone(self, commit: str) -> bool:
         main = self._assembler.require_main()

@@ -29,7 +29,7 @@ fragment Whole on PullRequest {{
     ... on IssueComment {{ createdAt fullDatabaseId body lastEditedAt actor: author {_WHO} }}
     ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
     ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
-    ... on ClosedEvent {{ createdAt }}
+    ... on ClosedEvent {{ createdAt actor {_WHO} }}
     ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} beforeCommit {{ oid }} }}
     ... on BaseRefChangedEvent {{ createdAt previousRefName currentRefName }}
     ... on AutomaticBaseChangeSucceededEvent {{ createdAt previousRefName: oldBase currentRefName: newBase }}
