@@ -174,21 +174,21 @@ def test_a_dry_run_writes_nothing_on_a_pull_request(new_team):
 
 def test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button(new_team):
     team = new_team
-    team.start(connected=True)
+    team.start(sync_seconds=3600, connected=True)
+    early = team.open("early", base="release")
+    until(lambda: early.approve_by_token()[0] == 409)
     config = team.gate.folder / "release.toml"
     text = (team.gate.folder / "tollgate.toml").read_text()
     config.write_text(text.replace("[repo]", '[repo]\nbranch = "release"'))
     tollgate(team.forge, "connect", "--config", config, status=None)
     team.connect()
-    team.gate.kill("coordinator-1")
-    team.gate.cli("up")
     fix = team.open("fix")
     backport = team.propose("fix", fix.commit, base="release")
     fix.review()
     until(lambda: fix.state() == "merged")
     fix.context = "tollgate/main"
     until(lambda: "success" in (fix.status().get("status"), backport.status().get("status")))
-    assert backport.status()["description"] == ""
+    assert backport.status().get("status") != "success"
     if team.forge == "gitea":
         checks = {"enable_status_check": True, "status_check_contexts": ["tollgate"]}
         team.call(team.owner, "POST", "/branch_protections", {"rule_name": "release"} | checks)

@@ -220,6 +220,9 @@ class Forge(Protocol):
     async def check(self) -> Setup:
         """Must succeed once before `pull`."""
 
+    async def recount_gates(self) -> None:
+        """Brings `standing.gated` up to date."""
+
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         """Raises unless the webhook is signed."""
 

@@ -17,7 +17,7 @@ from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.spent import Spent
 from tollgate.forge.stacks import Beneath
 from tollgate.forge.terms import Terms
-from tollgate.forge.timeline import Signal
+from tollgate.forge.timeline import Signal, is_command
 from tollgate.forge.watched import Watched
 
 
@@ -57,6 +57,9 @@ class Reconciler:
             if is_idle and not await self._is_proposed_again(pull, await self._latest(pull), {}):
                 self._held.pop(number, None)
                 return True
+            if pull.target not in self._forge.standing.gated and any(map(is_command, pull.events)):
+                # A refusal lasts, and that branch may just have been given a gate.
+                await self._forge.recount_gates()
             changes = await self._changes_of(judged, watched)
             await self._pass_on_objections(judged)
             settled = await self._withdraw_outdated(judged, changes)

@@ -70,7 +70,7 @@ class Reporter:
         said = self._said(pull, marker(change))
         is_untold = not (said or queued) and (due or change.id in outcome.watched)
         if is_untold and change.commit != pull.head and await self._is_latest(change):
-            await self._forge.set_status(change.commit, await self._ending(change))
+            await self._set_status(change.commit, await self._ending(change))
         if due and (not said or change.reason == "tests"):
             story = await self._service.story(change.id)
             text = self._messages.comment(story, pull.head)
@@ -186,7 +186,13 @@ class Reporter:
             if latest.id in outcome.watched or not shown or shown.state != "success":
                 await self._forge.close_issues(pull)
         if not shown or (shown.state, shown.text) != (status.state, status.text):
-            await self._forge.set_status(pull.head, status)
+            await self._set_status(pull.head, status)
+
+    async def _set_status(self, commit: str, status: CommitStatus) -> None:
+        if status.state == "success" and len(self._forge.standing.gated) == 1:
+            # Under the shared name, it would open the merge button of a gate that was just connected.
+            await self._forge.recount_gates()
+        await self._forge.set_status(commit, status)
 
     def _is_anothers(self, outcome: Outcome, own: ChangeView | None) -> bool:
         """Whether the head's status is a twin's to write."""

@@ -86,6 +86,10 @@ class GiteaForge:
         self.standing = await settings.read_standing(self._api, self._settings, self._branch)
         return self.standing
 
+    async def recount_gates(self) -> None:
+        gated = await settings.read_gated(self._api, self._branch)
+        self.standing = replace(self.standing, gated=gated)
+
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         require_signature(self._tokens, self.name, headers.get("X-Gitea-Signature", ""), body)
         delivery = msgspec.json.decode(body, type=wire.Delivery)

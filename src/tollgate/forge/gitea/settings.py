@@ -1,5 +1,6 @@
 """What the gate needs of the repository's settings: how to check it, and how to set it."""
 
+from collections.abc import Iterable
 from urllib.parse import quote
 
 from yarl import URL
@@ -21,7 +22,7 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
     main = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
     rule = await rights.read_protection(api, branch)
     api.version = (await api.get("/version", wire.Version)).version
-    gated = frozenset({branch, *filter(None, every)})
+    gated = _gated(branch, every)
     needs = {
         "switch the gate's webhook on": any(hook.active for hook in hooks),
         "allow the merge style 'Manually merged'": repository.allow_manual_merge,
@@ -41,6 +42,14 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
     if why := rules.beyond_judging(api.version, rule, settings):
         problems.append(f"No pull request is queued, as {why}.")
     return Setup(account, min(map(_connected_at, hooks)), problems, gated)
+
+
+async def read_gated(api: GiteaApi, branch: str) -> frozenset[str]:
+    return _gated(branch, await _hooks(api))
+
+
+def _gated(own: str, named_by_hooks: Iterable[str]) -> frozenset[str]:
+    return frozenset({own, *filter(None, named_by_hooks)})
 
 
 async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> None:

@@ -90,10 +90,17 @@ class GitHubForge:
         standing.problems.extend(
             f"Pull requests wait, as {checks.unprovable(name)}." for name in sorted(self._unprovable)
         )
+        self._stand(standing)
+        return standing
+
+    async def recount_gates(self) -> None:
+        gated = (await settings.read_branch(self._api, self._repo.branch)).gated
+        self._stand(replace(self.standing, gated=gated))
+
+    def _stand(self, standing: Setup) -> None:
         if (context := context_of(self._repo.branch, standing.gated)) != self._context:
             self._context, self._runs = context, {}
         self.standing = standing
-        return standing
 
     async def _sample_unprovable(self, found: rules.Rules) -> set[str]:
         names: set[str] = set()
