@@ -24,7 +24,7 @@ class Forge:
         self.now, self.failing, self.heads, self.events = 100, "", {}, ()
 
     async def updated(self, since, most=None):
-        return Listing([], {1: "new"} if self.now > 150 > (since or 0) else {}, self.now)
+        return Listing([], {1: "new"} if self.now > 150 > (since or 0) else {}, self.now, {})
 
     async def histories(self, numbers):
         if self.failing == "histories":

@@ -229,6 +229,24 @@ def test_a_request_from_before_a_forced_push_does_not_bring_back_what_that_remov
     pull.merged()
 
 
+def test_nor_does_one_bring_back_what_came_and_went_while_the_forge_was_out_of_reach(new_team):
+    team = new_team
+    team.start(repo="poll_seconds = 3600", connected=True)
+    (first := team.open("first")).review()
+    main = first.merged()["merged_as"]
+    team.main()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        team.force_main(secret := team.project.branch("secret", on=main, push=False))
+        (pull := team.open("feature", on=secret)).review()
+        team.force_main(main)
+    until(lambda: pull.changes() or "it would bring back" in pull.status()["description"])
+    assert pull.changes() == []
+    seconds_pass(2)
+    pull.say("/merge")
+    pull.queued()
+
+
 def test_nor_does_one_bring_back_what_came_and_went_while_the_gate_was_down(new_team):
     team = new_team
     team.start(connected=True)

@@ -93,6 +93,20 @@ def test_a_head_is_found_though_the_bottom_went_back_to_one_that_was_known(team)
     waits(top, bottom)
 
 
+@pytest.mark.parametrize("then", ["nothing", "amended"])
+def test_a_head_that_came_and_went_in_a_short_outage_is_found(team, then):
+    bottom = team.open(f"detour-{then}")
+    team.catch_up()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        top = team.open(f"on-detour-{then}", on=bottom.push({"dropped": "1"}, on=bottom.commit))
+        team.project.git("push", "--force", "origin", f"{bottom.commit}:refs/heads/{bottom.branch}")
+        if then == "amended":
+            bottom.push({"amended": "1"})
+    top.review()
+    top.shows(f"it is built on #{bottom.number} at {team.project.git('rev-parse', f'{top.commit}^')[:10]}")
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="neither the timeline nor the log has that head"
 )

@@ -443,9 +443,9 @@ LISTED = (
     ),
     (
         "forge/claims.py",
-        "after a gap, a known head is read too",
-        "listing.heads if is_gap else ()",
-        "()",
+        "one that came back to a known head is read too",
+        "mark != self._detours.get(number)",
+        "False",
         f"{STACKS}a_head_is_found_though_the_bottom_went_back_to_one_that_was_known[github]",
     ),
     (
@@ -457,9 +457,9 @@ LISTED = (
     ),
     (
         "forge/rewinds.py",
-        "a new leader reads the pushes to main",
-        "(each.before for each in pushes)",
-        "()",
+        "the pushes to main are read",
+        "        await self._read_log()\n",
+        "",
         f"{SPENT}nor_does_one_bring_back_what_came_and_went_while_the_gate_was_down[gitea]",
     ),
     (
@@ -475,6 +475,13 @@ LISTED = (
         "await self._outside_main(named)",
         "()",
         f"{SPENT}a_request_from_before_a_forced_push_does_not_bring_back_what_that_removed[github-squash]",
+    ),
+    (
+        "forge/reporter.py",
+        "a green status looks for a second gate",
+        "            await self._forge.recount_gates()\n",
+        "            pass\n",
+        "tests/forge/test_adoption_and_faults.py::test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button[gitea]",
     ),
 )
 

@@ -62,8 +62,8 @@ class Claims:
         self.first_news: list[int] = []
         # Those whose head has been another's too.
         self._sharing: set[int] = set()
-        # Those whose pushes have yet to be read.
-        self._owed: set[int] = set()
+        # From the last listing that was acted on.
+        self._detours: dict[int, object] = {}
 
     @property
     def shared_heads(self) -> dict[int, str]:
@@ -86,14 +86,13 @@ class Claims:
                 return
             began = time.monotonic()
             listing, heads = await self._list()
-            # Over a long gap, one may have left a head that is known and come back to it.
-            is_gap = listing.since > (self._since or 0) + SAVE_SECONDS
-            unread = await self._learn(self._progress.unread | heads, listing.heads if is_gap else ())
+            anew = {number for number, mark in listing.detours.items() if mark != self._detours.get(number)}
+            unread = await self._learn(self._progress.unread | heads, anew.union(self._progress.unread))
             if unread != self._progress.unread or listing.since > (self._progress.since or 0) + SAVE_SECONDS:
                 progress = _Progress(listing.since, unread, self._log_since(unread))
                 await self._memory.keep("progress", {"heads": progress})
                 self._progress = progress
-            self._since, self._listed_at = listing.since, began
+            self._since, self._detours, self._listed_at = listing.since, listing.detours, began
 
     async def read(self, numbers: Sequence[int]) -> list[int]:
         """Learns their heads, past and present. Returns those that can't be read."""
@@ -115,17 +114,12 @@ class Claims:
         return [number for number in numbers if number not in histories]
 
     async def _read_past(self, numbers: Sequence[int]) -> list[History]:
-        histories = await self._forge.histories(numbers)
-        since = self._log_since(numbers)
-        self._owed.update(
-            [each.pull.number for each in histories if await self._may_have_unseen_heads(each, since)]
-        )
-        pulls = [each.pull for each in histories if each.pull.number in self._owed and each.pull.head]
+        since, histories = self._log_since(numbers), await self._forge.histories(numbers)
+        pulls = [each.pull for each in histories if each.pull.head]
         heads = {each.pull.number: each.pull.past_heads for each in histories}
         await self._add(heads, {each.pull.number: each.commits for each in histories})
         logs = zip(pulls, await self._forge.pushes(pulls, since), strict=True)
         await self._add({pull.number: _replaced(pull, pushes) for pull, pushes in logs}, {})
-        self._owed.difference_update(each.number for each in pulls)
         return histories
 
     def _log_since(self, numbers: Iterable[int]) -> float:
@@ -133,26 +127,17 @@ class Claims:
         earlier = progress.unread_since if progress.unread.keys() & numbers else 0
         return earlier or self._since or progress.since or time.time() - FIRST_LOG_SECONDS
 
-    async def _may_have_unseen_heads(self, history: History, since: float) -> bool:
-        pull = history.pull
-        claims = await self._memory.recall(
-            "commit", {*history.commits, *pull.past_heads} - {pull.head}, Claim
-        )
-        return any(pull.number not in each.holders for each in claims.values()) or any(
-            each.kind == "retarget" and each.at >= since for each in pull.events
-        )
-
     async def _list(self) -> tuple[Listing, dict[int, str]]:
         """Those that have changed, and the heads to learn. A new leader adds those of all that are open."""
         if self._since:
             self._on_news((changed := await self._forge.updated(self._since)).news)
             return changed, changed.heads
         (self._progress,) = (await self._memory.recall("progress", ["heads"], _Progress)).values()
-        self._owed.update(self._progress.unread)
         since = self._progress.since
         changed = await self._forge.updated(since or 0, None if since else FIRST_LEARNT)
-        self.first_news, heads, _ = await self._forge.updated(None)
-        return changed, changed.heads | heads
+        all_open = await self._forge.updated(None)
+        self.first_news = all_open.news
+        return changed, changed.heads | all_open.heads
 
     async def _learn(self, heads: Mapping[int, str], anew: Container[int]) -> dict[int, str]:
         """Returns the heads of those that can't be read."""
@@ -161,7 +146,7 @@ class Claims:
         new = [
             number
             for number, head in heads.items()
-            if head and (number not in known[head].heads or number in anew or number in self._owed)
+            if head and (number not in known[head].heads or number in anew)
         ]
         for first in range(0, len(new), AT_ONCE):
             batch = new[first : first + AT_ONCE]

@@ -12,6 +12,8 @@ from tollgate.forge.clock import ForgeClock
 # The name of the gate's own status or check run, in a repository with one gate.
 CONTEXT = "tollgate"
 WEBHOOKS = "/v1/webhooks"
+# A push shows in the repository's log a moment late.
+LOG_LAG_SECONDS = 60
 
 # Takes a fork and a commit of it, and brings the LFS content that the commit adds to the origin.
 CopyLfs = Callable[[str, str], Awaitable[None]]
@@ -141,6 +143,8 @@ class Listing(NamedTuple):
     heads: dict[int, str]
     # For the next listing.
     since: float
+    # Of those that may have left their head and come back: a value that changes whenever one does so.
+    detours: dict[int, object]
 
 
 class Hint(NamedTuple):

@@ -7,17 +7,18 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from tollgate.forge.claims import FIRST_LOG_SECONDS
-from tollgate.forge.interface import Commits, Forge
+from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge
 from tollgate.forge.memory import Memory
 
 
 class _Main(Struct, frozen=True):
     commit: str = ""
+    # By the forge's clock, up to when its log of pushes has been read.
     at: int = 0
 
 
 class _Lost(Struct, frozen=True):
-    # By the forge's clock, when the gate noticed.
+    # By the forge's clock: when that happened, or else when the gate noticed.
     at: int = 0
 
 
@@ -25,29 +26,23 @@ class Rewinds:
     def __init__(self, forge: Forge, commits: Commits, memory: Memory) -> None:
         self._forge, self._commits, self._memory = forge, commits, memory
         self._lock = asyncio.Lock()
-        self._main = ""
+        self._main = _Main()
+        self._log_read_at = 0.0
 
     async def follow_main(self) -> str:
         """Returns main's commit."""
         async with self._lock:
-            if (main := self._commits.main()) != self._main:
-                lost = await self._commits.lost_from(
-                    [self._main] if self._main else await self._earlier_tips()
-                )
-                now = int(self._forge.clock.earliest(time.time()))
-                await self._memory.keep("lost", dict.fromkeys(lost, _Lost(now)))
-                await self._memory.keep("progress", {"main": _Main(main, now)})
-                self._main = main
+            if not self._main.commit:
+                (self._main,) = (await self._memory.recall("progress", ["main"], _Main)).values()
+            if (main := self._commits.main()) != (earlier := self._main.commit):
+                if earlier:
+                    await self._note_lost(earlier, self._now())
+                await self._keep(_Main(main, self._main.at or self._now() - FIRST_LOG_SECONDS))
             return main
-
-    async def _earlier_tips(self) -> list[str]:
-        """A commit may have come and gone while the gate was down, or since the store's backup."""
-        (main,) = (await self._memory.recall("progress", ["main"], _Main)).values()
-        pushes = await self._forge.pushes_to_main(main.at or time.time() - FIRST_LOG_SECONDS)
-        return [*filter(None, (main.commit, *(each.before for each in pushes)))]
 
     async def obstacle(self, covers: Sequence[str], asked_at: float) -> str:
         await self.follow_main()
+        await self._read_log()
         for commit, lost in (await self._memory.recall("lost", covers, _Lost)).items():
             if lost.at >= asked_at:
                 return (
@@ -55,3 +50,30 @@ class Rewinds:
                     " for: rebase it, or ask again if that commit is to land"
                 )
         return ""
+
+    async def _read_log(self) -> None:
+        """A commit may have come and gone between two readings of main. Callers share a reading."""
+        asked_at = time.monotonic()
+        async with self._lock:
+            if self._log_read_at > asked_at:
+                return
+            began, now = time.monotonic(), self._now()
+            pushes = await self._forge.pushes_to_main(self._main.at - LOG_LAG_SECONDS)
+            if lost := set(await self._commits.lost_from([each.before for each in pushes if each.before])):
+                # The log may be ahead of the gate.
+                await self._commits.confirm_main()
+                for push in (each for each in pushes if each.before in lost):
+                    await self._note_lost(push.before, int(push.at))
+            await self._keep(_Main(self._main.commit, now))
+            self._log_read_at = began
+
+    async def _note_lost(self, tip: str, at: int) -> None:
+        known = await self._memory.recall("lost", await self._commits.lost_from([tip]), _Lost)
+        await self._memory.keep("lost", {commit: _Lost(at) for commit in known if known[commit].at < at})
+
+    async def _keep(self, main: _Main) -> None:
+        await self._memory.keep("progress", {"main": main})
+        self._main = main
+
+    def _now(self) -> int:
+        return int(self._forge.clock.earliest(time.time()))

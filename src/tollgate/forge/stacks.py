@@ -11,11 +11,9 @@ from msgspec import Struct
 
 from tollgate.forge.claims import AT_ONCE, Claim, Claims
 from tollgate.forge.grounds import Grounds
-from tollgate.forge.interface import Commits, Event, Forge, GateService, History, Pull
+from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Event, Forge, GateService, History, Pull
 
 MOST_KEPT = 5000
-# A push shows in the log a moment late.
-LOG_LAG_SECONDS = 60
 
 
 class Beneath(Struct, frozen=True):

@@ -107,6 +107,8 @@ class GiteaForge:
             news=sorted(found, key=lambda number: (found[number].updated_at, number)),
             heads={number: pull.head.sha for number, pull in found.items()},
             since=self.clock.earliest(began) - OVERLAP_SECONDS,
+            # The list does not say what has changed.
+            detours=dict.fromkeys(found, began),
         )
 
     async def _list(self, since: float | None, most: int | None) -> dict[int, wire.PullRequest]:

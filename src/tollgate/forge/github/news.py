@@ -68,6 +68,7 @@ class News:
 
     async def since(self, since: float | None, most: int | None) -> Listing:
         found, heads, began, after = [], {}, time.time(), None
+        detours = dict[int, object]()
         variables = {"size": PAGE, "states": ["OPEN"] if since is None else None}
         while True:
             page = await list_pulls(self._api, after=after, **variables)
@@ -75,12 +76,14 @@ class News:
             for pull in recent:
                 self.note_head(pull)
                 heads[pull.number] = pull.head_ref_oid
+                if pull.forced.nodes:
+                    detours[pull.number] = pull.forced.nodes
                 if pull.number not in self._read:
                     found += [pull.number] * bool(self._requests(pull))
                 elif since is None or self._read[pull.number] != self._fingerprint(pull):
                     found.append(pull.number)
             if len(recent) < len(page.shown) or not page.next.has_next_page or (most and len(heads) >= most):
-                return Listing(found[::-1], heads, self._api.clock.earliest(began) - OVERLAP_SECONDS)
+                return Listing(found[::-1], heads, self._api.clock.earliest(began) - OVERLAP_SECONDS, detours)
             after = page.next.end_cursor
 
     def note_reading(self, pull: wire.Summary, *, glance: bool) -> None:

@@ -79,7 +79,12 @@ query ($owner: String!, $name: String!, $states: [PullRequestState!], $size: Int
   repository(owner: $owner, name: $name) {{
     pullRequests(first: $size, after: $after, states: $states,
                  orderBy: {{field: UPDATED_AT, direction: DESC}}) {{
-      next: {_MORE} nodes {{ ...Summary }}
+      next: {_MORE} nodes {{
+        ...Summary
+        forced: timelineItems(last: 1, itemTypes: [HEAD_REF_FORCE_PUSHED_EVENT]) {{ nodes {{
+          ... on Node {{ id }}
+        }} }}
+      }}
     }}
   }}
 }}{_SUMMARY}"""

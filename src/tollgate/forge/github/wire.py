@@ -366,5 +366,10 @@ class Cursor(Node):
     end_cursor: str | None
 
 
-class Page(Nodes[Summary]):
+class Listed(Summary):
+    # Its last force push.
+    forced: Nodes[Identified]
+
+
+class Page(Nodes[Listed]):
     next: Cursor
