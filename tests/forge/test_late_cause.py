@@ -47,7 +47,7 @@ class World:
         )
         pull = Pull(number=8, state="open", head="head", events=tuple(said))
         facts = {"mergers": set(), "signals": {}, "watched": [], "obstacle": "", "elsewhere": ""}
-        facts |= {"latest": self.failed, "is_proposed_again": False}
+        facts |= {"latest": self.failed, "is_proposed_again": False, "carrier": None, "attempts_to_stop": []}
         return Outcome(pull=pull, changes=[self.failed], answers_commands=True, **facts)
 
 

@@ -12,6 +12,7 @@ from tests.cluster.harness import until
 
 class Proxy(BaseHTTPRequestHandler):
     def forward(self):
+        self.server.before(self.path)
         upstream = http.client.HTTPConnection(self.server.upstream, timeout=60)
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         upstream.request(self.command, self.path, body, dict(self.headers))
@@ -39,6 +40,7 @@ class Proxy(BaseHTTPRequestHandler):
 def newer(gitea_team):
     with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
         proxy.upstream, proxy.version, proxy.fields = gitea_team.url.removeprefix("http://"), "28.3.0", {}
+        proxy.before = lambda path: None
         gitea_team.url = f"http://127.0.0.1:{proxy.server_port}"
         threading.Thread(target=proxy.serve_forever).start()
         yield proxy
@@ -97,3 +99,20 @@ def test_a_null_in_the_timeline_voids_earlier_requests_and_hides_no_later_one(gi
     pull.is_told("hides a later event")
     pull.say("/merge")
     pull.queued()
+
+
+def test_a_push_that_comes_as_a_squash_is_marked_as_merged_is_not_cleared(gitea_team, newer):
+    team, newer.version, pushed = gitea_team, "1.25.5", []
+    team.start(method="squash", connected=True)
+    pull = team.open("overtaken")
+
+    def push_first(path):
+        if path.endswith("/merge") and not pushed:
+            pushed.append(pull.push({"late": "1"}, on=pull.commit))
+
+    newer.before = push_first
+    pull.review()
+    until(lambda: pull.state() == "merged")
+    top = team.open("on-overtaken", on=pushed[0])
+    assert f"it is built on #{pull.number}" in top.approve_by_token()[1].get("error", "")
+    pull.is_told("has **not** landed")

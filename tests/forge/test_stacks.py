@@ -279,6 +279,19 @@ def test_a_queued_part_lands_though_the_whole_then_drops_it(team):
     assert team.api.endings(change["id"]) == ["merged"]
 
 
+@on_one_forge
+def test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part(team):
+    bottom = team.open("halved")
+    second = bottom.push({"halved-2": "1"}, on=bottom.commit)
+    team.catch_up()
+    top = team.open_at("other-half", second)
+    top.review()
+    change = top.queued()
+    bottom.push({"halved": "corrected"}, on=bottom.commit)
+    team.gate.release()
+    assert f"it is built on #{bottom.number}" in team.api.verdict(change["id"])["note"]
+
+
 def test_a_duplicate_that_was_closed_does_not_hold_up_a_later_push(team):
     duplicate = team.open("duplicate")
     pull = team.open_at("duplicated", duplicate.push({"second": "1"}, on=duplicate.commit))
@@ -375,6 +388,38 @@ def test_a_bottom_is_not_cleared_by_being_merged_into_another_branch(team):
     bottom.merge_by_hand()
     top.review()
     waits(top, bottom)
+
+
+@on_one_forge
+def test_a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch(team):
+    bottom = team.open("not-for-main")
+    top = team.open("on-not-for-main", on=bottom.commit)
+    top.review()
+    bottom.delete(bottom.say("/cancel"))
+    bottom.edit(base="release")
+    bottom.review()
+    bottom.merge_by_hand()
+    until(lambda: top.changes() or "has had a /cancel" in top.status()["description"])
+    assert top.changes() == []
+    seconds_pass()
+    top.say("/merge")
+    top.queued()
+
+
+@on_one_forge
+def test_a_withdrawn_commit_does_not_land_inside_one_that_was_approved_before(team):
+    change = team.api.approve(commit := team.project.branch("hotfix"))
+    top = team.open("on-hotfix", on=commit)
+    top.edit(draft=True)
+    top.review()
+    top.shows("draft")
+    team.gate.cli("withdraw", change)
+    top.edit(draft=False)
+    until(lambda: top.changes() or f"change {change}, which has ended" in top.status()["description"])
+    assert top.changes() == []
+    seconds_pass(3)
+    top.say("/merge")
+    top.queued()
 
 
 def test_the_halves_of_a_split_pull_request_are_a_stack(team):

@@ -470,9 +470,9 @@ LISTED = (
         f"{SPENT}a_cancel_counts_for_a_twin_though_its_own_pull_request_is_pushed_to_at_once[github]",
     ),
     (
-        "coordinator/service/for_forge.py",
+        "git/mirror/lost.py",
         "what a lost squash stood for is lost too",
-        "await self._outside_main(named)",
+        "await outside_main(named)",
         "()",
         f"{SPENT}a_request_from_before_a_forced_push_does_not_bring_back_what_that_removed[github-squash]",
     ),
@@ -482,6 +482,34 @@ LISTED = (
         "            await self._forge.recount_gates()\n",
         "            pass\n",
         "tests/forge/test_adoption_and_faults.py::test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button[gitea]",
+    ),
+    (
+        "forge/entry.py",
+        "an older request brings back no ended change",
+        "beneath = await self._stacks.since_endings(pull, beneath, asked_at)",
+        "pass",
+        f"{STACKS}a_withdrawn_commit_does_not_land_inside_one_that_was_approved_before[github]",
+    ),
+    (
+        "forge/stacks.py",
+        "a cancel outlasts a merge elsewhere",
+        "if other.has_landed and await",
+        "if False and await",
+        f"{STACKS}a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch[github]",
+    ),
+    (
+        "forge/stacks.py",
+        "a queued part takes only what the whole has dropped",
+        "other.has_queued_part and commit not in other.commits",
+        "other.has_queued_part",
+        f"{STACKS}a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part[github]",
+    ),
+    (
+        "forge/stacks.py",
+        "the gate's own mark clears no later push",
+        " or is_the_gates_word)",
+        ")",
+        f"{NEWER}::test_a_push_that_comes_as_a_squash_is_marked_as_merged_is_not_cleared",
     ),
 )
 

@@ -178,7 +178,7 @@ class Clearance:
         if finding.is_by_hand and (await self._service.change(change.id)).position != 1:
             return Finding(pending="it was merged by hand, so it lands by itself, after those ahead of it")
         if finding.pull and not finding.refusal:
-            beneath = await self._stacks.beneath(finding.pull, change.id)
+            beneath = await self._stacks.beneath(finding.pull, self._terms.asked_at(change), change.id)
             if why := beneath.obstacle:
                 return Finding(pending=why) if beneath.is_pending else Finding(why)
         return finding

@@ -32,11 +32,13 @@ class Entry:
             return Beneath(obstacle=blocker)
         try:
             # One that is known to wait costs no listing.
-            if not (beneath := await self._stacks.beneath(pull)).obstacle:
+            if not (beneath := await self._stacks.beneath(pull, asked_at)).obstacle:
                 await self._claims.catch_up()
-                beneath = await self._stacks.beneath(pull)
-            if lost := await self._rewinds.obstacle(beneath.covers, asked_at):
-                return Beneath(obstacle=lost)
+                beneath = await self._stacks.beneath(pull, asked_at)
+            if not beneath.obstacle:
+                if lost := await self._rewinds.obstacle(beneath.covers, asked_at):
+                    return Beneath(obstacle=lost)
+                beneath = await self._stacks.since_endings(pull, beneath, asked_at)
         except Unavailable:
             raise
         except TollgateError as refusal:

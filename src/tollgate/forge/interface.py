@@ -100,6 +100,8 @@ class Pull(Struct, frozen=True, kw_only=True):
     target: str = ""
     head: str = ""
     opened_at: float = 0
+    # Known only where the gate can mark one as merged.
+    merged_by: str = ""
     # Oldest first.
     events: tuple[Event, ...] = ()
     # OWNER/NAME of the repository that has its branch, if that is another.
@@ -305,6 +307,8 @@ class GateService(Protocol):
     async def change(self, change: int, /) -> ChangeView: ...
 
     async def latest(self, commit: str, /) -> ChangeView | None: ...
+
+    async def latest_of(self, commits: Sequence[str], /) -> list[ChangeView]: ...
 
     async def bringers(self, commits: Sequence[str], ahead_of: int | None, /) -> dict[str, int]: ...
 

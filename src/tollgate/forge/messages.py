@@ -13,6 +13,7 @@ MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40
 MOST_BLOCK_CHARACTERS = 6000
 NOT_QUEUED = "Not queued: "
+NOT_LANDED = "What was pushed after that commit has **not** landed."
 PHASES = {
     "waiting": "Queued",
     "scouting": "Queued",
@@ -90,7 +91,7 @@ class Messages:
         """For a suspect, or a change that has ended. `head` is the pull request's."""
         change, parts = story.change, self._account(story)
         if change.state == "merged" and head != change.commit:
-            parts.append("What was pushed after that commit has **not** landed. It needs a new approval.")
+            parts.append(f"{NOT_LANDED} It needs a new approval, on a pull request that is open.")
         return "\n\n".join([marker(change), *parts])
 
     def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.forge.interface import CommitStatus, Deferred, Event, Forge, GateService, Pull
-from tollgate.forge.messages import NOT_QUEUED, Messages, answer_marker, marker, voided_by
+from tollgate.forge.messages import NOT_LANDED, NOT_QUEUED, Messages, answer_marker, marker, voided_by
 from tollgate.forge.timeline import Signal, is_cancel, is_command
 
 # An answer to an older `/merge` would only puzzle.
@@ -68,6 +68,10 @@ class Reporter:
             # At the front, the verdict is too near for a warning to be of use.
             due = not queued or (change.suspect and change.position != 1)
         said = self._said(pull, marker(change))
+        if said and change.state == "merged" and change.commit != pull.head and pull.state == "merged":
+            # A push may have come between the reading and the call that marked it as merged.
+            told = (each for each in self._own_comments(pull) if each.text.startswith(marker(change)))
+            said = next((each for each in told if NOT_LANDED in each.text), None)
         is_untold = not (said or queued) and (due or change.id in outcome.watched)
         if is_untold and change.commit != pull.head and await self._is_latest(change):
             await self._set_status(change.commit, await self._ending(change))
@@ -133,19 +137,19 @@ class Reporter:
 
     async def _admit_lateness(self, outcome: Outcome) -> None:
         """The forge's last answer and the push share no transaction."""
-        pull, clock = outcome.pull, self._forge.clock
-        change = outcome.latest or next(reversed(outcome.changes), None)
+        pull, change = outcome.pull, outcome.latest or next(reversed(outcome.changes), None)
         if not (change and change.state == "merged" and change.build and change.ended_at):
             return
         if time.time() - change.ended_at > ANSWER_SECONDS:
             return
         if not (outcome.answers_commands or change.pull == pull.number):
             return
+        since, until = (
+            self._forge.clock.earliest(change.approved_at),
+            self._forge.clock.latest(change.ended_at),
+        )
         for event in outcome.attempts_to_stop:
-            is_meanwhile = (
-                int(clock.earliest(change.approved_at)) <= event.at <= clock.latest(change.ended_at)
-            )
-            if not is_meanwhile or event.by in ("", self._forge.standing.account):
+            if not int(since) <= event.at <= until or event.by in ("", self._forge.standing.account):
                 continue
             if self._said(pull, answer_marker(event)):
                 return

@@ -59,11 +59,15 @@ class Rewinds:
                 return
             began, now = time.monotonic(), self._now()
             pushes = await self._forge.pushes_to_main(self._main.at - LOG_LAG_SECONDS)
-            if lost := set(await self._commits.lost_from([each.before for each in pushes if each.before])):
+            # By commit, when it last stopped being main's tip. The log may lack the push that replaced it.
+            tips = dict[str, int]()
+            for push in pushes:
+                tips |= {push.before: int(push.at), push.after: now}
+            if lost := await self._commits.lost_from([*filter(None, tips)]):
                 # The log may be ahead of the gate.
                 await self._commits.confirm_main()
-                for push in (each for each in pushes if each.before in lost):
-                    await self._note_lost(push.before, int(push.at))
+                for tip in tips.keys() & lost:
+                    await self._note_lost(tip, tips[tip])
             await self._keep(_Main(self._main.commit, now))
             self._log_read_at = began
 

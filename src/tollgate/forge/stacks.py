@@ -8,6 +8,7 @@ import time
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.forge.claims import AT_ONCE, Claim, Claims
 from tollgate.forge.grounds import Grounds
@@ -35,8 +36,10 @@ class _Other(Struct, frozen=True):
     commits: frozenset[str]
     has_landed: bool
     refusals: list[Event]
-    # It is a twin of this one, or this one was split off it, and is queued or still a part of it.
+    # It is a twin of this one, or this one was split off it and is still a part of it.
     is_above: bool
+    # This one was split off it, and is queued.
+    has_queued_part: bool
     # Its last head has been this one's too.
     was_a_twin: bool
     # It may land, but can't be queued first: it waits for this one in turn, or this one is queued.
@@ -66,17 +69,34 @@ class Stacks:
         self._duplicates: dict[tuple[int, int, str], bool] = {}
         self._first_asked: dict[tuple[int, int, str], float] = {}
 
-    async def beneath(self, pull: Pull, queued_as: int | None = None) -> Beneath:
+    async def beneath(self, pull: Pull, asked_at: float, queued_as: int | None = None) -> Beneath:
         """By the heads that are known. If it is queued, only the changes ahead of it clear anything."""
         covers = await self._commits.covers(pull.head)
-        while (found := await self._beneath(pull, covers, queued_as)).obstacle:
+        while (found := await self._beneath(pull, covers, asked_at, queued_as)).obstacle:
             # A parent that has landed meanwhile is neither in the queue nor yet shown as merged.
             if (now := await self._commits.covers(pull.head)) == covers:
                 break
             covers = now
         return found
 
-    async def _beneath(self, pull: Pull, covers: Sequence[str], queued_as: int | None) -> Beneath:
+    async def since_endings(self, pull: Pull, found: Beneath, asked_at: float) -> Beneath:
+        """Only a request that comes after a change's ending can queue its commit again, even inside this."""
+        changes = [
+            each for each in await self._service.latest_of(found.covers[1:]) if each.pull != pull.number
+        ]
+        bringers = await self._service.bringers([each.commit for each in changes], None) if changes else {}
+        for change in changes:
+            is_later = change.ended_at and self._forge.clock.latest(change.ended_at) >= asked_at
+            if is_later and change.state != "merged" and change.commit not in bringers:
+                return Beneath(
+                    obstacle=f"it holds the commit of change {change.id}, which has ended as {change.state}"
+                    " since it was asked for: rebase it, or ask again if that commit is to land"
+                )
+        return replace(found, needs=tuple(sorted({*found.needs, *bringers.values()})))
+
+    async def _beneath(
+        self, pull: Pull, covers: Sequence[str], asked_at: float, queued_as: int | None
+    ) -> Beneath:
         claims = await self._claims.of([*covers, *pull.past_heads, pull.head])
         shared = [each for each in covers if claims[each].holders - {pull.number}]
         bringers = await self._service.bringers(shared, queued_as) if shared else {}
@@ -92,6 +112,10 @@ class Stacks:
             history.pull.number: await self._describe(history, pull, claims, is_queued=bool(queued_as))
             for history in await self._read(sorted({number for each in owners.values() for number in each}))
         }
+        for other in others.values():
+            if other.has_landed and await self._was_cancelled(other.pull, asked_at):
+                why = f"it is built on #{other.pull.number}, which has had a /cancel since it was asked for"
+                return Beneath(obstacle=f"{why}: rebase it, or ask again if that work is to land here")
         merged_here = (
             each for each in others.values() if each.has_landed and each.pull.target == self._branch
         )
@@ -139,6 +163,8 @@ class Stacks:
             return False
         if is_open and theirs.head == commit:
             return True
+        if other.has_queued_part and commit not in other.commits:
+            return False
         is_shared = other.was_a_twin and commit in other.commits
         return not (other.is_above or (is_shared and await self._was_a_duplicate(theirs, pull)))
 
@@ -171,7 +197,8 @@ class Stacks:
             commits=commits,
             has_landed=await self._has_landed(theirs, refusals),
             refusals=refusals,
-            is_above=pull.head == theirs.head or ((is_queued or pull.head in commits) and was_theirs),
+            is_above=pull.head == theirs.head or (pull.head in commits and was_theirs),
+            has_queued_part=is_queued and was_theirs,
             was_a_twin=theirs.head in claims and pull.number in claims[theirs.head].heads,
             is_ready_partner=bool(ruling and not ruling.blocker),
             is_pending_partner=bool(ruling and ruling.pending and not ruling.refusal),
@@ -187,8 +214,9 @@ class Stacks:
         return awaited
 
     async def _has_landed(self, pull: Pull, refusals: Sequence[Event]) -> bool:
-        if pull.state == "closed" and pull.head:
-            # GitHub shows a squashed one as closed.
+        # GitHub shows a squashed one as closed. Gitea takes the gate's word, even if a push has come since.
+        is_the_gates_word = pull.merged_by == self._forge.standing.account and pull.target == self._branch
+        if (pull.state == "closed" or is_the_gates_word) and pull.head:
             latest = await self._service.latest(pull.head)
             return bool(latest and latest.state == "merged")
         if pull.state != "merged" or pull.target == self._branch:
@@ -197,6 +225,13 @@ class Stacks:
         approvals = [each for each in pull.events if each.kind == "approval" and each.commit == pull.head]
         is_approved = any([await self._forge.may_write(each.by) for each in approvals])
         return not refusals and (is_approved or not self._has_left(pull))
+
+    async def _was_cancelled(self, merged: Pull, since: float) -> bool:
+        """A merge into another branch does not take that back."""
+        if merged.target == self._branch or not self._has_left(merged):
+            return False
+        cancels = [each for each in await self._grounds.cancels_on(merged) if each.at + 1 > since]
+        return any([each.by == merged.author or await self._forge.may_write(each.by) for each in cancels])
 
     def _has_left(self, pull: Pull) -> bool:
         return any(each.left == self._branch for each in pull.events)

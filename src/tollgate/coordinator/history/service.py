@@ -2,7 +2,7 @@
 
 import json
 import sqlite3
-from collections.abc import Callable, Set
+from collections.abc import Callable, Sequence, Set
 from typing import NamedTuple, TypeVar
 
 from tollgate.api.schemas import Delay, Flakes, Report
@@ -65,10 +65,15 @@ class HistoryQueries:
         if await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS) >= id:
             raise Unavailable("this leader is still indexing the history: try again shortly")
 
-    async def endings_of(self, commit: str) -> list[int]:
-        """Oldest first. A catalog that is still being built lacks the oldest."""
+    async def last_endings_of(self, commits: Sequence[str]) -> list[int]:
+        """For each commit that has one. A catalog that is still being built lacks the oldest."""
         await self._indexer.refresh("endings", timeout_seconds=CATCH_UP_SECONDS)
-        return (await self.attempts(commit)).ids
+        last = (
+            "SELECT max(id) FROM commits JOIN endings ON id = change"
+            " WHERE tip = digits AND digits IN (SELECT value FROM json_each(?)) GROUP BY digits"
+        )
+        asked = json.dumps([commit[:DIGITS] for commit in commits])
+        return await self._read(lambda db: [id for (id,) in db.execute(last, [asked])])
 
     async def attempts(self, commit: str) -> Attempts:
         def query(db: sqlite3.Connection) -> Attempts:

@@ -3,20 +3,18 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.service.gate_service import GateService
-from tollgate.git.commits import parse_landed, read_landings
+from tollgate.git.commits import parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.inspection import Inspected
+from tollgate.git.mirror.lost import lost_from
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.path_check import survey_whole
 from tollgate.store.interface import Store, Term
-
-# A branch that holds more of a rewritten main is too long to be approved.
-MOST_LOST = 50_000
 
 
 class ServiceForForge:
@@ -26,6 +24,7 @@ class ServiceForForge:
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes
         self.latest, self.bringers = queries.latest, queries.bringers
+        self.latest_of = queries.latest_of
         self.story, self.status = queries.story, queries.status
 
 
@@ -55,20 +54,7 @@ class CommitsForForge:
         return self._assembler.require_main().commit
 
     async def lost_from(self, tips: Sequence[str]) -> list[str]:
-        lost = await self._outside_main(tips)
-        # A squash is no child of the commit that it stands for, and only names it.
-        named = [
-            each.commit for landed in await read_landings(self._mirror.git, lost) for each in landed.changes
-        ]
-        return [*lost, *await self._outside_main(named)]
-
-    async def _outside_main(self, tips: Sequence[str]) -> list[str]:
-        main = self._assembler.require_main()
-        for problem in (await self._mirror.fetch(tips)).values():
-            if isinstance(problem, Unavailable):
-                raise problem
-        known = [*filter(self._mirror.has, tips)]
-        return [*await self._mirror.ancestry.between(known, [main.history], limit=MOST_LOST)] if known else []
+        return await lost_from(self._mirror, tips, self._assembler.require_main(), fetching=True)
 
     async def covers(self, commit: str) -> tuple[str, ...]:
         span = (await self._mirror.spans([commit], self._assembler.require_main()))[commit]

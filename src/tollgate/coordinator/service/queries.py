@@ -69,11 +69,17 @@ class Queries:
 
     async def latest(self, commit: str) -> ChangeView | None:
         """The change of this very commit that is queued, or else the last to end that is indexed."""
+        return next(iter(await self.latest_of([commit])), None)
+
+    async def latest_of(self, commits: Sequence[str]) -> list[ChangeView]:
+        """`latest`, for each that has one."""
         async with self._guard.confirmed():
             state = self._engine.state
-            queued = [id for id in state.holders.get(commit, ()) if state.changes[id].commit == commit]
-            ids = queued or await self._history.endings_of(commit)
-            return self._views.change(await self._guard.saved_change(ids[-1])) if ids else None
+            holders = ((commit, id) for commit in commits for id in state.holders.get(commit, ()))
+            queued = {commit: id for commit, id in holders if state.changes[id].commit == commit}
+            others = [commit for commit in commits if commit not in queued]
+            ids = [*queued.values(), *(await self._history.last_endings_of(others) if others else ())]
+            return [self._views.change(await self._guard.saved_change(id)) for id in ids]
 
     async def bringers(self, commits: Sequence[str], ahead_of: int | None) -> dict[str, int]:
         """By commit, the first queued change that holds it and may land."""
