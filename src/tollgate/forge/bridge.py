@@ -143,9 +143,10 @@ class Bridge:
                 f"keys that start with {self._forge.name}/ are the gate's own: choose another"
             )
         for seconds in LAG_SECONDS:
-            if request.commit not in self._forge.heads.values():
-                await asyncio.sleep(seconds)
-                await self._claims.catch_up()
+            await asyncio.sleep(seconds)
+            await self._claims.catch_up()
+            if request.commit in self._forge.heads.values():
+                break
         return await self._entry.vet(request.commit)
 
     async def require_unheld(self, commit: str) -> None:
