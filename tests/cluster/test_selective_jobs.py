@@ -241,7 +241,6 @@ def test_a_cached_pass_of_main_does_not_hide_an_outage(gate, project, tmp_path, 
     assert api.change(good)["state"] == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the widest control shows every file as added")
 def test_an_outage_fails_no_change_under_a_job_that_selects_only_modified_files(gate, project, tmp_path):
     gate.job = f"! {CHANGED} --diff-filter=M | grep -q ^b/ || test ! -e {tmp_path}/down"
     api = gate.up()

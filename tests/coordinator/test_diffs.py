@@ -165,25 +165,29 @@ async def test_a_scout_that_starts_late_shows_a_change_that_has_landed_meanwhile
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
 async def test_a_neighbour_that_stood_in_for_a_new_file_stays_in_the_diff_once_that_is_back(site, jobs):
     await site.elect()
     commits = [site.host.commit(site.host.main, {path: "new\n"}) for path in ("a/new", "b/code")]
     first, second = [await site.approve(commit) for commit in commits]
     with_first = await jobs.of(second)
+    await jobs.end(with_first, passes=False)
     await jobs.end(await jobs.of(first), passes=False)
-    await jobs.end(failed := await jobs.of(second, after=with_first.id), passes=False)
-    last = jobs.state.next_build - 1
+    await until(lambda: any(each.also for each in jobs.running))
+    await jobs.end(failed := next(each for each in jobs.running if each.also), passes=False)
     await jobs.end(await jobs.of(first), passes=True)
     await site.verdict(first.id)
-    assert jobs.diffs[failed.id] <= jobs.diffs[(await jobs.of(second, after=last)).id]
+    while jobs.state.queue:
+        await until(lambda: jobs.running or not jobs.state.queue)
+        for build in jobs.running:
+            await jobs.end(build, passes=True)
+    assert {"a/code", "b/code"} == jobs.diffs[failed.id] <= jobs.diffs[(await site.verdict(second.id)).build]
 
 
 async def first_probe_after_failing(jobs, change):
     while jobs.state.changes[change.id].state == "queued":
         await until(lambda: jobs.running or not jobs.state.queue)
         for build in (each for each in jobs.running if each.kind == "chain"):
-            await jobs.end(build, passes=False)
+            await jobs.end(build, passes="a/code" not in jobs.diffs[build.id])
         await asyncio.sleep(0.01)
     await until(lambda: any(build.purpose == "partner" for build in jobs.running))
     return jobs.diffs[jobs.running[0].id]
@@ -217,7 +221,7 @@ async def test_a_probe_shows_the_withdrawn_neighbour_that_the_failed_build_did(s
     neighbour, change = [await site.approve(commit) for commit in commits]
     await jobs.end(await jobs.of(change), passes=False)
     await site.ask(lambda service: service.withdraw(neighbour.id))
-    assert await first_probe_after_failing(jobs, change) == {"a/code", "b/code"}
+    assert await first_probe_after_failing(jobs, change) >= {"a/code", "b/code"}
 
 
 async def pull_and_push(site, jobs, old):
@@ -250,6 +254,55 @@ async def test_what_had_landed_since_a_failure_stays_in_the_diff(site, jobs, ups
     await upset(site, jobs, old)
     await until(lambda: any(build.base == site.host.main for build in jobs.running))
     assert jobs.diffs[(await jobs.of(second)).id] == {"a/test", "b/code"}
+
+
+@pytest.fixture
+def parts(site, jobs):
+    """Two commits, one on the other."""
+    first = site.host.commit(site.host.main, {"a/test": "edited\n"})
+    return first, site.host.commit(first, {"b/code": "edited\n"})
+
+
+@pytest.mark.parametrize("whose", ["its own", "a neighbour's"])
+async def test_a_commit_of_a_failed_build_stays_in_the_diff_once_it_is_pushed(site, jobs, parts, whose):
+    await site.elect()
+    change = await site.approve(parts[1])
+    if whose != "its own":
+        change = await site.approve(site.host.commit(site.host.main, {"c/code": "edited\n"}))
+    await jobs.end(failed := await jobs.of(change), passes=False)
+    await jobs.push(parts[0])
+    await site.elect()
+    await until(lambda: any(each.base == parts[0] and each.change == change.id for each in jobs.running))
+    await jobs.push(site.host.commit(parts[0], {"README": "pushed\n"}))
+    await until(
+        lambda: any(each.base == site.host.main and each.change == change.id for each in jobs.running)
+    )
+    assert jobs.diffs[(await jobs.of(change)).id] == jobs.diffs[failed.id]
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_so_does_one_that_lands_before_a_retry(site, jobs, parts, method):
+    site.configure("repo", merge_method=method)
+    await site.elect()
+    await jobs.end(await jobs.of(change := await site.approve(parts[1])), passes=False)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await jobs.end(await jobs.of(part := await site.approve(parts[0])), passes=True)
+    await site.verdict(part.id)
+    retry = await site.approve(parts[1], key="again")
+    assert jobs.diffs[(await jobs.of(retry)).id] == {"a/test", "b/code"}
+
+
+async def test_once_part_of_a_change_is_on_main_its_control_shows_all_that_its_build_does(site, jobs, parts):
+    await site.elect()
+    before = await jobs.of(change := await site.approve(parts[1]))
+    await jobs.push(parts[0])
+    await jobs.end(failed := await jobs.of(change, after=before.id), passes=False)
+
+    def controls():
+        return [id for id, each in jobs.state.builds.items() if each.subject and id in jobs.diffs]
+
+    await until(controls)
+    assert jobs.diffs[controls()[0]] == jobs.diffs[failed.id]
 
 
 class Traffic:
@@ -346,11 +399,5 @@ async def test_every_diff_of_a_random_queue_shows_what_it_must(site, jobs, seed)
             landed += 1
             for build in (each for each in failed if jobs.changes[each][-1] in step["changes"]):
                 lost = jobs.diffs[build] & jobs.files[step["build"]] - jobs.diffs[step["build"]]
-                assert lost <= stand_ins(jobs, build, step["build"]), (build, step)
+                assert not lost, (build, step)
     assert failed and landed
-
-
-def stand_ins(jobs, failed, passed):
-    """The first file of each folder in which the pass shows a file that the failed tree lacked."""
-    folders = {path[0] for path in jobs.diffs[passed] - jobs.files[failed]}
-    return {min((path for path in jobs.files[failed] if path[0] == each), default="") for each in folders}

@@ -6,7 +6,13 @@ from tests.git.rig import LINES, run_git
 from tollgate.git.merge import stand_ins
 from tollgate.git.merge.folders import Folders
 from tollgate.git.merge.moves import Moves
-from tollgate.git.merge.selection import before_recent_landings, touched_between, write_base, write_showing
+from tollgate.git.merge.selection import (
+    before_recent_landings,
+    touched_between,
+    write_base,
+    write_showing,
+    write_widest,
+)
 
 FILES = {"a/main.py": "", "a/data/x.json": "", "a.b": "", "b/notes.md": "", "b/deep/lib.py": "1"}
 
@@ -95,7 +101,8 @@ async def test_a_large_folder_stands_in_whole(leader, host, monkeypatch):
     monkeypatch.setattr(stand_ins, "MOST_FILES", 3)
     host.set_main(host.commit(host.first, TESTS))
     change = host.commit(host.main, {"tests/test_new.py": "", "tests/db/test_b.py": "2"})
-    assert await selected(leader, host, change) == [f"A {path}" for path in sorted(TESTS) if "/" in path[4:]]
+    whole = [f"{'M' if 'db' in path else 'A'} {path}" for path in sorted(TESTS) if "/" in path[4:]]
+    assert await selected(leader, host, change) == whole
 
 
 async def test_twins_show_in_a_patch_and_keep_their_lines(leader, host):
@@ -196,17 +203,53 @@ async def test_a_file_that_a_landing_added_shows_as_added_under_todays_name(lead
     landing = host.commit(host.first, {"app/test.txt": LINES})
     host.set_main(host.commit(landing, {"app/test.txt": None} | {name: LINES}))
     objects, main = leader.mirror.objects, await leader.origin.read_main()
-    also = [(await touched_between(objects, host.first, landing))._replace(landed_as=landing)]
-    made = await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, [], also, 10**9)
+    landed = [(await touched_between(objects, host.first, landing))._replace(landed_as=landing)]
+    made = await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, landed, [], 10**9)
     assert shown(leader, made, main.tree) == [f"A {name}"]
 
 
-async def test_a_landing_that_is_intact_shows_its_own_edit(leader, host):
-    host.set_main(landing := host.commit(host.first, {"README": "hello\nand more\n"}))
+@pytest.mark.parametrize("since", [{}, {"README": "hello\nand more\nand more\n"}])
+async def test_a_landing_shows_its_own_edit_as_an_older_base_would(leader, host, since):
+    landing = host.commit(host.first, {"README": "hello\nand more\n"})
+    host.set_main(host.commit(landing, since))
     objects, main = leader.mirror.objects, await leader.origin.read_main()
-    also = [(await touched_between(objects, host.first, landing))._replace(landed_as=landing)]
-    made = await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, [], also, 10**9)
-    assert not run_git(leader.mirror.git_dir, "diff", made, host.first)
+    landed = [(await touched_between(objects, host.first, landing))._replace(landed_as=landing)]
+    made = await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, landed, [], 10**9)
+    assert host.tree(host.first) == objects.tree_of(made)
+
+
+@pytest.mark.parametrize(
+    ("since", "seen"),
+    [
+        ({"a/new.py": "1"}, ["A a/main.py", "A a/new.py"]),
+        ({"a/first.py": "1"}, ["A a/main.py"]),
+        ({"a/main.py": None}, ["D a/new.py"]),
+        ({"a/main.py": None, "c/main.py": LINES}, ["A c/main.py"]),
+    ],
+)
+async def test_a_borrowed_new_file_has_the_same_neighbour_in_every_tree(leader, host, since, seen):
+    fork = host.commit(host.first, {"a/main.py": LINES})
+    change = host.commit(fork, {"a/new.py": "1"})
+    host.set_main(host.commit(fork, since))
+    objects, main = leader.mirror.objects, await leader.origin.read_main()
+    await leader.mirror.require([change])
+    borrowed = [await touched_between(objects, fork, change)]
+    made = await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, [], borrowed, 10**9)
+    assert shown(leader, made, main.tree) == seen
+
+
+async def test_the_widest_base_keeps_what_is_modified_and_takes_no_line_away(leader, host):
+    base = host.commit(host.first, {"gone": "", "landed": "old\n"})
+    host.set_main(host.commit(base, {"gone": None, "landed": "new\n"}))
+    narrow = host.commit(base, {"README": "a made version\n", "missing": ""})
+    objects, main = leader.mirror.objects, await leader.origin.read_main()
+    await leader.mirror.require([narrow])
+    made = await write_widest(objects, base, narrow, main.tree, 10**9)
+    assert shown(leader, made, main.tree) == ["M README", "D gone", "M landed", "A src/lines.txt"]
+    assert [run_git(leader.mirror.git_dir, "show", f"{made}:{each}") for each in ("README", "landed")] == [
+        "",
+        "old",
+    ]
 
 
 async def test_a_file_that_one_tree_has_lost_is_still_followed_in_another(host, leader):

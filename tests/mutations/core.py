@@ -48,6 +48,11 @@ LISTED = {
     ],
     "core/controls.py": [
         ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
+        (
+            "bare main shows nothing",
+            "return control.subject is not None or control.with_landed",
+            "return True",
+        ),
     ],
     "core/proof.py": [
         ("a control follows the first failure", "control.started_index > sign.told_at", "True"),
@@ -68,6 +73,7 @@ LISTED = {
         ("tests that main fails are a pause", "return self.widest_failed in self.failing", "return False"),
     ],
     "core/apply_doubt.py": [
+        ("a control's copy may yet pass", "else is_settled and", "else"),
         ("an outage excuses failures", "build.excused = True", "pass"),
         (
             "only the tests that failed end a doubt",
@@ -81,21 +87,16 @@ LISTED = {
     ],
     "core/bases.py": [
         ("a retry keeps the base", "*filter(None, failed), ", ""),
-        ("a companion's paths are shown", "if id not in held]", "if False]"),
-        ("what landed before a push is shown", "() if base.depth else state.landed_before_push", "()"),
         ("a carrier shares the base", "return min(base, Base.of(nearest))", "pass"),
     ],
     "core/apply_bases.py": [
         ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
         ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
         ("a second push keeps them too", "if oldest is None or oldest.depth:", "if True:"),
-        ("a retry keeps them", "        _remember_failures(state, change)", "        pass"),
-        ("a promotion keeps them", "companion.place < overtaken", "False"),
-        ("so does a failure after it", "state.companions.values() if failed.also else ()", "()"),
     ],
     "core/state.py": [
         ("a void failure bars a newer base", "build.base_depth <= failed.depth", "True"),
-        ("a failure bars a build without its companions", "build.id >= candidate.lands_from", "True"),
+        ("a pass must show what is owed", "shows(build.also, candidate.owes or ())", "True"),
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),

@@ -2,20 +2,20 @@
 
 from tests.mutations.mutation import Mutation
 
-DIFFS = "tests/coordinator/test_diffs.py"
+DIFFS, BORROWED = "tests/coordinator/test_diffs.py", "tests/stories/test_borrowed_files.py"
 LISTED = {
     ("coordinator/merging/job_bases.py", DIFFS): [
         (
-            "a companion forks from squashes too",
+            "a borrowed change forks from squashes too",
             "self._beyond(span.new, span.old, main)",
             "self._since_fork(span.new, span.old)",
         ),
         ("a late scout shows what has landed in it", "filter(self._mirror.has, ended)", "()"),
         ("a landing shows all that its changes touch", "if mirror.has(each.commit):", "if False:"),
         (
-            "a change is compared anew once its parent lands",
-            "each.commit, each.needs)",
-            "each.commit, (None,))",
+            "a change is compared anew once main has part of it",
+            "each.commit, each.times_reached)",
+            "each.commit, 0)",
         ),
     ],
     ("coordinator/merging/probes.py", DIFFS): [
@@ -31,18 +31,43 @@ LISTED = {
     ("git/merge/stand_ins.py", "tests/git/test_selection.py"): [
         ("a new file at the top shows itself", 'chosen if b"/" in path else', "chosen if path else"),
     ],
-    ("core/apply_bases.py", "tests/stories/test_selective_jobs.py"): [
-        ("a retry shows those that were queued ahead", "for each in unlanded)", "for each in ())"),
+    ("git/merge/selection.py", "tests/git/test_selection.py"): [
+        ("a neighbour comes from the fork", "StandIns(objects, fork)", "StandIns(objects, tested)"),
+        ("the widest base keeps what is modified", ".write_edited(kept)", ".write_edited({})"),
     ],
-    ("core/proof.py", "tests/stories/test_hindrance.py"): [
-        ("a companion's files fail nobody", " or is_hindered(state, suspect, build)", ""),
+    ("core/apply_debts.py", "tests/stories/test_selective_jobs.py"): [
+        ("a retry keeps what failed", "        _remember_failures(state, change)", "        pass"),
+        ("a retry shows those that were queued ahead", "change, state.queue) if", "change, ()) if"),
+        ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
+        ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
+        ("a withdrawn change stays owed", "elif not has_landed and any(", "elif False and any("),
+        ("only a pause gives a change up", " and state.doubt.is_red and", " and"),
+        (
+            "and only one that never passed",
+            " and not has_passed",
+            "",
+        ),
     ],
-    ("core/bases.py", "tests/cluster/test_selective_jobs.py"): [
-        ("a change that never merged is no companion", " if not _does_not_merge(state, change)", ""),
+    ("core/apply_debts.py", DIFFS): [
+        ("a pushed part of a change stays owed", "if state.debts and state.main:", "if False:"),
+        ("so does one that lands before a retry", "* (len(own) > 1)", "* False"),
     ],
-    ("core/hindrance.py", "tests/stories/test_hindrance.py"): [
-        ("an outage drops no companion", "commits if is_spared else set()", "commits"),
-        ("a companion is checked though controls pass", "only_wide or each.is_unproven", "only_wide"),
+    ("core/debts.py", "tests/stories/test_selective_jobs.py"): [
+        ("a change that is left out stays owed", "if id not in held))", "if False))"),
+        ("so does one that is overtaken", "state.queue if is_promoted else", "[] if is_promoted else"),
+        ("what landed before a push is shown", "() if base_depth else state.landed_before_push", "()"),
+    ],
+    ("core/debts.py", BORROWED): [
+        ("borrowed files fail nobody", "return ALL_FILES in also if", "return True or ALL_FILES in also if"),
+        (
+            "only a change that passes by itself gets a wider diff",
+            "if passes_by_itself(state, candidate) else []",
+            "if True else []",
+        ),
+    ],
+    ("core/proof.py", "tests/stories/test_control_rules.py"): [
+        ("so do flakes of many tests", "if is_repeated or len(failed) < LEAST_FAILURES else", "if True else"),
+        ("a test that hangs at times needs more runs", 'return build.reason == "timeout"', "return False"),
     ],
     ("core/partner_search.py", DIFFS): [
         ("a probe shows what the failed build did", "also=verdict.also,", ""),

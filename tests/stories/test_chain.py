@@ -63,8 +63,9 @@ def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
     gate.fails_again("B")
     gate.passes("C")
     gate.expect(merged="C", failed="AB")
-    assert gate.change("B").build == gate.builds("B")[2].id
-    assert gate.runs == 12
+    first, *_, deciding = gate.builds("B")
+    assert first.also and gate.change("B").build == deciding.id and not deciding.also
+    assert gate.runs == 14
 
 
 def test_a_second_failed_shard_restarts_nothing(gate):

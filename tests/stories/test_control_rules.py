@@ -176,6 +176,32 @@ def test_a_test_that_has_failed_a_control_needs_more_failures_and_as_many_passes
     assert rounds >= 5 and sum(each.state == "passed" for each in gate.builds("-B")) >= 5
 
 
+@pytest.mark.parametrize("struck", ["a control", "good trees"])
+def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
+    for _ in range(3 * (struck == "good trees")):
+        ends(gate, start(gate, "C", "scout"), "timeout")
+    ends(gate, start(gate, "C", "scout"))
+    ends(gate, start(gate, "AB"), "timeout")
+    if struck == "a control":
+        ends(gate, control(gate, "AB"))
+        ends(gate, control(gate, "AB"), "timeout")
+
+    def hangs_again():
+        ends(gate, control(gate, "AB"))
+        ends(gate, start(gate, "AB"), "timeout")
+        ends(gate, control(gate, "AB"))
+        return rules.verdict(gate.world.state, candidate(gate, "AB"), machines=1)
+
+    assert next(count for count in range(1, 20) if hangs_again()) >= 4
+
+
+def test_so_do_flakes_that_strike_another_test_each_time(gate):
+    ends(gate, start(gate, "AB"), "failed", "first")
+    ends(gate, control(gate, "AB"))
+    ends(gate, control(gate, "AB"), "failed", "second")
+    assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) >= 5
+
+
 def test_a_flake_of_another_test_does_not(gate):
     ends(gate, start(gate, "AB"), "failed", "own")
     ends(gate, control(gate, "AB"), "failed", "coin")

@@ -99,6 +99,35 @@ def test_a_withdrawn_changes_red_package_pauses_the_gate_until_one_more_is_withd
     gate.expect(merged="H", withdrawn="WG")
 
 
+@pytest.mark.parametrize("first_build", ["passes", "fails"])
+def test_a_withdrawal_that_ends_a_pause_frees_those_behind_if_that_change_never_passed(begin, first_build):
+    gate = begin(Idle, selective=True)
+    gate.approve(*"FWG")
+    start(gate, "FW")
+    getattr(gate, first_build)("FW")
+    start(gate, "FWG")
+    gate.fails("FWG")
+    gate.withdraw("F")
+    start(gate, "W")
+    gate.fails("W")
+    while not gate.paused:
+        gate.wait(RETRY_SECONDS)
+        gate.fails(gate.running[0])
+    gate.withdraw("W")
+    assert ("W" in diff(gate, start(gate, "G"))) == (first_build == "passes")
+    withdraw_the_rest(gate)
+
+
+def test_one_failed_control_is_no_such_pause(begin):
+    gate = begin(Idle, selective=True)
+    gate.approve(*"WG")
+    start(gate, "W"), start(gate, "WG")
+    gate.fails("WG", "W", "-W")
+    gate.withdraw("W")
+    assert "W" in diff(gate, start(gate, "G"))
+    withdraw_the_rest(gate)
+
+
 @pytest.fixture
 def gate(begin):
     story = begin(Idle)
@@ -294,43 +323,62 @@ def test_a_change_keeps_the_paths_of_one_that_was_ahead_of_it_when_it_failed(gat
     assert diff(gate, start(gate, "B")) == {"A", "B"}
 
 
-def test_a_build_shows_the_changes_that_it_leaves_out_so_their_failures_spoil_nothing(gate):
-    without = passed(gate, "B")
+@pytest.mark.parametrize("purpose", ["queue", "fix_search"])
+@pytest.mark.parametrize("failing", ["AB", "ABC"])
+def test_a_failure_bars_a_pass_that_left_out_a_change_of_the_failed_build(gate, purpose, failing):
+    without = start(gate, "B", purpose=purpose)
+    gate.passes("B")
+    start(gate, failing)
+    gate.fails(failing)
+    gate.withdraw("A")
+    assert diff(gate, without) == {"B"}
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, without)
+
+
+def test_a_build_shows_what_it_leaves_out_of_a_running_one_so_that_ones_failure_spoils_nothing(gate):
     start(gate, "AB")
+    without = passed(gate, "B")
     gate.fails("AB")
     gate.withdraw("A")
     assert diff(gate, without) == {"A", "B"} and land(gate, without)
 
 
-def test_a_search_for_a_fix_does_not_and_so_lands_nothing_after_such_a_failure(gate):
-    without = start(gate, "B", purpose="fix_search")
-    gate.passes("B")
+def test_a_change_owes_nothing_to_one_that_it_has_not_failed_with(gate):
+    start(gate, "AB")
+    start(gate, "CD")
+    gate.fails("AB", "CD")
+    assert [diff(gate, start(gate, name)) for name in "BDE"] == [{"A", "B"}, {"C", "D"}, {"E"}]
+
+
+def test_a_carrier_lands_a_change_only_if_it_shows_what_that_owes(gate):
     start(gate, "AB")
     gate.fails("AB")
     gate.withdraw("A")
     with pytest.raises(RuleViolation, match="ran more tests"):
-        land(gate, without)
+        land(gate, passed(gate, "BC"))
 
 
 def test_a_build_that_fails_after_its_change_was_promoted_binds_what_it_showed(gate):
-    start(gate, "AB")
-    gate.fails("AB")
-    start(gate, "C")
+    start(gate, "AC")
+    gate.fails("AC")
+    late = gate.workers.history[start(gate, "C").id][0]
     gate.promote("C")
-    gate.fails("C")
+    gate.shard_ends(late, 0, "failed")
     assert "A" in diff(gate, start(gate, "C"))
 
 
-def test_it_also_bars_a_pass_that_began_since_the_promotion(gate):
+def test_what_a_failed_build_borrowed_is_owed_though_that_change_is_back(gate):
+    """A neighbour may have stood in for one of its files."""
     start(gate, "AB")
     gate.fails("AB")
-    late = gate.workers.history[start(gate, "C").id][0]
-    gate.promote("C")
-    since = start(gate, "C")
-    gate.passes(gate.workers.history[since.id][0])
-    gate.shard_ends(late, 0, "failed")
+    with_a = passed(gate, "AB")
+    borrowing = start(gate, "B")
+    gate.fails("B")
+    land_a(gate)
+    assert start(gate, "B").also == borrowing.also != ()
     with pytest.raises(RuleViolation, match="ran more tests"):
-        land(gate, since)
+        land(gate, with_a)
 
 
 def test_those_paths_are_not_shown_ahead_of_it_nor_for_good(gate):

@@ -6,7 +6,7 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import apply_bases, apply_doubt, apply_orders
+from tollgate.core import apply_bases, apply_debts, apply_doubt, apply_orders
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
@@ -128,7 +128,8 @@ def apply(state: State, record: r.Record) -> None:
             state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
             state.untraced = set(record.untraced)
-            apply_bases.caught_up(state, record.left, record.main)
+            apply_bases.caught_up(state)
+            apply_debts.caught_up(state, record.left)
             apply_orders.note_order(state)
         case r.EndingsSaved():
             state.unsaved.difference_update(record.changes)
@@ -168,7 +169,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.trend.add_approval(record.at, len(state.queue))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
-    apply_bases.approved(state, change)
+    apply_debts.approved(state, change)
     _cover(state, change)
     note_needs(state, change)
 
@@ -202,7 +203,8 @@ def _uncover(state: State, change: Change) -> None:
         if change.id in (holders := state.holders.get(commit, [])):
             holders.remove(change.id)
         if not holders or change.state == "merged":
-            state.holders.pop(commit, None)
+            for id in state.holders.pop(commit, ()):
+                state.changes[id].times_reached += 1
 
 
 def _reach(state: State, commits: set[str]) -> None:
@@ -211,6 +213,8 @@ def _reach(state: State, commits: set[str]) -> None:
     for change in map(state.changes.__getitem__, state.queue):
         if not commits.isdisjoint(change.covers):
             change.covers = tuple(commit for commit in change.covers if commit not in commits)
+            change.times_reached += 1
+            apply_debts.reached(state, change)
 
 
 def _promote(state: State, record: r.Promoted) -> None:
@@ -222,9 +226,7 @@ def _promote(state: State, record: r.Promoted) -> None:
         return
     state.progress_at = record.at
     first = min(0, state.changes[state.queue[0]].place) - count
-    places = {id: place for place, id in enumerate(record.changes, start=first)}
-    apply_bases.promoting(state, places)
-    for id, place in places.items():
+    for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
     # A gate that takes over gets its promotions before it first reads main.
@@ -249,7 +251,7 @@ def _void(state: State, tops: Iterable[int], why: str) -> None:
                 candidate.void = why
 
 
-def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change:
+def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_landed: bool = False) -> Change:
     change = state.changes[id]
     if state.queue[0] == id:
         state.progress_at = at
@@ -266,6 +268,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)
     state.untraced.discard(id)
+    apply_debts.change_left(state, change, has_landed=has_landed)
     apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
     return change
@@ -305,7 +308,7 @@ def _recover(state: State, record: r.Recovered) -> None:
         # Only now is it known what it covers.
         _uncover(state, change)
         _meet_needs(state, {change.id})
-    apply_bases.keep_failed_with(state, change.commit, record.ending.failed_with)
+    apply_debts.keep_failed_with(state, change.commit, record.ending.failed_with)
     if build := state.builds.get(change.build or 0):
         _recover_build(state, build, record)
 
@@ -345,9 +348,7 @@ def _land(state: State, record: r.Landed) -> None:
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
         apply_bases.landed(state, state.builds[step.build])
         for id in step.changes:
-            # Every older base shows it from now on.
-            state.companions.pop(id, None)
-            change = _end_change(state, id, "merged", record.at)
+            change = _end_change(state, id, "merged", record.at, has_landed=True)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     state.landing = None
@@ -398,7 +399,6 @@ def _plan(state: State, record: r.Planned) -> None:
         purpose=record.purpose,
         subject=record.subject,
         with_landed=record.with_landed,
-        also_only=record.also_only,
         planned_at=record.at,
     )
     candidate.builds.append(build.id)
@@ -462,6 +462,7 @@ def _evict(state: State, record: r.Archived) -> None:
             state.keys.pop(key, None)
     state.root.builds = [id for id in state.root.builds if id in state.builds]
     _trim_trunk(state)
+    apply_debts.forget_departed(state)
     for id in tips:
         _prune(state, state.candidates.get(id))
     trees = {state.root.tree, *(state.candidates[build.candidate].tree for build in state.builds.values())}
@@ -481,7 +482,6 @@ def _trim_trunk(state: State) -> None:
     first, oldest_base = state.root, min(bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]
-    apply_bases.forget_before(state, oldest_base)
     above = _detach(state, first)
     while landed := above:
         above = _detach(state, landed)

@@ -1,6 +1,6 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
-from tollgate.core import bases, controls, hindrance, outages
+from tollgate.core import bases, controls, outages
 from tollgate.core.doubt import Doubt
 from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
@@ -12,8 +12,6 @@ KEPT_GOOD_RUNS, KEPT_FLAKY_TESTS = 100, 500
 def main_tested(state: State, build: Build) -> None:
     """A build of today's main has ended."""
     doubt = state.doubt
-    if build.also_only and build.state == "failed" and (commits := hindrance.shown_by(state, build)):
-        _drop_spans(state, commits)
     if build.purpose == "fix_search":
         return
     if build.state == "passed":
@@ -30,21 +28,6 @@ def main_tested(state: State, build: Build) -> None:
     elif (build.state == "failed") if doubt.is_red else is_settled and _is_of_interest(state, build):
         doubt.is_red = True
         _excuse(state, started_before=state.index)
-
-
-def _drop_spans(state: State, commits: set[str]) -> None:
-    """They explain the failure of any build that shows them."""
-    for id, companion in list(state.companions.items()):
-        companion.spans = tuple(span for span in companion.spans if span.of_main or span.new not in commits)
-        if not companion.spans:
-            del state.companions[id]
-    for build in state.builds.values():
-        if (
-            build.kind == "chain"
-            and build.state != "passed"
-            and any(span.new in commits for span in build.also)
-        ):
-            _mark(state, build)
 
 
 def _is_of_interest(state: State, build: Build) -> bool:
@@ -114,14 +97,14 @@ def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
     """`passed` is a build of the candidate, or one that has landed it."""
     for build in state.builds_of(candidate):
         same_tests = build.subject == passed.subject and bases.selects_all_of(passed, build)
-        same_tests &= build.also_only == passed.also_only
         if same_tests and build.failure and not build.excused and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
                 _mark(state, struck)
             is_alike = controls.width(build) == controls.width(passed)
-            if is_alike and build.reason == "tests" and not build.flaked:
+            is_flake = build.reason == "tests" or not controls.was_only_slow(state, build)
+            if is_alike and is_flake and not build.flaked:
                 build.flaked = True
-                note_good_run(state, build.failure.test or "")
+                note_good_run(state, build.failure.cause)
 
 
 def note_good_run(state: State, failed_test: str | None) -> None:

@@ -4,7 +4,7 @@ from bisect import bisect_left
 
 from msgspec.structs import replace
 
-from tollgate.core import bases, controls, hindrance
+from tollgate.core import bases, controls, debts
 from tollgate.core.controls import Width
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Change, Purpose, Span
@@ -58,20 +58,10 @@ class ControlPlanner:
         is_in_doubt = change is state.head and change.id in state.doubt.failing
         if is_in_doubt or (ended and all(each.state == "failed" for each in ended)):
             widths = _widths(state, ahead, change)
-        also = bases.also_shown(state, suspect, base)
+        also = debts.to_blame(state, suspect, base.depth)
         for width in widths:
             self._start(
                 ahead, change, priority, f"runs the tests of change {change.id} without it", base, also, width
-            )
-
-    def check_companions(self, suspect: Candidate, priority: int, base: Base) -> None:
-        state = self._state
-        ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
-        why = f"tells whether the files of other changes are what fails the builds of change {change.id}"
-        for also in hindrance.to_check(state, suspect, bases.also_shown(state, suspect, base)):
-            planned = self._ledger.planned(ahead, "main", self._shards, priority, why, base)
-            self._ledger.begin(
-                replace(planned, purpose="fix_search", subject=change.id, also=also, also_only=True)
             )
 
     def test_main(self, change: Change | None, why: str) -> None:
@@ -86,7 +76,7 @@ class ControlPlanner:
         also = tuple[Span, ...]()
         if suspect := state.child(state.root, change.id):
             base = bases.required(state, suspect, max_carry=1)
-            also = bases.also_shown(state, suspect, base)
+            also = debts.to_blame(state, suspect, base.depth)
         failures = state.doubt.failing.get(change.id, 0)
         widths = _widths(state, state.root, change) if failures else [Width.NOTHING]
         if state.health == "red":
@@ -114,7 +104,7 @@ class ControlPlanner:
             self._ledger.planned(tested, "main", self._shards, priority, why, base),
             purpose=purpose,
             subject=change.id if change else None,
-            also=(EVERYTHING,) if width == Width.EVERYTHING else also,
+            also=(*also, EVERYTHING) if width == Width.EVERYTHING else also,
             with_landed=width == Width.LAST_LANDINGS,
         )
         self._ledger.begin(planned)

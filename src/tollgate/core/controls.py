@@ -59,7 +59,7 @@ def on_any_prefix(state: State, suspect: Candidate) -> list[Build]:
 
 def of_main(state: State) -> list[Build]:
     """Every build of today's main alone, whoever's tests it runs."""
-    return [build for build in state.builds_of(state.root) if build.kind == "main" and not build.also_only]
+    return [build for build in state.builds_of(state.root) if build.kind == "main"]
 
 
 def checks(state: State, change: int | None) -> list[Build]:
@@ -111,7 +111,6 @@ def is_needed(state: State, control: Build) -> bool:
     ahead, change = state.candidates[control.candidate], state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
         return False
-    # If the narrowest passes too, no companion is in question.
     if width(control) and has_passed_copy(state, control):
         return False
     if ahead is state.root and state.doubt.failing:

@@ -9,7 +9,9 @@ Each candidate is merged once, and a build is one attempt to test one candidate.
 root down the tree. Whatever hangs off the path that it took is void.
 """
 
-from collections.abc import Sequence
+import math
+from bisect import bisect_right
+from collections.abc import Hashable, Sequence
 from typing import Literal
 
 from msgspec import Struct, field
@@ -42,6 +44,8 @@ Outcome = Literal["passed", "failed", "timeout"]
 
 # The most symptoms that are kept of one shard.
 MAX_SYMPTOMS = 20
+# In place of a failed test's name.
+HUNG = "(a timeout)"
 # The priority of what the whole queue waits for.
 FIRST = -(10**9)
 
@@ -106,6 +110,8 @@ class Change(Approval, kw_only=True):
     merged_as: str | None = None
     # If it did not merge: the commits of `covers` that landed while it was queued.
     landed_meanwhile: tuple[str, ...] = ()
+    # How often main has got some of its commits without it. Its paths may then be fewer.
+    times_reached: int = 0
     # How it ended, in words.
     note: str = ""
     # The other changes that its failure is due to, and the evidence in sentences.
@@ -162,23 +168,58 @@ class Span(Struct, frozen=True, omit_defaults=True, gc=False):
     new: str
     # `new` was main, so each of its landings counts, even one that a later one undid.
     of_main: bool = False
+    # It stands only for those commits of the change `new` that have reached main since `old`.
+    reached: bool = False
+
+    @staticmethod
+    def of_last_landings(main: str) -> "Span":
+        return Span("", main, of_main=True)
+
+    @property
+    def is_last_landings(self) -> bool:
+        return self.widens and bool(self.new)
+
+    @property
+    def widens(self) -> bool:
+        """It shows more than anything called for: the last few landings, or every file."""
+        return self.of_main and not self.old
+
+    @property
+    def is_borrowed(self) -> bool:
+        """Only work that a failed build had, and main has now, is not. See `debts`."""
+        return not (self.reached or (self.of_main and self.old))
+
+    @property
+    def key(self) -> Hashable:
+        """A change's span is the same whichever main it is told from."""
+        return self if self.of_main else (self.new, self.reached)
 
 
-EVERYTHING = Span("", "")
+# Both show every file. The first marks the widest control, and stands for spans that are too many to keep.
+EVERYTHING, ALL_FILES = Span("", ""), Span("", "", of_main=True)
 
 
-class Companion(Struct, gc=False):
-    """A change whose paths a chain build behind it has shown. They may have selected a test that failed."""
+def shows(spans: Sequence[Span], others: Sequence[Span]) -> bool:
+    if not others or spans == others:
+        return True
+    return shows_all(spans) or {span.key for span in spans}.issuperset(span.key for span in others)
 
-    spans: tuple[Span, ...]
-    # The first build that was planned with this known.
-    since: int
-    # The builds of the changes behind this place show it. None: those of all changes.
-    place: int | None
-    # Once it has left the queue: the depth of the last base whose builds show it.
-    until_depth: int | None = None
-    # It has left, and no control has shown that main passes a diff with just its paths.
-    is_unproven: bool = field(default=False, name="withdrawn")
+
+def shows_all(spans: Sequence[Span]) -> bool:
+    return any(not span.new for span in spans)
+
+
+class Debt(Struct, omit_defaults=True, gc=False):
+    """What the failed builds of a queued change showed, besides the landings since their bases."""
+
+    # The changes ahead of it in those builds, as sorted runs of ids with a first and a last.
+    ahead: list[tuple[int, int]] = field(default_factory=list)
+    # What they had in `also`, and what an earlier change of the same commits failed with.
+    spans: tuple[Span, ...] = ()
+
+    def is_to(self, change: int) -> bool:
+        after = bisect_right(self.ahead, (change, math.inf))
+        return after > 0 and change <= self.ahead[after - 1][1]
 
 
 class SlowLanding(Struct, frozen=True, gc=False):
@@ -218,8 +259,10 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     patience: int = 1
     # The oldest base of the chain builds of it, or on top of it, that have failed or still may.
     oldest_base: Base | None = None
-    # Builds with a lower id lack paths that a failed build of its change showed, so they can't land it.
-    lands_from: int = 0
+    # What a pass must have in `also` to land it. Known once a chain build of it, or on top of it, is planned.
+    owes: tuple[Span, ...] | None = None
+    # Such a build has failed, so its change owes the paths of those ahead.
+    has_failed: bool = False
     builds: list[int] = field(default_factory=list)
 
 
@@ -244,6 +287,11 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     # Seconds without output: the longest stretch of a pass, or the last of a timeout by the learnt limit.
     silence: float | None = None
 
+    @property
+    def cause(self) -> str:
+        """Of a failure: the test, which may be "", or `HUNG`."""
+        return HUNG if self.outcome == "timeout" else self.test or ""
+
 
 class Symptom(Struct, frozen=True, gc=False):
     """A sign of trouble in a shard that is still running. It is a hint: only the shard's result decides."""
@@ -263,7 +311,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # The commit of main that its job compares the tree with, and that commit's depth. See `bases`.
     base: str
     base_depth: int
-    # What its job's diff shows besides its changes and the landings since `base`.
+    # What its job's diff shows besides its changes and the landings since `base`. See `debts`.
     also: tuple[Span, ...] = ()
     job: str
     # How many the job definitions have.
@@ -279,8 +327,6 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # A control runs the tests of this change, and `with_landed` also those of the last few landings.
     subject: int | None = None
     with_landed: bool = False
-    # It shows no paths of its subject. See `hindrance`.
-    also_only: bool = False
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
     # It failed, and its tree turned out good. `State.good_runs` has counted it.

@@ -5,13 +5,13 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import bases, controls, hindrance, proof, rules
+from tollgate.core import bases, controls, debts, rules
 from tollgate.core import records as r
 from tollgate.core.control_planner import ControlPlanner
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Build, BuildKind, Candidate, Change, Landing, Purpose
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Landing, Purpose, Span
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
 from tollgate.core.trial import Needs, Trial
@@ -130,7 +130,11 @@ class Planner:
             else bases.of_main(state)
         )
         planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
-        also = bases.also_shown(state, candidate, base, purpose) if kind == "chain" else ()
+        also = tuple[Span, ...]()
+        if kind == "chain":
+            # The search for a fix leaves out the whole queue, and must not show it.
+            more = debts.may_come_to_owe(state, candidate) if purpose == "queue" else ()
+            also = debts.to_land(state, candidate, base.depth, more)
         planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
         return self._ledger.begin(planned)
 
@@ -158,8 +162,7 @@ class Planner:
         failed = self.failures(candidate)
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
-        checks = hindrance.under_way(state, candidate)
-        for build in (*controls.of(state, candidate), *state.chain_builds(candidate), *checks):
+        for build in (*controls.of(state, candidate), *state.chain_builds(candidate)):
             if build.state == "waiting" and build.priority > priority:
                 self.prioritize(build, priority)
         base = bases.of_chain_build(state, candidate, self.max_carry)
@@ -167,8 +170,15 @@ class Planner:
         needs = Trial(state, candidate, failed, base, self.now).needs(in_a_hurry=in_a_hurry)
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
         for _ in range(needs.builds):
-            self.start(candidate, "chain", priority, "It is expected to fail, and this build decides it")
+            self._start_deciding(candidate, priority, base)
+        if debts.may_have_flaked(state, candidate):
+            self.start(candidate, "chain", priority, "a second try")
         return due if needs.controls_first else self._start_controls(candidate, needs, priority, copies)
+
+    def _start_deciding(self, candidate: Candidate, priority: int, base: Base) -> None:
+        why = "It is expected to fail, and this build decides it"
+        planned = self._ledger.planned(candidate, "chain", self.shards, priority, why, base)
+        self._ledger.begin(replace(planned, also=debts.to_blame(self._state, candidate, base.depth)))
 
     def _start_controls(
         self, candidate: Candidate, needs: Needs, priority: int, copies: int | None
@@ -183,8 +193,6 @@ class Planner:
             return due
         count = wanted - needs.serving if copies or wanted > 1 else None
         self.controls.start_round(candidate, priority, needs.base, count)
-        if not proof.fails_without_companions(self._state, candidate):
-            self.controls.check_companions(candidate, priority, needs.base)
         return None
 
     def resume_suspects(self) -> float | None:

@@ -14,8 +14,8 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from tollgate.core import bases, controls, hindrance
-from tollgate.core.model import Build, Candidate
+from tollgate.core import bases, controls, debts
+from tollgate.core.model import HUNG, Build, Candidate
 from tollgate.core.state import State
 
 # A test is unsteady if it has failed a control of this suspect, or this share of the last runs of good trees.
@@ -63,6 +63,7 @@ def signs(state: State, suspect: Candidate) -> list[Sign]:
         for each in state.builds_of(state.changes[suspect.change or 0])
         if (each.named_at or each.failure) and not each.excused and each.job == state.job
         if each.kind == "scout" or each.candidate == suspect.id
+        if debts.may_blame(state, suspect, each.also)
         if not controls.was_only_slow(state, each) and prefix.holds_all_ahead_in(each)
     ]
     ended = [each for each in builds if each.candidate == suspect.id and each.failure and not each.live]
@@ -119,9 +120,12 @@ def repeats(sign: Sign, control: Build, failure: Build) -> bool:
 
 def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding: Build) -> tuple[int, int]:
     """How many more failures of the suspect, and passes without it, an unsteady test calls for."""
-    if deciding.reason != "tests" or not deciding.failure:
+    if not deciding.failure:
         return 0, 0
-    test, own = deciding.failure.test or "", controls.of(state, suspect)
+    test, own = deciding.failure.cause, controls.of(state, suspect)
+    # Unless one test has failed twice, any flake could have done as much.
+    is_repeated = sum(_may_be_alike(each, test) for each in failed) >= LEAST_FAILURES
+    cause = test if is_repeated or len(failed) < LEAST_FAILURES else ""
     passed = [each for each in own if each.state == "passed"]
     # A control that fails only on a narrower or wider diff says nothing of chance.
     widths = set(map(controls.width, passed))
@@ -129,12 +133,12 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
         each.failure is not None
         and not each.excused
         and controls.width(each) in widths
-        and (not test or test in (failed_tests(each) or {test}))
+        and _may_be_alike(each, cause)
         for each in own
     )
     own_runs = OWN_CONTROL_WEIGHT * (flakes + len(passed)) if flakes else 0
     shares = [
-        (runs.count(test) + OWN_CONTROL_WEIGHT * flakes) / (len(runs) + ASSUMED_PASSES + own_runs)
+        (_count_failures(runs, cause) + OWN_CONTROL_WEIGHT * flakes) / (len(runs) + ASSUMED_PASSES + own_runs)
         for runs in (state.good_runs, state.good_runs[-RECENT_RUNS:])
     ]
     # Most of those runs may not have selected the test, so each of its known flakes counts by itself too.
@@ -147,27 +151,29 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     return max(0, needed + flakes - len(failed)), max(0, needed - len(passed))
 
 
-def fails_without_companions(state: State, suspect: Candidate) -> bool:
-    """As a scout does, which shows none."""
-    failed = [each for each in state.chain_builds(suspect) if each.failure and not each.excused]
-    alone = (each for each in signs(state, suspect) if not each.build.also)
-    return any(sign.is_repeated_by(each) for sign in alone for each in failed)
+def _count_failures(runs: Sequence[str | None], cause: str) -> int:
+    return runs.count(cause) if cause else len(runs) - runs.count(None)
 
 
-def is_hindered(state: State, suspect: Candidate, deciding: Build) -> bool:
-    """Whether its failure may be due to the paths of a companion."""
-    is_open = hindrance.in_question(state, suspect, deciding.also)
-    return bool(is_open) and not fails_without_companions(state, suspect)
+def _may_be_alike(build: Build, cause: str) -> bool:
+    if cause == HUNG:
+        return build.reason == "timeout"
+    return not cause or cause in (failed_tests(build) or {cause})
+
+
+def witnesses(state: State, suspect: Candidate, builds: Sequence[Build]) -> list[Build]:
+    """Those whose diffs are fit for a verdict."""
+    return [each for each in builds if debts.may_blame(state, suspect, each.also)]
 
 
 def find(state: State, suspect: Candidate, failed: Sequence[Build]) -> Proof | None:
     """`failed` are its failures that count, with the best to cite first."""
     passed = [each for each in controls.of(state, suspect) if each.state == "passed"]
-    pairs = None
+    failed, pairs = witnesses(state, suspect, failed), None
     for build in failed:
         later = (each for each in passed if each.ended_index > build.ended_index)
         last = next((each for each in later if bases.selects_all_of(each, build)), None)
-        if last is None or is_hindered(state, suspect, build):
+        if last is None:
             continue
         pairs = _clearest_first(state, suspect) if pairs is None else pairs
         pair = next((pair for pair in pairs if repeats(*pair, build)), None)

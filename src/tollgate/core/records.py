@@ -225,7 +225,6 @@ class Planned(Fact, frozen=True):
     also: tuple[Span, ...] = ()
     subject: int | None = None
     with_landed: bool = False
-    also_only: bool = False
 
 
 class Prioritized(Fact, frozen=True):

@@ -13,13 +13,14 @@ from tollgate.core.model import (
     Build,
     Candidate,
     Change,
-    Companion,
+    Debt,
     Health,
     Landing,
     Pause,
     PauseKind,
     SlowLanding,
     Span,
+    shows,
 )
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
@@ -90,8 +91,12 @@ class State(Struct, kw_only=True):
     failed_bases: dict[int, Base] = field(default_factory=dict)
     # What had landed since those bases when main moved from outside. A base of depth 0 shows it.
     landed_before_push: list[Span] = field(default_factory=list)
-    # By change id. Its negative holds what an earlier change of the same commits failed with.
-    companions: dict[int, Companion] = field(default_factory=dict)
+    # By queued change.
+    debts: dict[int, Debt] = field(default_factory=dict)
+    # By id, the changes in those debts that have left the queue other than by a landing, whole or in part.
+    departed: dict[int, tuple[Span, ...]] = field(default_factory=dict)
+    # Those of them that were withdrawn, and had never passed.
+    unproven: set[int] = field(default_factory=set)
     # For the last commits that left the queue after a failure: what their builds showed besides themselves.
     failed_with: dict[str, tuple[Span, ...]] = field(default_factory=dict)
     # How long the pass took that landed last, and the last such pass that was slow.
@@ -231,7 +236,8 @@ class State(Struct, kw_only=True):
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
         failed = self.failed_bases.get(candidate.change or 0)
-        return build.id >= candidate.lands_from and (failed is None or build.base_depth <= failed.depth)
+        is_old_enough = failed is None or build.base_depth <= failed.depth
+        return is_old_enough and shows(build.also, candidate.owes or ())
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""

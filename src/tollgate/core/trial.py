@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core import bases, controls, hindrance, proof
-from tollgate.core.model import Base, Build, Candidate, Span
+from tollgate.core import bases, controls, debts, proof
+from tollgate.core.model import Base, Build, Candidate, Span, shows
 from tollgate.core.proof import Sign
 from tollgate.core.state import State
 
@@ -36,9 +36,12 @@ class Trial:
     def __init__(
         self, state: State, suspect: Candidate, failed: Sequence[Build], base: Base, now: float
     ) -> None:
-        self._state, self._suspect, self._failed, self._base, self._now = state, suspect, failed, base, now
-        self._also = bases.also_shown(state, suspect, base)
-        self._live = [each for each in state.chain_builds(suspect) if each.live]
+        self._state, self._suspect, self._base, self._now = state, suspect, base, now
+        self._failed = proof.witnesses(state, suspect, failed)
+        self._also = debts.to_blame(state, suspect, base.depth)
+        self._live = proof.witnesses(
+            state, suspect, [each for each in state.chain_builds(suspect) if each.live]
+        )
         self._controls = [
             each for each in controls.of(state, suspect) if not controls.is_long_shot(state, each)
         ]
@@ -46,6 +49,10 @@ class Trial:
     def needs(self, *, in_a_hurry: bool) -> Needs:
         """In a hurry, the last control may start before the deciding build, so as to end just after it."""
         state, suspect = self._state, self._suspect
+        is_running = any(each.live for each in state.chain_builds(suspect))
+        if not debts.may_blame(state, suspect, self._also):
+            # It passes by itself, and is on its way to wider diffs.
+            return Needs(int(not is_running))
         signs = [each for each in proof.signs(state, suspect) if self._can_be_covered(each.build)]
         pairs = [
             pair
@@ -59,7 +66,8 @@ class Trial:
         if passed := [pair for pair in pairs if pair[1].state == "passed"]:
             return self._deciding(*min(passed, key=lambda pair: pair[1].ended_index))
         # A second try is a flake's chance to pass, without waiting for the control.
-        tries = sum(each.failure is not None and not each.excused for each in state.chain_builds(suspect))
+        own = proof.witnesses(state, suspect, state.chain_builds(suspect))
+        tries = sum(each.failure is not None and not each.excused for each in own)
         builds = int(not self._live and (tries < PROMPT_TRIES or not signs))
         if not signs:
             return Needs(builds)
@@ -79,7 +87,7 @@ class Trial:
         """Whether a control that was planned now could show all that it did, on no needlessly slow base."""
         base = Base.of(build)
         is_quick = base >= self._base or not self._state.is_slow(base)
-        return is_quick and bases.shows(self._also, build.also)
+        return is_quick and shows(self._also, build.also)
 
     def _is_refuted(self, sign: Sign, control: Build) -> bool:
         """The suspect has since failed twice, but not so. Once may be a flake."""
@@ -125,9 +133,7 @@ class Trial:
             and bases.selects_all_of(each, deciding)
             for each in self._controls
         )
-        is_open = proof.is_hindered(self._state, self._suspect, deciding)
-        is_open &= not hindrance.under_way(self._state, self._suspect)
-        wanted = max(min(passes, MOST_AT_ONCE), not has_last or is_open or self._is_in_doubt())
+        wanted = max(min(passes, MOST_AT_ONCE), not has_last or self._is_in_doubt())
         serving = self._serving(deciding.base_depth, deciding.also)
         return Needs(builds, serving, wanted, self._now, min(self._base, Base.of(deciding)))
 
@@ -139,7 +145,7 @@ class Trial:
 
     def _serving(self, base_depth: int, also: Sequence[Span], begun_from: float = 0.0) -> int:
         return sum(
-            each.live and each.base_depth <= base_depth and bases.shows(each.also, also)
+            each.live and each.base_depth <= base_depth and shows(each.also, also)
             for each in self._controls
             if each.started_at is None or each.started_at >= begun_from
         )

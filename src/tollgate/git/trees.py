@@ -85,7 +85,11 @@ def parse_tree(content: bytes) -> dict[bytes, Entry]:
 def join_tree(entries: Mapping[bytes, Entry]) -> bytes:
     """Git sorts a directory as if its name ended in a slash."""
     names = sorted(entries, key=lambda name: name + b"/" * stat.S_ISDIR(entries[name].mode))
-    return b"".join(b"%o %s\0%s" % (entries[name].mode, name, entries[name].id) for name in names)
+    return b"".join(b"%o %s\0%s" % (_written(entries[name].mode), name, entries[name].id) for name in names)
+
+
+def _written(mode: int) -> int:
+    return mode | (0o644 if stat.S_ISREG(mode) else 0)
 
 
 def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterator[Difference]:

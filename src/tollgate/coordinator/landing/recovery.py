@@ -16,7 +16,7 @@ from tollgate.coordinator.landing.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
-from tollgate.core.bases import MOST_SPANS
+from tollgate.core.debts import MOST_SPANS
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed
 from tollgate.core.model import EVERYTHING, Approval, Change, Ending, Span

@@ -1,9 +1,9 @@
-"""Gives each build the commit that its job compares its tree with. `core/bases.py` says what must show."""
+"""Gives each build the commit that its job compares its tree with. The core says what must show."""
 
 from collections.abc import Awaitable, Callable, Hashable
 from typing import NamedTuple
 
-from tollgate.core.model import EVERYTHING, Build, Probe, Span
+from tollgate.core.model import Build, Probe, Span
 from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge import selection
@@ -18,11 +18,11 @@ REMEMBERED_FOR_BUILDS = 200
 
 
 class _Work(NamedTuple):
-    """A change's fork from main moves on when one that it needs lands."""
+    """A change's fork from main moves on when main gets some of its commits."""
 
     id: int
     commit: str
-    needs: tuple[int, ...]
+    times_reached: int | None
 
 
 class JobBases:
@@ -40,22 +40,21 @@ class JobBases:
         """`main` is the state's main at the call."""
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
         base = selection.before_recent_landings(objects, build.base) if build.with_landed else build.base
-        base = await self._showing(build, base, tree, await self._held(build, main), main)
-        if subject and not (build.also_only or selection.is_empty(objects, base)):
+        made, is_widest = await self._showing(build, base, tree, await self._held(build, main), main)
+        if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
-            widely = build.purpose == "control"
-            base = self._made[build.id] = await selection.write_base(
+            made = self._made[build.id] = await selection.write_base(
                 objects,
                 self.moves,
-                base,
+                made,
                 tree,
                 subject.commit,
                 fork,
                 at,
-                widely=widely,
-                as_twins=build.with_landed,
+                widely=build.purpose == "control" and not is_widest,
+                as_twins=build.with_landed or is_widest,
             )
-        return base
+        return await self._widened(build, base, made, tree) if is_widest else made
 
     async def base_of_probe(self, build: Build, probe: Probe, tree: str, main: Main) -> str:
         change = self._state.changes[build.change or 0]
@@ -64,23 +63,34 @@ class JobBases:
             held += await self._beyond(commit, probe.onto, main)
         # An earlier main may lack the squash of a parent that it undoes.
         held += await self._beyond(change.commit, change.failed_on or probe.onto, main)
-        return await self._showing(build, build.base, tree, held, main)
+        made, is_widest = await self._showing(build, build.base, tree, held, main)
+        return await self._widened(build, build.base, made, tree) if is_widest else made
 
-    async def _showing(self, build: Build, base: str, tree: str, held: list[Touched], main: Main) -> str:
-        objects, at = self._mirror.objects, build.planned_at
+    async def _showing(
+        self, build: Build, base: str, tree: str, held: list[Touched], main: Main
+    ) -> tuple[str, bool]:
+        """Also says whether every other file must show too."""
         self._served += 1
         if self._served % REMEMBERED_FOR_BUILDS == 0:
             self._made = {id: each for id, each in self._made.items() if id in self._state.live_builds}
             self._touched, self._touched_earlier = {}, self._touched
-        also = [await self._remembered(span, self._of_span, span, main) for span in build.also]
-        if None in also:
-            base = selection.write_empty(objects, build.base, at)
-        else:
-            others = [touched for each in also for touched in each or ()]
-            base = await selection.write_showing(objects, self.moves, base, tree, held, others, at)
-        if base != build.base:
-            self._made[build.id] = base
-        return base
+        landed, borrowed, is_widest = list[Touched](), list[Touched](), False
+        for span in build.also:
+            key = (span, build.base) if span.reached else span
+            touched = await self._remembered(key, self._of_span, span, build.base, main)
+            (landed if span.of_main or span.reached else borrowed).extend(touched or ())
+            is_widest |= touched is None
+        made = await selection.write_showing(
+            self._mirror.objects, self.moves, base, tree, held + landed, borrowed, build.planned_at
+        )
+        if made != build.base:
+            self._made[build.id] = made
+        return made, is_widest
+
+    async def _widened(self, build: Build, base: str, made: str, tree: str) -> str:
+        widest = await selection.write_widest(self._mirror.objects, base, made, tree, build.planned_at)
+        self._made[build.id] = widest
+        return widest
 
     async def _held(self, build: Build, main: Main) -> list[Touched]:
         """What its changes touch, and the landings since its base."""
@@ -91,7 +101,7 @@ class JobBases:
         is_on_main = build.kind != "scout" and not state.candidates[build.candidate].void
         # Read before any wait, since a landing alters the changes and leaves `main` behind.
         changes = list(filter(None, map(state.changes.get, state.members(build))))
-        keys = [_Work(each.id, each.commit, each.needs) for each in changes if each.state == "queued"]
+        keys = [_Work(each.id, each.commit, each.times_reached) for each in changes if each.state == "queued"]
         ended = [each.commit for each in changes if each.state != "queued" and not is_on_main]
         found = await self._landed_between(build.base, main.commit, main) if is_on_main else []
         for commit in filter(self._mirror.has, ended):
@@ -124,7 +134,7 @@ class JobBases:
         landed = parse_landed(commit, "", objects.message_of(commit))
         for each in landed.changes if landed else ():
             if mirror.has(each.commit):
-                key = _Work(each.id, each.commit, ())
+                key = _Work(each.id, each.commit, None)
                 found += await self._remembered(key, self._beyond, each.commit, before, main) or ()
         return found
 
@@ -133,11 +143,22 @@ class JobBases:
             commit, await self._mirror.squashes.history_of(earlier_main, main.history)
         )
 
-    async def _of_span(self, span: Span, main: Main) -> list[Touched] | None:
+    async def _of_span(self, span: Span, base: str, main: Main) -> list[Touched] | None:
         """None if that is every path, or can't be told any more."""
         mirror = self._mirror
-        if span == EVERYTHING or await mirror.fetch(id for id in (span.old, span.new) if not mirror.has(id)):
+        commits = filter(None, (span.old, span.new))
+        if not span.new or await mirror.fetch(id for id in commits if not mirror.has(id)):
             return None
+        if span.is_last_landings:
+            before = selection.before_recent_landings(mirror.objects, span.new)
+            return await self._landed_between(before, span.new, main)
+        if span.reached:
+            (then,), (now,) = [await self._beyond(span.new, each, main) for each in (span.old, base)]
+            return [
+                (await selection.touched_between(mirror.objects, then.fork, now.fork))._replace(
+                    landed_as=now.fork
+                )
+            ]
         if not span.of_main:
             return await self._beyond(span.new, span.old, main)
         if len(steps := await first_parent_steps(mirror, span.new, span.old)) >= MOST_LANDINGS:

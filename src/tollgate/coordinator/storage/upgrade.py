@@ -1,11 +1,12 @@
-"""Reads a snapshot of formats 1 to 3. Their records and archive rows need no conversion."""
+"""Reads a snapshot of an earlier format. Its records and archive rows need no conversion."""
 
 import msgspec
 from msgspec import Struct
 
+from tollgate.core import apply_debts
 from tollgate.core.apply import note_needs
 from tollgate.core.apply_bases import bind, note_base
-from tollgate.core.model import Pause, Span
+from tollgate.core.model import Debt, Pause, Span
 from tollgate.core.state import State
 
 
@@ -41,8 +42,36 @@ class _OldBases(Struct):
     base_before_push: str = ""
 
 
+class _Companion(Struct):
+    spans: tuple[Span, ...]
+    # Only the changes behind this place owed its paths. None: all did.
+    place: int | None
+
+
+class _OldDebts(Struct):
+    """The field that `State.debts` replaced within format 4. A negative id is for a retry of that change."""
+
+    companions: dict[int, _Companion] = {}
+
+
+def _adopt_debts(state: State, companions: dict[int, _Companion]) -> None:
+    for id in state.queue if companions else ():
+        place = state.changes[id].place
+        ahead = [other for other, each in companions.items() if each.place is None or each.place < place]
+        runs = sorted(
+            (other, other) for other in ahead if other >= 0 and other != id and id in state.failed_bases
+        )
+        state.debts[id] = Debt(runs, companions[-id].spans if -id in companions else ())
+    queued = set(state.queue)
+    state.departed |= {id: each.spans for id, each in companions.items() if id >= 0 and id not in queued}
+    for build in state.builds.values():
+        if build.kind == "chain" and not state.candidates[build.candidate].void:
+            apply_debts.planned(state, build)
+
+
 def upgrade_snapshot(state: State, first_line: bytes) -> None:
     """Fills in what `state`, decoded from that line, could not take from an older format."""
+    _adopt_debts(state, msgspec.json.decode(first_line, type=_OldDebts).companions)
     if state.format < 3:
         old = msgspec.json.decode(first_line, type=_OldPauses)
         state.pauses = {pause.kind: pause for pause in old.oldest_first()}

@@ -9,7 +9,7 @@ tree, and a job may choke on a path that is missing. Its neighbours in the tree 
 
 import asyncio
 import stat
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.git.commits import parse_landed
@@ -18,6 +18,7 @@ from tollgate.git.merge.moves import Moves
 from tollgate.git.merge.stand_ins import StandIns, has_no_like
 from tollgate.git.objects import Objects
 from tollgate.git.trees import ABSENT, Difference, Entry, differences
+from tollgate.runtime.turns import Turns
 
 RECENT_LANDINGS = 8
 PATHS_PER_TURN = 200
@@ -58,66 +59,94 @@ async def write_showing(
     base: str,
     tree: str,
     held: Sequence[Touched],
-    also: Sequence[Touched],
+    borrowed: Sequence[Touched],
     at: float,
 ) -> str:
     """`base`, or a child of it, that differs from `tree` in all these paths.
 
-    `held` is what the build's changes and the landings since `base` touch. `also` is other work, which the
-    tree may lack.
+    `held` is what the build's changes touch, and landings. `borrowed` is work that the tree may lack.
     """
     sides = bytes.fromhex(objects.tree_of(base)), bytes.fromhex(tree)
     shown = {changed.path async for changed in _differing_files(objects, *sides)}
     start, tested, edits = Folders(objects, sides[0]), Folders(objects, sides[1]), dict[bytes, Entry]()
-    stand_ins = StandIns(objects, tested)
-    hidden = (
-        (touched, touched.files[path], is_held)
-        for is_held, group in ((True, held), (False, also))
-        for touched in group
-        for path in touched.files.keys() - shown
-    )
-    for count, (touched, edit, is_held) in enumerate(hidden, start=1):
-        changed = await moves.follow(edit, touched.fork if edit.old.id else touched.landed_as, tested)
-        # A landing that is still as it was made shows as it did then.
-        is_intact = bool(touched.landed_as and changed.new.id) and tested.entry(changed.path) == changed.new
-        for path, entry in _revealing(
-            objects, tested, stand_ins, changed, is_held=is_held or is_intact
-        ).items():
-            if path not in shown and not edits.get(path, ABSENT).id and not start.is_blocked(path):
-                edits[path] = entry
-        if count % PATHS_PER_TURN == 0:
-            await asyncio.sleep(0)
+    turns = Turns()
+
+    async def reveal(path: bytes, entry: Entry | None) -> None:
+        if entry and path not in shown and not edits.get(path, ABSENT).id and not start.is_blocked(path):
+            edits[path] = entry
+        await turns.take()
+
+    for touched in held:
+        for path in touched.files.keys() - shown:
+            changed = await _followed(moves, touched, touched.files[path], tested)
+            await reveal(changed.path, _as_it_was(tested, changed, has_landed=bool(touched.landed_as)))
+    for touched in borrowed:
+        fork = Folders(objects, bytes.fromhex(objects.tree_of(touched.fork)))
+        # From its own fork, so that every diff which borrows this work shows the same ones.
+        stand_ins = StandIns(objects, fork)
+        for edit in touched.files.values():
+            changed, has_neighbour = await _followed(moves, touched, edit, tested), False
+            for path in () if edit.old.id else stand_ins.beside(edit.path):
+                neighbour = await moves.follow(edit._replace(path=path), touched.fork, tested)
+                if has_neighbour := bool(_file(tested.entry(neighbour.path)).id):
+                    await reveal(neighbour.path, ABSENT)
+            if (present := _file(tested.entry(changed.path))).id:
+                # It must not seem to be undone, as a check of compatibility would then fail.
+                await reveal(changed.path, _twin(objects, present) if _file(changed.old).id else ABSENT)
+            elif not has_neighbour:
+                await reveal(changed.path, _as_deleted(tested, changed))
     return await _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
 
 
-def write_empty(objects: Objects, base: str, at: float) -> str:
-    """A child of `base` against which every file shows."""
-    return objects.write_commit(None, [base], "A base that selects every test\n", at=int(at))
+async def _followed(moves: Moves, touched: Touched, edit: Difference, tested: Folders) -> Difference:
+    return await moves.follow(edit, touched.fork if edit.old.id else touched.landed_as, tested)
 
 
-def is_empty(objects: Objects, base: str) -> bool:
-    return not objects.read_tree(bytes.fromhex(objects.tree_of(base)))
+def _file(entry: Entry) -> Entry:
+    return ABSENT if is_folder(entry) else entry
 
 
-def _revealing(
-    objects: Objects, tested: Folders, stand_ins: StandIns, changed: Difference, *, is_held: bool
-) -> dict[bytes, Entry]:
-    """What the base must hold, by path, to show a path on which it agrees with the tree."""
-    present = tested.entry(changed.path)
-    old, new = (ABSENT if is_folder(side) else side for side in (changed.old, changed.new))
-    if present.id and not is_folder(present):
-        # Other work must not seem to be undone here, as a check of compatibility would then fail.
-        if not is_held:
-            return {changed.path: _twin(objects, present) if old.id else ABSENT}
-        return {changed.path: old if new == present else new}
+def _as_it_was(tested: Folders, changed: Difference, *, has_landed: bool) -> Entry | None:
+    """A version of the file that the tree does not have."""
+    old, new = _file(changed.old), _file(changed.new)
+    if (present := _file(tested.entry(changed.path))).id:
+        return new if old == present else old
+    # Whatever deleted an edited file shows it.
+    return None if old.id and new.id and not has_landed else _as_deleted(tested, changed)
+
+
+def _as_deleted(tested: Folders, changed: Difference) -> Entry | None:
     if tested.is_blocked(changed.path):
-        return {}
-    if old.id and new.id:
-        # An edit of a file that has since been deleted, and a job may choke on its name.
-        return {} if is_held else dict.fromkeys(stand_ins.beside(changed.path), ABSENT)
-    if new.id and not is_held and (neighbour := stand_ins.beside(changed.path)):
-        return dict.fromkeys(neighbour, ABSENT)
-    return {changed.path: new if new.id else old}
+        return None
+    return changed.new if _file(changed.new).id else changed.old
+
+
+async def write_widest(
+    objects: Objects, base: str, made: str, tree: str, at: float, folders: Collection[bytes] = (b"",)
+) -> str:
+    """A child of `base` against which every file in these folders shows. `made` is `base`, or made from it.
+
+    A job may select by status, so what `made` shows as modified stays so. Where that is not main's own
+    version it is an empty file, since a job may mind lines that go.
+    """
+    real, narrow = (Folders(objects, bytes.fromhex(objects.tree_of(each))) for each in (base, made))
+    inside, kept = tuple(folder and folder + b"/" for folder in folders), dict[bytes, Entry]()
+    async for changed in _differing_files(objects, narrow.id, bytes.fromhex(tree)):
+        old, new = _file(changed.old), _file(changed.new)
+        if not (old.id and changed.path.startswith(inside)):
+            continue
+        if old == real.entry(changed.path):
+            kept[changed.path] = old
+        elif new.id:
+            can_be_empty = stat.S_ISREG(old.mode) and stat.S_ISREG(new.mode) and objects.size_of(new.id)
+            kept[changed.path] = Entry(old.mode, objects.write_blob(b"")) if can_be_empty else old
+    cleared = (
+        objects.write_tree(b"")
+        if b"" in folders
+        else await narrow.write_edited(dict.fromkeys(folders, ABSENT))
+    )
+    edited = await Folders(objects, bytes.fromhex(cleared)).write_edited(kept)
+    return objects.write_commit(edited, [base], "A base that selects whole folders\n", at=int(at))
 
 
 async def write_base(
@@ -153,12 +182,10 @@ async def write_base(
             edits[path] = new
         await asyncio.sleep(0)
     # The base lacks the stand-ins, so they show as added, like the files that they stand in for.
-    edits = {path: ABSENT for chosen in standing for path in chosen} | edits
-    return (
-        write_empty(objects, base, at)
-        if b"" in edits
-        else await _write_child(objects, base, edits, change, at)
-    )
+    paths = {path for chosen in standing for path in chosen}
+    folders = {path for path in paths if not path or is_folder(tested.entry(path))}
+    made = await _write_child(objects, base, dict.fromkeys(paths - folders, ABSENT) | edits, change, at)
+    return await write_widest(objects, base, made, tree, at, folders) if folders else made
 
 
 def _twin(objects: Objects, entry: Entry) -> Entry:
@@ -179,7 +206,7 @@ def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]
 
 async def _differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Difference]:
     for count, changed in enumerate(differences(objects.read_tree, *trees), start=1):
-        if not changed.is_directory:
+        if not changed.is_directory and changed.old != changed.new:
             yield changed
         if count % PATHS_PER_TURN == 0:
             await asyncio.sleep(0)

@@ -77,7 +77,6 @@ class Attempt:
     # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
     subject: int | None
     with_landed: bool
-    also_only: bool
     # How many records came before its start.
     started: int = 0
     ended: int = 0
@@ -116,10 +115,9 @@ class Referee:
         self._bases: set[str] = set()
         # The chain builds in which a shard has failed, by their last change.
         self._failures: dict[int, list[Attempt]] = defaultdict(list)
-        # The commits whose tests have failed without them.
-        self._red_for: set[str] = set()
-        # By commit: how many builds have failed that showed only companions, and it among them.
-        self._failed_checks = Counter[str]()
+        # The changes whose tests have failed without them, and those with a pass of their own.
+        self._red_for: set[int] = set()
+        self._have_passed: set[int] = set()
         self._main_has_failed = False
         self._records = 0
         # What the gate has landed since main last moved from outside.
@@ -158,9 +156,14 @@ class Referee:
         base = origin.before_recent_landings(build.base) if build.with_landed else build.base
         diff = origin.trees[tree].minus(origin.content(base))
         for span in build.also:
-            diff = diff.plus(origin.touched(span["old"], span["new"]) if span["new"] else origin.patches)
-        if build.also_only:
-            return diff
+            old, new = span["old"], span["new"]
+            if new and not old and span.get("of_main"):
+                old = origin.before_recent_landings(new)
+            touched = origin.touched(old, new) if new else origin.patches
+            on_main = origin.content(build.base)
+            diff = diff.plus(
+                [name for name in touched if name in on_main] if span.get("reached") else touched
+            )
         selected = self._probes.get(build.candidate, {}).get("also_selects")
         return diff.plus(origin.ancestry(self._commit(build.subject) if build.subject else selected))
 
@@ -297,7 +300,7 @@ class Referee:
         shards = record.get("only") or list(range(record["shards"]))
         build = self.builds[id] = Attempt(
             *(id, record["kind"], record["job"], shards, path, record["candidate"]),
-            *(record["base"], record["also"], record["subject"], record["with_landed"], record["also_only"]),
+            *(record["base"], record["also"], record["subject"], record["with_landed"]),
         )
         build.displaced = bool(probe)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
@@ -366,10 +369,8 @@ class Referee:
             build.failed = {None: self._records, result.get("test"): self._records} | build.failed
         if build.kind == "chain" and result["outcome"] != "passed":
             self._failures[build.path.last].append(build)
-        elif build.also_only and result["outcome"] != "passed":
-            self._failed_checks.update(span["new"] for span in build.also)
         elif build.subject and result["outcome"] != "passed":
-            self._red_for.update([self._commit(build.subject), *(span["new"] for span in build.also)])
+            self._red_for.add(build.subject)
 
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
@@ -379,6 +380,7 @@ class Referee:
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
+            self._have_passed.update([build.path.last] * (build.kind == "chain"))
 
     # Verdicts.
 
@@ -415,7 +417,6 @@ class Referee:
         self._check_not_paused(changes)
 
     def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
-        """Only the paths of a change that was withdrawn while main failed its tests may be dropped."""
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
             excuses = not lacking or self._given_up(failed).issuperset(lacking)
@@ -423,20 +424,17 @@ class Referee:
             self.seen["landed on an older base"] += passed.base != self._main
 
     def _given_up(self, failed: Attempt) -> set[str]:
-        """The patches of those that this build showed, and what it showed for their earlier failures."""
+        """A withdrawn change that never passed, if it or a later one was withdrawn over a failed control."""
         withdrawn = {id for id, ending in self.endings.items() if ending == "withdrawn"}
-        shown = self._red_for.intersection(self._diff_of(failed))
-        red = {id for id in withdrawn if self._commit(id) in shown}
-        given_up = {name for id in red for name in self._origin.ancestry(self._commit(id))}
-        given_up.update(
-            *(self._origin.ancestry(each) for each, count in self._failed_checks.items() if count > 1)
-        )
-        for id in red:
-            earlier = (each for name in self._covers(id) for each in self._changes_of[name] if each < id)
-            given_up.update(
-                *(self._diff_of(each) for other in earlier for each in self._failures.get(other, ()))
-            )
-        return given_up
+        shown, unproven = self._diff_of(failed), withdrawn - self._have_passed
+        named = withdrawn & self._red_for
+        behind = [each for id in named & self._have_passed for each in self._failures.get(id, ())]
+        given_up = unproven & named.union(*(each.path for each in behind))
+        red = [commit for commit in map(self._commit, given_up) if commit in shown]
+        if red and any(span.get("of_main") and not span["old"] for span in failed.also):
+            # Nor does what only widened a diff with them.
+            return set(shown)
+        return {name for commit in red for name in self._origin.ancestry(commit)}
 
     def _diff_of(self, build: Attempt) -> Content:
         return self.diff(build.id, self._runs(build)[0].tree)
@@ -496,6 +494,9 @@ class Referee:
         promise(3, last.ended > build.ended, f"an outage may be going on since build {last.id}")
         promise(3, last.path is self._landed, f"build {last.id} is not main without change {change}")
         for passed, failed in ((control, first), (last, build)):
+            is_own = all(span.get("reached") or (span.get("of_main") and span["old"]) for span in failed.also)
+            is_widest = any(not span["new"] for span in failed.also)
+            promise(3, is_own or is_widest, f"the files of other changes may have failed build {failed.id}")
             same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
             promise(
                 3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}"

@@ -1,0 +1,153 @@
+"""The transitions of what changes owe. Only `apply` calls these, and `debts` reads them."""
+
+from collections.abc import Iterable, Sequence
+
+from tollgate.core import debts
+from tollgate.core.model import Build, Candidate, Change, Debt, Span
+from tollgate.core.state import State
+
+REMEMBERED_FAILURES = 200
+# In place of a departed change's id.
+LEFT_IN_LOST_RECORDS = 0
+
+_Runs = list[tuple[int, int]]
+
+
+def planned(state: State, build: Build) -> None:
+    """A chain build may land any candidate below it, so each must know what it owes."""
+    for each in state.lineage(state.candidates[build.candidate], state.root.depth):
+        if each.owes is not None:
+            return
+        each.owes = debts.owed(state, each)
+
+
+def bind(state: State, failed: Build, lineage: Sequence[Candidate], suspects: int) -> None:
+    """`lineage` is the failed build's, from the top. Its first `suspects` may be the cause."""
+    ahead: _Runs = []
+    for distance, candidate in reversed(list(enumerate(lineage))):
+        id = candidate.change or 0
+        if distance < suspects and ahead and not candidate.has_failed:
+            candidate.has_failed = True
+            debt = state.debts.setdefault(id, Debt())
+            if (runs := _joined([*debt.ahead, *ahead])) != debt.ahead:
+                debt.ahead = runs
+                _refresh(state, id, but=candidate)
+        ahead = [*ahead[:-1], (ahead[-1][0], id)] if ahead and ahead[-1][1] == id - 1 else [*ahead, (id, id)]
+    if failed.also:
+        debt = state.debts.setdefault(failed.change or 0, Debt())
+        debt.spans = debts.merged(debt.spans, failed.also)
+        _refresh(state, failed.change or 0)
+
+
+def _joined(runs: Iterable[tuple[int, int]]) -> _Runs:
+    joined: _Runs = []
+    for first, last in sorted(runs):
+        if joined and first <= joined[-1][1] + 1:
+            joined[-1] = (joined[-1][0], max(last, joined[-1][1]))
+        else:
+            joined.append((first, last))
+    return joined
+
+
+def _refresh(state: State, change: int, but: Candidate | None = None) -> None:
+    for each in filter(None, map(state.candidates.get, state.changes[change].candidates)):
+        if each.owes is not None and not each.void and each is not but:
+            each.owes = debts.owed(state, each)
+
+
+def approved(state: State, change: Change) -> None:
+    """A commit that is approved again, alone or under a fix, must pass the tests that it failed."""
+    if spans := debts.merged(*(state.failed_with.get(commit, ()) for commit in change.covers)):
+        state.debts[change.id] = Debt(spans=spans)
+
+
+def change_left(state: State, change: Change, *, has_landed: bool) -> None:
+    """Call it before the doubt and the bases forget the change. An older base shows one that `has_landed`."""
+    has_passed = any(each.kind == "chain" and each.state == "passed" for each in state.builds_of(change))
+    is_unproven = change.state == "withdrawn" and not has_passed
+    ends_a_pause = change.state == "withdrawn" and state.doubt.is_red and change.id in state.doubt.failing
+    if ends_a_pause and not is_unproven and (debt := state.debts.get(change.id)):
+        for id in list(filter(debt.is_to, state.unproven)):
+            state.unproven.remove(id)
+            _give_up(state, id, {span.new for span in state.departed.pop(id)})
+    if change.state == "merged":
+        state.failed_with.pop(change.commit, None)
+    else:
+        _remember_failures(state, change)
+    state.debts.pop(change.id, None)
+    if ends_a_pause and is_unproven:
+        _give_up(state, change.id, {change.commit})
+    elif not has_landed and any(debt.is_to(change.id) for debt in state.debts.values()):
+        _depart(state, change.id, [Span(state.main, change.commit)])
+        state.unproven.update([change.id] * is_unproven)
+    if not state.debts:
+        forget_departed(state)
+
+
+def reached(state: State, change: Change) -> None:
+    """Some of its commits were pushed to main, which is still the old one. Its diffs would now lack them."""
+    if change.id in state.failed_bases:
+        debt = state.debts.setdefault(change.id, Debt())
+        debt.ahead = _joined([*debt.ahead, (change.id, change.id)])
+    if state.debts and state.main:
+        _depart(state, change.id, [Span(state.main, change.commit, reached=True)])
+
+
+def _depart(state: State, id: int, spans: Sequence[Span]) -> None:
+    state.departed[id] = debts.merged(state.departed.get(id, ()), spans)
+
+
+def _give_up(state: State, change: int, commits: set[str]) -> None:
+    """The one way in which a debt ends unpaid: a withdrawal ends a pause over this withdrawn change's tests.
+
+    They never passed with it, so no failure on top of it was news, and its paths would keep up the pause.
+    """
+    for id, debt in state.debts.items():
+        if debt.is_to(change) or any(span.new in commits for span in debt.spans):
+            kept = (span for span in debt.spans if span.new not in commits or not span.is_borrowed)
+            debt.spans = tuple(span for span in kept if not span.widens)
+            _refresh(state, id)
+
+
+def _remember_failures(state: State, change: Change) -> None:
+    has_failed = any(each.kind == "chain" and each.binds for each in state.builds_of(change))
+    if has_failed and (base := state.failed_bases.get(change.id)):
+        spans = [Span(base.commit, state.main, of_main=True)] * (base.commit != state.main)
+        spans += () if base.depth else state.landed_before_push
+        spans += debts.all_owed(state, change, state.queue) if change.id in state.debts else ()
+        # A retry holds its own commits, unless some have reached main by then.
+        own = set(change.covers)
+        spans = [span for span in spans if span.new not in own or not span.is_borrowed]
+        spans += [Span(state.main, change.commit, reached=True)] * (len(own) > 1)
+        state.failed_with.pop(change.commit, None)
+        keep_failed_with(state, change.commit, spans)
+
+
+def keep_failed_with(state: State, commit: str, spans: Sequence[Span]) -> None:
+    if spans:
+        state.failed_with[commit] = debts.merged(spans)
+    if len(state.failed_with) > REMEMBERED_FAILURES:
+        del state.failed_with[next(iter(state.failed_with))]
+
+
+def forget_departed(state: State) -> None:
+    """Those that nobody owes any more."""
+    first = min((debt.ahead[0][0] for debt in state.debts.values() if debt.ahead), default=state.next_change)
+    state.departed = {id: spans for id, spans in state.departed.items() if id >= first}
+    state.unproven.intersection_update(state.departed)
+
+
+def caught_up(state: State, left: Sequence[Span]) -> None:
+    """Any queued change may have failed in the lost records, with any that were then ahead of it."""
+    if not state.queue:
+        return
+    if left:
+        _depart(state, LEFT_IN_LOST_RECORDS, left)
+        state.unproven.add(LEFT_IN_LOST_RECORDS)
+    first, promoted = min(state.queue), [(LEFT_IN_LOST_RECORDS, LEFT_IN_LOST_RECORDS)] * bool(left)
+    for id in state.queue:
+        debt = state.debts.setdefault(id, Debt())
+        debt.ahead = _joined([*debt.ahead, *promoted, *[(first, id - 1)] * (id > first)])
+        _refresh(state, id)
+        if state.changes[id].place != id:
+            promoted = _joined([*promoted, (id, id)])

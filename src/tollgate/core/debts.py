@@ -1,0 +1,115 @@
+"""Says what a chain build's diff shows besides its changes and the landings since its base.
+
+A change *owes* the paths that its failed builds showed, and only a pass that shows them lands it. An older
+base repays what has landed since. The rest are spans in a build's `also`, such as a withdrawn change's.
+
+Files of work that the tree lacks are *borrowed*. A job may fail for those alone, as when it demands a news
+file beside them. So a failure blames a change only if its diff borrows nothing, or shows every file.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from tollgate.core.model import ALL_FILES, EVERYTHING, Build, Candidate, Change, Span, shows_all
+from tollgate.core.state import State
+
+# This bounds a record. A diff that would show more shows every file.
+MOST_SPANS = 1000
+# One failure with borrowed files may be a flake.
+TRIES_BEFORE_WIDENING = 2
+
+
+def owed(state: State, candidate: Candidate) -> tuple[Span, ...]:
+    """What its change owes and it does not hold."""
+    change = state.changes[candidate.change or 0]
+    if change.id not in state.debts:
+        return ()
+    position = state.position(change)
+    is_promoted = change.place != change.id
+    if not is_promoted and position < candidate.depth - state.root.depth:
+        return all_owed(state, change, ())
+    held = {each.change for each in state.lineage(candidate, state.root.depth)}
+    others = state.queue if is_promoted else state.queue[:position]
+    return all_owed(state, change, (id for id in others if id not in held))
+
+
+def all_owed(state: State, change: Change, queued: Iterable[int]) -> tuple[Span, ...]:
+    """With the paths of those among these queued changes that were ahead of it in a failed build."""
+    debt = state.debts[change.id]
+    gone = [span for id, spans in state.departed.items() if debt.is_to(id) for span in spans]
+    waiting = (Span(state.main, state.changes[id].commit) for id in queued if debt.is_to(id))
+    return merged(debt.spans, gone, waiting)
+
+
+def merged(*groups: Iterable[Span]) -> tuple[Span, ...]:
+    spans = dict[object, Span]()
+    for group in groups:
+        for span in group:
+            spans.setdefault(span.key, span)
+    return (EVERYTHING,) if len(spans) > MOST_SPANS else tuple(spans.values())
+
+
+def to_land(
+    state: State, candidate: Candidate, base_depth: int, more: Iterable[Span] = ()
+) -> tuple[Span, ...]:
+    """For a build that is meant to land it.
+
+    If it fails only with borrowed files, a wider diff may have what the job wants beside them.
+    """
+    spans = merged(owed(state, candidate), () if base_depth else state.landed_before_push, more)
+    failed = _failed_borrowing(state, candidate) if passes_by_itself(state, candidate) else []
+    if shows_all(spans) or any(span.is_last_landings for each in failed for span in each.also):
+        return (*(span for span in spans if span.new), ALL_FILES)
+    return (*spans, Span.of_last_landings(state.main)) if len(failed) >= TRIES_BEFORE_WIDENING else spans
+
+
+def may_come_to_owe(state: State, candidate: Candidate) -> list[Span]:
+    """The changes that it leaves out, and that a running build of its change holds.
+
+    Unless it shows them too, that build's failure bars it, and the queue waits a run for another.
+    """
+    change, root = state.changes[candidate.change or 0], state.root
+    others = filter(None, map(state.candidates.get, change.candidates))
+    at_risk = [
+        each
+        for each in others
+        if each.oldest_base and not (each.void or each.has_failed or each is candidate)
+    ]
+    ahead = {each.change or 0 for other in at_risk for each in state.lineage(other, root.depth)}
+    held = {each.change for each in state.lineage(candidate, root.depth)} if ahead else set()
+    return [Span(state.main, state.changes[id].commit) for id in sorted(ahead) if id not in held]
+
+
+def to_blame(state: State, candidate: Candidate, base_depth: int) -> tuple[Span, ...]:
+    """For the builds and controls that are meant to fail it. First it is tried with nothing borrowed."""
+    spans = to_land(state, candidate, base_depth)
+    if passes_by_itself(state, candidate):
+        return spans
+    return tuple(span for span in spans if not span.is_borrowed)
+
+
+def may_blame(state: State, candidate: Candidate, also: Sequence[Span]) -> bool:
+    """Whether a failure of its change, with this in the diff, can be part of a verdict on the candidate."""
+    return ALL_FILES in also if passes_by_itself(state, candidate) else not _borrows(also)
+
+
+def passes_by_itself(state: State, candidate: Candidate) -> bool:
+    """Whether it owes borrowed files, and has passed without any."""
+    if not (_borrows(candidate.owes or ()) or _borrows(state.landed_before_push)):
+        return False
+    return any(each.state == "passed" and not _borrows(each.also) for each in state.chain_builds(candidate))
+
+
+def may_have_flaked(state: State, candidate: Candidate) -> bool:
+    """Whether a build that could land it has failed, and deserves a second try that has not begun."""
+    if not 0 < len(_failed_borrowing(state, candidate)) < TRIES_BEFORE_WIDENING:
+        return False
+    return not any(each.live and _borrows(each.also) for each in state.chain_builds(candidate))
+
+
+def _failed_borrowing(state: State, candidate: Candidate) -> list[Build]:
+    builds = state.chain_builds(candidate)
+    return [each for each in builds if each.failure and not each.excused and _borrows(each.also)]
+
+
+def _borrows(also: Sequence[Span]) -> bool:
+    return any(span.is_borrowed for span in also)

@@ -1,0 +1,92 @@
+"""A change keeps the paths that it failed with, and is never blamed for what they alone do to a job."""
+
+import pytest
+
+from tests.stories.test_proposals import withdraw_the_rest
+from tollgate.core.control_planner import RETRY_SECONDS
+from tollgate.core.model import shows_all
+
+
+@pytest.fixture
+def gate(begin, policy):
+    """C has failed with A and B, which were then withdrawn. N has landed, and O was there long before."""
+    gate = begin(policy, selective=True, workers=40)
+    gate.write("O")
+    gate.approve("N")
+    gate.play()
+    gate.approve(*"ABC")
+    gate.fails("NABC")
+    gate.withdraw("A")
+    gate.withdraw("B")
+    yield gate
+    withdraw_the_rest(gate)
+    gate.play()
+
+
+def play(gate, fails, rounds=15):
+    """In each round every live build ends, in the order of their ids."""
+    for number in range(rounds):
+        for build in gate.world.state.live():
+            if build.state == "running":
+                run = gate.workers.history[build.id][0]
+                has_failed = fails(build, set(gate.world.diff(run)), number)
+                for shard in [0] if has_failed else run.unfinished:
+                    gate.shard_ends(run, shard, "failed" if has_failed else "passed")
+        gate.wait(RETRY_SECONDS)
+
+
+def deciding(gate):
+    return gate.world.state.builds[gate.change("C").build]
+
+
+@pytest.mark.parametrize("news", "NO")
+def test_a_wider_diff_lands_it_if_the_job_wants_another_file_beside_the_borrowed_ones(gate, news):
+    play(gate, lambda _, diff, __: "A" in diff and news not in diff)
+    assert gate.change("C").state == "merged"
+    assert shows_all(deciding(gate).also) == (news == "O")
+
+
+def test_but_not_if_its_own_diff_lacks_that_file(gate):
+    play(gate, lambda _, diff, __: "N" not in diff)
+    assert gate.change("C").state == "failed"
+
+
+def test_a_control_that_happens_to_have_that_file_does_not_fail_it(gate):
+    play(gate, lambda build, diff, _: build.kind == "chain" and "A" in diff and "O" not in diff)
+    assert gate.change("C").state == "merged"
+
+
+def test_a_change_that_breaks_the_tests_of_borrowed_files_fails_with_every_file_in_its_diff(gate):
+    play(gate, lambda build, diff, _: build.kind == "chain" and "A" in diff)
+    assert gate.change("C").state == "failed" and shows_all(deciding(gate).also)
+
+
+def test_a_change_that_breaks_its_own_tests_fails_though_main_fails_the_borrowed_ones(gate):
+    play(gate, lambda build, diff, _: build.kind != "main" or "A" in diff)
+    assert gate.change("C").state == "failed" and not deciding(gate).also
+
+
+def test_if_main_fails_the_borrowed_tests_the_gate_pauses_until_they_pass(gate):
+    play(gate, lambda _, diff, __: "A" in diff, rounds=25)
+    assert gate.change("C").state == "queued" and gate.paused and gate.runs < 70
+    play(gate, lambda *_: False)
+    assert gate.change("C").state == "merged"
+
+
+@pytest.mark.parametrize("flakes", [1, 2, 3])
+def test_flakes_with_borrowed_files_fail_nobody(gate, flakes):
+    left = iter(range(flakes))
+    play(gate, lambda build, diff, _: build.kind == "chain" and "A" in diff and next(left, None) is not None)
+    assert gate.change("C").state == "merged"
+
+
+@pytest.mark.parametrize("first", range(6))
+@pytest.mark.parametrize("rounds", [1, 2, 5])
+@pytest.mark.parametrize("ending", ["merged", "failed"])
+def test_one_outage_of_the_borrowed_tests_changes_no_ending(gate, first, rounds, ending):
+    def fails(build, diff, number):
+        is_struck = build.kind == "chain" and (ending == "failed" or "O" not in diff)
+        return "A" in diff and (is_struck or first <= number < first + rounds)
+
+    play(gate, fails, rounds=25)
+    assert gate.change("C").state == ending
