@@ -97,5 +97,6 @@ def test_nameless_failures_that_move_are_tested_alone_and_the_queue_keeps_up():
     # In a pool, a change has others of its batch just ahead of it.
     for *base, change in map(play.state.members, live):
         assert change - max(base, default=0) > Tuning().largest_batch
-    assert longest_wait(play) < 4 + PROOF
+    # A break that another has hidden must first fail on its own diff.
+    assert longest_wait(play) < 5.5 + PROOF
     assert play.failed == list(LATE)
