@@ -74,6 +74,7 @@ UNDONE = {
     "added words, which a new neighbour has": ["if a/z", "if a or b/z", "if a  # simpler/show(b)/z"],
     "two lines, for one": ["a/b/c/d", "a/mine/ours/d", "a/theirs/d"],
     "one of two values": ["wait(30, quick)", "wait(60, slow)", "wait(30, lazy)"],
+    "an operator, as a name changes": ["if spent < limit", "if spent > limit", "if total < limit"],
     "an operator, beside another name": ["x + y", "x - z", "x + w"],
     "added words, above a new line": [
         "x = load(path)/z",
@@ -224,6 +225,16 @@ async def test_a_file_may_be_moved_before_the_parent_lands(parent, host, later, 
     await parent.leader.land(parent.commit)
     parent.push(*[{"b": LINES + later}] if later else [])
     assert await parent.is_undone() == is_undone
+
+
+async def test_a_file_is_followed_through_a_move_of_as_many_as_a_merge_follows(parent):
+    def text(number: int) -> str:
+        return "".join(f"line {line} of file {number}\n" for line in range(8))
+
+    await parent.land({f"old/{n}/index": text(n) for n in range(1200)}, {"old/0/index": text(0) + "mine\n"})
+    moved = {f"new/{n}/index": "moved\n" + text(n) + "mine\n" * (n == 0) for n in range(1200)}
+    parent.push({"old": None, **moved})
+    assert not await parent.is_undone()
 
 
 async def test_the_lines_of_a_file_that_the_parent_moved_are_not_its_work(parent):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import os
 import re
 import subprocess
 import time
@@ -140,13 +141,17 @@ def resolve(rev: str) -> tuple[str, str | None]:
         return rev.lower(), None
 
     def parse(*arguments: str) -> subprocess.CompletedProcess[str]:
-        command = ["git", "rev-parse", "--quiet", "--verify", *arguments]
-        return subprocess.run(command, capture_output=True, text=True, errors="replace")
+        command = ["git", "-c", "core.warnAmbiguousRefs=true", "rev-parse", "--verify", *arguments]
+        env = os.environ | {"LC_ALL": "C"}
+        return subprocess.run(command, capture_output=True, text=True, errors="replace", env=env)
 
     found = parse("--end-of-options", f"{rev}^{{commit}}")
     if found.returncode:
-        why = found.stderr.partition("\n")[0].removeprefix("fatal: ") or "this clone has no such commit"
+        why = found.stderr.partition("\n")[0].removeprefix("fatal: ")
+        why = "this clone has no such commit" if why == "Needed a single revision" else why
         raise TollgateError(f"can't resolve {rev}: {why}. Fetch it, or give the full commit id")
+    if "' is ambiguous" in found.stderr:
+        raise TollgateError(f"more than one ref of this clone goes by {rev}: put heads/ or tags/ before it")
     return found.stdout.strip(), parse("--symbolic-full-name", "--end-of-options", rev).stdout.strip() or None
 
 

@@ -29,7 +29,7 @@ class Moves:
     async def _search(self, source: str, tree: Folders) -> dict[bytes, bytes]:
         if (source, tree.id) in self._searches:
             return self._searches[source, tree.id]
-        renames = await self._renames(source, tree)
+        renames = await renames_between(self._mirror, source, tree.id.hex())
         if len(self._found) > REMEMBERED:
             self._found.clear()
         self._found |= {(source, old): new for old, new in renames.items()}
@@ -38,7 +38,8 @@ class Moves:
         self._searches[source, tree.id] = renames
         return renames
 
-    async def _renames(self, source: str, tree: Folders) -> dict[bytes, bytes]:
-        options = "-r", "-z", "--name-status", "--find-renames", "--diff-filter=R", f"-l{RENAME_LIMIT}"
-        fields = (await self._mirror.git("diff-tree", *options, source, tree.id.hex())).split(b"\0")
-        return dict(zip(fields[1::3], fields[2::3], strict=True))
+
+async def renames_between(mirror: Mirror, old: str, new: str) -> dict[bytes, bytes]:
+    options = "-r", "-z", "--name-status", "--find-renames", "--diff-filter=R", f"-l{RENAME_LIMIT}"
+    fields = (await mirror.git("diff-tree", *options, old, new)).split(b"\0")
+    return dict(zip(fields[1::3], fields[2::3], strict=True))

@@ -186,7 +186,7 @@ def _may_undo(was: Lines, old: Lines, new: Lines) -> bool:
     if _in_common(first, now) > _in_common(first, then) or _is_cut_back(first, then, [now]):
         return True
     # The next line may lose as many words as this one gets back.
-    if set(filter(_NAME.search, first)).difference(then).intersection(now):
+    if set(first).difference(then).intersection(now):
         return True
     # Line by line too, as an edit of the next line may have the same words.
     firsts, thens, nows = (

@@ -16,6 +16,7 @@ from tollgate.git.merge.folders import Folders, is_folder
 from tollgate.git.merge.line_diffs import Versions
 from tollgate.git.merge.merge_base import MergeBases
 from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.merge.moves import renames_between
 from tollgate.git.merge.rewrites import Fate, fates, traces
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.trees import ABSENT, Entry, differences
@@ -68,7 +69,7 @@ class UndoneWork:
     async def _left_by(self, commit: str, forks: Set[str], undone: Files) -> Files:
         """The change may have taken that work back itself, or have come to the same file as main."""
         own = _files_in(self._mirror, commit)
-        moved = {path for fork in forks for path in await _moves(self._mirror, fork, commit)}
+        moved = {path for fork in forks for path in await renames_between(self._mirror, fork, commit)}
         return {
             path: file
             for path, file in undone.items()
@@ -83,9 +84,9 @@ class UndoneWork:
         if len(files) > MOST_FILES or not (files or deleted):
             return files
         # A file that the work has deleted may be back under another name.
-        moves, now = await _moves(self._mirror, shown_from, merged_from), self._files_of(onto)
+        moves, now = await renames_between(self._mirror, shown_from, merged_from), self._files_of(onto)
         if deleted := {path: file for path, file in deleted.items() if path not in moves}:
-            for old, new in (await _moves(self._mirror, shown_from, onto.tree)).items():
+            for old, new in (await renames_between(self._mirror, shown_from, onto.tree)).items():
                 if old in deleted:
                     files[old] = deleted[old]._replace(later=now.entry(new))
         # A file that the work has moved is compared with what it was under its old name.
@@ -203,7 +204,7 @@ class _Excuses:
         """Only the commit that removed it can have moved it. A look-alike may have come at another time."""
         removal = next(iter(await self._edits_of(path, [self._tip])), self._tip)
         parents = self._mirror.objects.parents_of(removal)
-        names = [(await _moves(self._mirror, parent, removal)).get(path) for parent in parents]
+        names = [(await renames_between(self._mirror, parent, removal)).get(path) for parent in parents]
         return next(filter(None, names), b"")
 
     async def _steps_at(self, path: bytes, work: Versions) -> set[tuple[Entry, Entry]] | None:
@@ -242,12 +243,6 @@ class _Excuses:
 
     def _file_in(self, commit: str, path: bytes) -> Entry:
         return _file(_files_in(self._mirror, commit).entry(path))
-
-
-async def _moves(mirror: Mirror, old: str, new: str) -> dict[bytes, bytes]:
-    options = ("-r", "-z", "--name-status", "--find-renames", "--diff-filter=R")
-    fields = (await mirror.git("diff-tree", *options, old, new)).split(b"\0")[:-1]
-    return dict(zip(fields[1::3], fields[2::3], strict=True))
 
 
 def _take_ancestors(graph: dict[str, list[str]], commit: str) -> set[str]:

@@ -1,0 +1,13 @@
+# `approve` took a tag for the branch of the same name
+
+**Found by** an independent, model-run tester of the clients and connectors.
+
+**How it showed.** The tag's older commit landed, and `--wait` exited 0.
+
+**Cause.** Git prefers the tag, and the command silenced git's warning.
+
+**Fix.** It refuses such a name, and says how to write either.
+
+**Test.** `test_a_name_of_both_a_branch_and_a_tag_is_refused`.
+
+**Cost.** A script that approves by such a name must add `heads/` or `tags/`.
