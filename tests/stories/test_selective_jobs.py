@@ -46,6 +46,19 @@ def test_nor_does_it_when_it_was_withdrawn_while_the_one_ahead_was_queued(begin,
     assert gate.change("B").state == "failed"
 
 
+def test_nor_does_it_when_only_a_build_on_top_of_it_had_failed(begin):
+    gate = begin("classic", selective=True)
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A", tested_with="A")
+    gate.approve("C")
+    gate.fails("ABC")
+    gate.withdraw("B")
+    gate.play()
+    gate.approve("B")
+    gate.play()
+    assert gate.change("B").state == "failed"
+
+
 @pytest.mark.parametrize("rounds", [1, 4])
 def test_nor_does_it_when_it_was_withdrawn_during_an_outage(begin, rounds):
     gate = begin("classic", selective=True, workers=40)

@@ -26,8 +26,9 @@ def bind(state: State, failed: Build, lineage: Sequence[Candidate], suspects: in
     ahead: _Runs = []
     for distance, candidate in reversed(list(enumerate(lineage))):
         id = candidate.change or 0
-        if distance < suspects and ahead and not candidate.has_failed:
-            candidate.has_failed = True
+        is_news = distance < suspects and not candidate.has_failed
+        candidate.has_failed |= is_news
+        if is_news and ahead:
             debt = state.debts.setdefault(id, Debt())
             if (runs := _joined([*debt.ahead, *ahead])) != debt.ahead:
                 debt.ahead = runs
@@ -110,7 +111,10 @@ def _give_up(state: State, change: int, commits: set[str]) -> None:
 
 
 def _remember_failures(state: State, change: Change) -> None:
-    has_failed = any(each.kind == "chain" and each.binds for each in state.builds_of(change))
+    tried = filter(None, map(state.candidates.get, change.candidates))
+    has_failed = any(
+        each.has_failed or any(build.binds for build in state.chain_builds(each)) for each in tried
+    )
     if has_failed and (base := state.failed_bases.get(change.id)):
         spans = [Span(base.commit, state.main, of_main=True)] * (base.commit != state.main)
         spans += () if base.depth else state.landed_before_push
