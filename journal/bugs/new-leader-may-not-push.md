@@ -20,4 +20,7 @@ After two failed pushes in a row, or a refused landing, the leader and a standby
 If the host objects to the change and not to the key, the leader's own trial passes, and it stays. By arithmetic, an origin that fails at random gives that pattern in under 1% of trials.
 Both of the tester's scripts hold, in 7 and 9 s. The tests are `test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way`, which had been expected to fail, and `test_a_leader_whose_pushes_fail_stays_unless_a_peer_always_does_better`.
 
-It costs two pushes a minute for each standby while the host refuses a landing, and at most 14 before a handover, all under `pushes_per_minute`. Putting the trial in the test of fitness was dropped unbuilt: that test runs five times a second.
+An independent, model-run tester of that fix had the hook refuse every push of the leader's key, and the leader stayed: the doomed push was refused as it always is. So did one whose uploads broke off only after 1,400 bytes.
+A trial now begins with a push of 4,000 random bytes that must succeed, to a ref that it then deletes. The first test has both cases.
+
+It costs four pushes a minute for each standby while the host refuses a landing, and at most 28 before a handover, all under `pushes_per_minute`. Putting the trial in the test of fitness was dropped unbuilt: that test runs five times a second.

@@ -11,12 +11,15 @@
 **Cause.** In the first two, [the check](../undone-work.md) compared entries at one path, and took one absent file for another: the child's for the state before the parent, and main's for the parent's deletion.
 In the third it wanted the work to be whole in the commit that moved the file, which was older than the work's landing.
 
-**Fix.** A child has taken work back only if it has not moved the file. A deleted file counts as back if git finds it under another name, and the last commit to remove it moved it.
+**Fix.** A child has taken work back only if it has not moved the file. A deleted file counts as back if a commit has added it again, and its moves since then lead to a file.
 A moved file must have had the work whole at its present path at some time, and no longer at each move.
 
-**Tests.** `test_a_child_that_moves_a_file_has_not_taken_its_work_back`, `test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike` and `test_a_file_may_be_moved_before_the_parent_lands`. Five of their seven cases failed before the fix. The first 600 seeded stories hold.
+**Tests.** `test_a_child_that_moves_a_file_has_not_taken_its_work_back`, `test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike` and `test_a_file_may_be_moved_before_the_parent_lands`. Each failed before the fix.
 
-**Cost.** A child whose parent deleted a file costs up to two more searches for renames, which were not timed. A child that both moves a file and takes its work back must now merge main.
+**Cost.** A child whose parent deleted a file costs one more search for renames and one look at each commit since its fork, which were not timed. A child that both moves a file and takes its work back must now merge main.
+
+**A failed attempt.** The first fix looked for a deleted file among the renames between the fork and main's tip. An independent, model-run tester of that fix broke it both ways. A file that was put back, moved and then grew was no longer like itself, so the child landed.
+And any new `.gitkeep` was paired with an empty file that the parents had moved and filled, so a good child was refused (`test_the_parents_own_move_does_not_bring_a_file_back`). Whether a commit added the path again needs no likeness.
 
 **Dropped unbuilt.** Refusing for any look-alike of a deleted file would be simpler, but every new empty `__init__.py` is one.
 

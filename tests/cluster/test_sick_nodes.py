@@ -151,12 +151,14 @@ def test_a_lone_coordinator_notices_that_it_may_push_again(gate, project):
 
 
 @pytest.mark.parametrize(
-    "trouble", ["export BARRED=1", 'last="dd bs=1 count=100 2>&- | $last"'], ids=["rule", "cut"]
+    "trouble",
+    ["export BARRED=refs/heads/main", "export BARRED=refs/", 'last="dd bs=1 count=1400 2>&- | $last"'],
+    ids=["rule for main", "rule for all", "cut"],
 )
 def test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way(gate, project, trouble):
     barred, api = up_with_keys(gate, 2, trouble), gate.api
     hook = project.refuse_pushes_to_main("Not with this key.")
-    hook.write_text(hook.read_text().replace("if grep", 'if [ "$BARRED" ] && grep'))
+    hook.write_text(hook.read_text().replace("' refs/heads/main$'", '"${BARRED:-^none}"'))
     (barred / api.status()["leader"]).touch()
     approval = {"commit": project.branch("a"), "key": "a"}
 

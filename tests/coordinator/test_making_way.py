@@ -142,12 +142,12 @@ async def hold_trials(pair, outcomes):
     """Returns after 40 tries by a leader whose pushes fail. `outcomes` says, in a cycle, which tries pass."""
     tries, outcome = [], itertools.cycle(outcomes)
 
-    async def check_landing():
+    async def check_key():
         tries.append(next(outcome))
         if not tries[-1]:
             raise Unavailable("refused")
 
-    failing = SimpleNamespace(pushes_fail=True, origin=SimpleNamespace(check_landing=check_landing))
+    failing = SimpleNamespace(pushes_fail=True, origin=SimpleNamespace(check_key=check_key))
     await race(push_trial.make_way_for_pushes(pair, "a", failing), until(lambda: len(tries) >= 40))
     return len(tries)
 

@@ -208,11 +208,35 @@ async def test_a_child_may_delete_the_file_that_main_has_deleted(parent):
     assert not await parent.is_undone(child={"a": None})
 
 
-@pytest.mark.parametrize("is_back", [False, True])
-async def test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike(parent, is_back):
+@pytest.mark.parametrize(
+    ("later", "is_back"),
+    [
+        ([{"b": LINES}], False),
+        ([{"a": LINES}, {"a": None, "b": LINES}], True),
+        ([{"a": LINES}, {"a": None, "b": LINES}, {"b": "written anew\n"}], True),
+        ([{"a": LINES}, {"a": None, "b": LINES}, {"b": None}], False),
+    ],
+    ids=["a look-alike", "moved", "moved and rewritten", "moved and deleted"],
+)
+@pytest.mark.parametrize("is_queued", [False, True])
+async def test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike(
+    parent, host, later, is_back, is_queued
+):
     await parent.land({"a": LINES}, {"a": None})
-    parent.push(*[{"a": LINES}, {"a": None, "b": LINES}] if is_back else [{"b": LINES}])
-    assert await parent.is_undone() == is_back
+    queued = [host.main]
+    for files in later:
+        queued.append(host.commit(queued[-1], files))
+    if not is_queued:
+        host.set_main(queued[-1])
+    assert await parent.is_undone(*queued[1:] * is_queued) == is_back
+
+
+async def test_the_parents_own_move_does_not_bring_a_file_back(parent, host):
+    await parent.land({"old/init": ""}, {"old/init": None, "new/init": ""})
+    parent.commit = host.commit(parent.commit, {"new/init": LINES})
+    await parent.leader.land(parent.commit)
+    parent.push({"logs/keep": ""})
+    assert not await parent.is_undone()
 
 
 @pytest.mark.parametrize(

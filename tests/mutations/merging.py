@@ -13,7 +13,7 @@ LISTED = {
         ("a long queue is gone through", "while heads[0] in graph:", "while False:"),
         ("a moved file arrives whole", "olds == {ABSENT} or ", ""),
         ("a child's move takes nothing back", "if path in moved", "if False"),
-        ("a deleted file is followed", "if old in deleted:", "if False:"),
+        ("a deleted file is followed", "deleted.keys() - moves.keys()", "set()"),
         ("files past the limit are not excused", "if len(files) > MOST_FILES or not", "if not"),
         ("steps past the limit are not excused", "return self._steps_left >= 0", "return True"),
     ],

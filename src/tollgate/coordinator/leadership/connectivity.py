@@ -125,8 +125,10 @@ async def is_fit(context: CoordinatorContext, url: str, commits: Sequence[str] =
     return await peer_passes(context, url + REACH_PATH, "POST" if commits else "GET", list(commits) or None)
 
 
-async def peer_passes(context: CoordinatorContext, url: str, method: str, body: object = None) -> bool:
-    headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(PEER_SECONDS)
+async def peer_passes(
+    context: CoordinatorContext, url: str, method: str, body: object = None, waits_seconds: float = 0
+) -> bool:
+    headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(PEER_SECONDS + waits_seconds)
     try:
         async with context.session.request(method, url, json=body, headers=headers, timeout=timeout) as reply:
             return reply.ok

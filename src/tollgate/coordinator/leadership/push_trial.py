@@ -1,7 +1,7 @@
 """A leader whose pushes fail makes way for a coordinator whose pushes the host would take.
 
-The test of fitness sends nothing, so it can't see a branch rule or a link that breaks off. A trial is a real
-push that is bound to fail as a whole. It uses up turns of `pushes_per_minute`, so it is made seldom.
+The test of fitness sends nothing, so it can't see a branch rule or a link that breaks off. A trial makes real
+pushes, which change no branch. They use up turns of `pushes_per_minute`, so it is made seldom.
 """
 
 import asyncio
@@ -21,6 +21,7 @@ from tollgate.git.origin.origin import Origin
 TRIAL_PATH = "/internal/push-trial"
 # An origin that fails at random seldom fails only the leader's tries, when they alternate with so many.
 PEERS_PASSES = 3
+PUSHES_A_TRIAL = 4
 REST_SECONDS = 60.0
 
 
@@ -38,15 +39,16 @@ async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Le
 
 
 async def _does_better(context: CoordinatorContext, url: str, leader: Leader) -> bool:
+    waits_seconds = PUSHES_A_TRIAL * context.mirror.pace.gap_seconds
     for _ in range(PEERS_PASSES):
-        if await works(leader.origin.check_landing()):
+        if await works(leader.origin.check_key()):
             return False
-        if not await peer_passes(context, url + TRIAL_PATH, "POST"):
+        if not await peer_passes(context, url + TRIAL_PATH, "POST", waits_seconds=waits_seconds):
             return False
         context.mirror.pace.note_other_pusher()
-    return not await works(leader.origin.check_landing())
+    return not await works(leader.origin.check_key())
 
 
 async def try_as_standby(mirror: Mirror) -> None:
     mirror.pace.note_other_pusher()
-    await Origin(mirror).check_landing()
+    await Origin(mirror).check_key()

@@ -83,12 +83,10 @@ class UndoneWork:
         files, deleted = await self._edited_since(shown_from, merged_from, onto)
         if len(files) > MOST_FILES or not (files or deleted):
             return files
-        # A file that the work has deleted may be back under another name.
-        moves, now = await renames_between(self._mirror, shown_from, merged_from), self._files_of(onto)
-        if deleted := {path: file for path, file in deleted.items() if path not in moves}:
-            for old, new in (await renames_between(self._mirror, shown_from, onto.tree)).items():
-                if old in deleted:
-                    files[old] = deleted[old]._replace(later=now.entry(new))
+        moves = await renames_between(self._mirror, shown_from, merged_from)
+        # A file that the work has deleted may have come back, and then been moved.
+        for path in await self._added_again(deleted.keys() - moves.keys(), shown_from, onto, main):
+            files[path] = deleted[path]._replace(later=deleted[path].before)
         # A file that the work has moved is compared with what it was under its old name.
         work, first = dict(files), _files_in(self._mirror, shown_from)
         for old, new in moves.items():
@@ -113,7 +111,8 @@ class UndoneWork:
         It stops at one more than `MOST_FILES` of the former.
         """
         self._merger.save(onto)
-        files, deleted, now, turns = Files(), Files(), self._files_of(onto), Turns()
+        now = Folders(self._objects, bytes.fromhex(onto.tree))
+        files, deleted, turns = Files(), Files(), Turns()
         trees = (bytes.fromhex(self._objects.tree_of(each)) for each in (shown_from, merged_from))
         for path, _, old, new in differences(self._objects.read_tree, *trees):
             file = Versions(_file(old), _file(new), _file(now.entry(path)))
@@ -126,8 +125,17 @@ class UndoneWork:
             await turns.take()
         return files, deleted
 
-    def _files_of(self, merged: Merged) -> Folders:
-        return Folders(self._objects, bytes.fromhex(merged.tree))
+    async def _added_again(self, paths: Set[bytes], since: str, onto: Merged, main: Main) -> set[bytes]:
+        if not paths:
+            return set()
+        between = self._mirror.ancestry.between
+        commits = [*await between([main.commit], [since]), *await between(onto.heads, [main.history])]
+        options = "--stdin", "-r", "-z", "--name-only", "--no-commit-id", "--diff-filter=A"
+        # A command line holds only so many.
+        names = [f":(literal){os.fsdecode(path)}" for path in paths] if len(paths) <= MOST_STEPS else []
+        asked = "".join(f"{commit}\n" for commit in commits).encode()
+        added = await self._mirror.git("diff-tree", *options, "--", *names, stdin=asked)
+        return set(added.split(b"\0")).intersection(paths)
 
     async def _settled_by_git(
         self, files: Files, shown_from: str, merged_from: str, onto: Merged
@@ -176,7 +184,8 @@ class _Excuses:
 
     async def has_one(self, path: bytes, work: Versions) -> bool:
         if not work.edited.id:
-            return not self._file_in(self._tip, path).id and not await self._moved_to(path)
+            left = await self._after_moves(path, work._replace(later=self._file_in(self._tip, path)))
+            return not left and self._steps_left >= 0
         if not (found := await self._after_moves(path, work)):
             return False
         path_now, work = found

@@ -43,6 +43,7 @@ CHECK_TRIES = 3
 # A squash history that was deleted is made again from this many landings.
 MOST_RELINKED = 2000
 _PROBE = "Tollgate's check of the host\n"
+_KEY_CHECK_REF = "refs/tollgate/check/key"
 
 Vouch = Callable[[list[Landed]], Awaitable[list[Landed]]]
 
@@ -262,6 +263,18 @@ class Origin:
                 )
         finally:
             await self._push_probe(f":{name}")
+        await self.check_landing()
+
+    async def check_key(self) -> None:
+        """Raises unless the host takes a push of several packets from this machine, and would take a landing.
+
+        Its ref has one name, so that no more than one can stay behind.
+        """
+        if not self._mirror.repo.dry_run:
+            probe = self._objects.write_commit(None, [], f"{_PROBE}\n{secrets.token_hex(4000)}\n")
+            await push(self._mirror, [f"+{probe}:{_KEY_CHECK_REF}"])
+            with contextlib.suppress(PushRefused):
+                await push(self._mirror, [f":{_KEY_CHECK_REF}"])
         await self.check_landing()
 
     async def _push_probe(self, refspec: str) -> None:
