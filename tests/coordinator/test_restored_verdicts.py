@@ -1,11 +1,15 @@
 """A restore changes no verdict that is yet to come: a change ends as it would have without it."""
 
+import asyncio
+
 import pytest
 
-from tests.coordinator.backups import catch_up_from, lead_until_caught_up, resume, take_backup
+from tests.coordinator.backups import catch_up_from, elect_again, lead_until_caught_up, resume, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_diffs import Jobs
+from tests.coordinator.test_identity import until_refused
 from tests.git.rig import PINS
+from tollgate.core.gate import Gate
 
 
 @pytest.fixture
@@ -134,6 +138,60 @@ async def test_a_queued_change_still_runs_the_tests_that_it_failed(site, monkeyp
         host.set_main(test)
     await catch_up_from(site, file)
     assert jobs.diffs[(await jobs.of(second, after=failed.id + 1000)).id] == {"a/test", "b/code"}
+
+
+@pytest.mark.parametrize("fails", ["that build", "a later one that shares its base"])
+async def test_so_does_one_that_failed_on_a_base_from_before_the_backup(site, monkeypatch, fails):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    # Or the next landing would count as a slow one, which starts the builds behind it anew.
+    await jobs.end(await jobs.of(usual := await site.approve(host.change("Usual"))), passes=True)
+    await site.verdict(usual.id)
+    test, code, more = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code", "c/code"))
+    first, change = await site.approve(test), await site.approve(code)
+    running = await jobs.of(change)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    file = await take_backup(site)
+    assert running.live
+    await jobs.end(running, passes=False)
+    if fails != "that build":
+        ahead, change = change, await site.approve(more)
+        await site.ask(lambda service: service.withdraw(ahead.id))
+    await catch_up_from(site, file)
+    site.current.leader.engine.submit(Gate.build_lost, running.id, "no worker has it", None)
+    assert "a/test" in jobs.diffs[(await jobs.of(change, after=running.id + 1000)).id]
+
+
+@pytest.mark.parametrize("before", ["a promotion", "a dry run", "nothing that could matter"])
+async def test_and_one_that_another_gate_takes_over(site, monkeypatch, before):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+    first, may_matter = await site.approve(test), before != "nothing that could matter"
+    if may_matter:
+        await jobs.end(await jobs.of(await site.approve(code)), passes=False)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    second = await site.approve(code if may_matter else host.commit(host.main, {"b/code": "edited\n"}))
+    if before == "a promotion":
+        fresh = await site.approve(host.change("H", host.main))
+        await site.ask(lambda service: service.promote(fresh.id, urgent=False))
+    await site.current.kill()
+    await site.use_store(site.folder / "new.sqlite")
+    site.farm.running.clear()
+    if before == "a dry run":
+        site.configure("repo", dry_run=True)
+        await lead_until_caught_up(site)
+        await until(lambda: jobs.state.main)
+        site.configure("repo", dry_run=False)
+    await site.elect()
+    await until_refused(site)
+    site.unanswered.append(asyncio.create_task(site.current.service.take_over()))
+    await until(lambda: site.current.task.done() or jobs.state.queue)
+    if site.current.task.done():
+        await elect_again(site)
+    assert ("a/test" in jobs.diffs[(await jobs.of(second)).id]) == may_matter
 
 
 async def test_too_old_a_backup_and_then_the_right_one_leave_a_new_approval_whole(site, backup):

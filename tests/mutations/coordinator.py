@@ -202,6 +202,8 @@ LISTED = {
         ),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
         ("without a fence, it skips ids of changes", 'trace.refs == "current" and', "True and"),
+        ("a restore recalls the backup's builds", "merged(shown, ", "merged("),
+        ("a take-over trusts no base", "(state.took_over or not state.main) and (", "False and ("),
         ("a restore recalls who left the queue", "Span(main, each.commit) for each in left", ""),
         ("and those that an earlier restore gave", "self._notes.skips(self._identity.owner.gate)", "[]"),
         ("a backup's change shrinks to its pin", "self._shrink_to(trace.pins)", "pass"),

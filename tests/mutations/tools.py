@@ -18,6 +18,12 @@ MUTATIONS = {
     Mutation(
         "coordinator/history/indexer.py", "a report counts no hidden ending", "[*self._state.unsaved, ", "["
     ): ["tests/coordinator/test_outbox.py"],
+    Mutation(
+        "coordinator/storage/upgrade.py",
+        "an upgrade recalls failures",
+        "state.format >= 4:\n        return",
+        "True:\n        return",
+    ): ["tests/upgrade/test_old_failures.py"],
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""

@@ -63,10 +63,8 @@ def main_replaced(state: State, main: str) -> None:
         state.landed_before_push.clear()
     if oldest and oldest.commit != state.main:
         state.landed_before_push.append(Span(oldest.commit, state.main, of_main=True))
-    if state.recovered_landing and state.head:
-        # An empty store knows no main, but none from before the first change's fork can matter.
-        since = state.main or state.head.commit
-        state.landed_before_push.append(Span(since, state.recovered_landing, of_main=True))
+    if state.recovered_landing and state.head and state.main and not state.took_over:
+        state.landed_before_push.append(Span(state.main, state.recovered_landing, of_main=True))
     if len(state.landed_before_push) > debts.MOST_SPANS:
         state.landed_before_push = [EVERYTHING]
     state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, main))

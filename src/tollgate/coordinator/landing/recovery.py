@@ -16,10 +16,10 @@ from tollgate.coordinator.landing.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
-from tollgate.core.debts import MOST_SPANS
+from tollgate.core.debts import merged
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed
-from tollgate.core.model import EVERYTHING, Approval, Change, Ending, Span
+from tollgate.core.model import EVERYTHING, Approval, Base, Change, Ending, Span
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
@@ -90,6 +90,8 @@ class Recovery:
         """Safe to repeat. `unpinned_have_ended` is for an origin that kept no endings."""
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
+        # Before the changes end, and take their builds along.
+        shown = self._shown_at_backup()
         await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
         pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
@@ -119,7 +121,7 @@ class Recovery:
         unknown = sorted(unknown + [id for id in lost_ids if id not in known and id not in state.changes])
         landed = trace.landings[-1].commit if trace.landings else None
         main = state.main or landed or (await self._mirror.refresh(pins=False)).commit
-        left = self._left_beside_queue([*trace.endings, *withdrawals], trace, main)
+        left = merged(shown, self._left_beside_queue([*trace.endings, *withdrawals], trace, main))
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
         told = trace.fence.orders
@@ -145,19 +147,30 @@ class Recovery:
         for first in range(0, len(commits), REACHED_AT_ONCE):
             self._write(r.Reached(self._now(), tuple(commits[first : first + REACHED_AT_ONCE])))
 
+    def _shown_at_backup(self) -> tuple[Span, ...]:
+        """Builds that were then live may have failed since, and later ones took their bases and spans."""
+        state = self._state
+        first_new = state.skipped_events[-1][0] if state.skipped_events else 0
+        chain = (each for each in state.builds.values() if each.kind == "chain")
+        live = [each for each in chain if each.live or each.ended_index >= first_new]
+        bases = dict.fromkeys(each.commit for each in (*map(Base.of, live), *state.failed_bases.values()))
+        landed = (Span(base, state.main, of_main=True) for base in bases if base not in ("", state.main))
+        return merged(landed, *(each.also for each in live))
+
     def _left_beside_queue(self, endings: Sequence[Ending], trace: Trace, main: str) -> tuple[Span, ...]:
         """The changes that ended without a landing, and may have been built with one that is still queued."""
         state, landed = self._state, {each.commit for each in trace.landings}
         first = min(state.queue, default=math.inf)
-        left = [
-            each.change
-            for each in endings
-            if first < _first_later_id(each.change)
-            if each.change.merged_as not in landed and each.change.reason not in ("conflict", "parent")
-        ]
-        # A new store knows no main from before an arrival.
-        if len(left) > MOST_SPANS or (not state.main and any(each.merged_as for each in left)):
+        beside = [each.change for each in endings if first < _first_later_id(each.change)]
+        merges = {each.change.merged_as for each in endings} - {None}
+        # A new store knows no main from before, and so no base that the builds of those days had.
+        if (state.took_over or not state.main) and ((beside and merges) or landed - merges):
             return (EVERYTHING,)
+        left = (
+            each
+            for each in beside
+            if each.merged_as not in landed and each.reason not in ("conflict", "parent")
+        )
         return tuple(Span(main, each.commit) for each in left)
 
     async def _withdraw(self, ids: Sequence[int]) -> list[int]:

@@ -3,11 +3,16 @@
 import msgspec
 from msgspec import Struct
 
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.core import apply_debts
 from tollgate.core.apply import note_needs
 from tollgate.core.apply_bases import bind, note_base
-from tollgate.core.model import Debt, Pause, Span
+from tollgate.core.apply_debts import REMEMBERED_FAILURES, keep_failed_with
+from tollgate.core.model import Change, Debt, Pause, Span
 from tollgate.core.state import State
+
+# So many of the latest ids are searched for failed changes, and so many at a time.
+RECALLED_IDS, IDS_AT_ONCE = 20_000, 1000
 
 
 class _OldPauses(Struct):
@@ -88,3 +93,22 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
     if state.format < 4:
         for id in state.queue:
             note_needs(state, state.changes[id])
+
+
+async def recall_failures(state: State, archive: Archive) -> None:
+    """Before format 4, only a change's builds say what it failed with, which its retry must show."""
+    if state.format >= 4:
+        return
+    ids, unmerged = range(state.next_change - 1, 0, -1)[:RECALLED_IDS], list[Change]()
+    for first in range(0, len(ids), IDS_AT_ONCE):
+        changes = await archive.changes(ids[first : first + IDS_AT_ONCE])
+        unmerged += (each for each in changes if each.state in ("failed", "withdrawn") and each.builds)
+        if sum(each.state == "failed" for each in unmerged) >= REMEMBERED_FAILURES:
+            break
+    for change in sorted(unmerged, key=lambda each: each.ended_at or 0):
+        builds = [row.build for row in await archive.builds(change.builds)]
+        main = change.failed_on or state.main
+        bases = (each.base for each in builds if each.kind == "chain" and each.binds)
+        keep_failed_with(
+            state, change.commit, [Span(base, main, of_main=True) for base in bases if base != main]
+        )
