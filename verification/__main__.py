@@ -6,19 +6,23 @@ import tempfile
 from pathlib import Path
 
 from verification import checks, evidence, faults, origin, trial
+from verification.forge import trial as forge_trial
+
+
+def report(breaches: dict[str, list[str]], figures: dict[str, object]) -> None:
+    for name, found in breaches.items():
+        print(f"{name}: {len(found)} breaches" if found else f"{name}: ok")
+        for line in found[:5]:
+            print(f"    {line}")
+    for name, figure in figures.items():
+        print(f"{name}: {figure}")
+    sys.exit(any(breaches.values()))
 
 
 def check(options) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         run = evidence.load(options.folder, Path(scratch))
-        breaches = checks.breaches(run)
-    for name, found in breaches.items():
-        print(f"{name}: {len(found)} breaches" if found else f"{name}: ok")
-        for line in found[:5]:
-            print(f"    {line}")
-    for name, figure in checks.coverage(run).items():
-        print(f"{name}: {figure}")
-    sys.exit(any(breaches.values()))
+        report(checks.breaches(run), checks.coverage(run))
 
 
 def try_and_check(options) -> None:
@@ -65,6 +69,13 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("--coordinators", type=int, default=3, help="the gate's")
     sub.add_argument("--workers", type=int, default=96, help="the gate's")
     sub.add_argument("--named-tests", action="store_true", help="give the gate a `test_pattern`")
+
+    sub = command("forge", lambda options: report(forge_trial.run(options), {}), "try a gate on a Gitea")
+    sub.add_argument("folder", type=Path, help="a new one, for the gate and the evidence")
+    sub.add_argument("--gitea", required=True, metavar="URL", help="one for trials: it gets new accounts")
+    sub.add_argument("--admin-file", type=Path, required=True, help="it holds an admin's NAME:PASSWORD")
+    sub.add_argument("--tollgate", default="tollgate", help="the command")
+    sub.add_argument("--drain", type=float, default=200, help="the most seconds to wait for the landings")
 
     sub = command("origin", lambda options: origin.create(options.folder), "make a new bare repository")
     sub.add_argument("folder", type=Path)

@@ -1,0 +1,1 @@
+"""The same kind of check for a gate that takes its approvals from a real Gitea."""
