@@ -192,6 +192,26 @@ def test_the_files_of_such_a_change_fail_no_other_that_needs_no_news(gate, proje
     gate.check_promises()
 
 
+def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
+    """No diff of its tree that shows them can pass, so the gate pauses."""
+    gate.job += f"; ! {CHANGED} | grep -q ^a/ || {CHANGED} --diff-filter=d | grep -q ^news/"
+    api = gate.up()
+    lacking = project.branch("lacking", {"a/test.sh": "true # edited\n"})
+    project.git("checkout", "--quiet", project.root)
+    project.git("rm", "--quiet", "news/first.md")
+    release = project.branch("release", {"b/old": "First\n"})
+    gate.cli("pause")
+    gate.hold()
+    first, second = api.approve(lacking), api.approve(release)
+    gate.chain_builds(2)
+    gate.release()
+    until(lambda: any(each["state"] == "failed" for each in api.get(f"/v1/changes/{second}/story")["builds"]))
+    gate.cli("resume")
+    assert api.endings(first) == ["failed"]
+    until(lambda: api.status()["main_health"] == "red" or api.change(second)["state"] != "queued")
+    assert api.change(second)["state"] == "queued"
+
+
 def test_a_change_that_does_not_merge_leaves_no_files_in_later_diffs(gate, project, tmp_path):
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")

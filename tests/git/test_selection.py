@@ -3,7 +3,7 @@
 import pytest
 
 from tests.git.rig import LINES, run_git
-from tollgate.git.merge import stand_ins
+from tollgate.git.merge import selection, stand_ins
 from tollgate.git.merge.folders import Folders
 from tollgate.git.merge.moves import Moves
 from tollgate.git.merge.selection import (
@@ -131,7 +131,38 @@ async def test_an_older_base_keeps_what_has_landed_in_the_diff(leader, host):
 async def test_an_edit_that_main_has_made_too_is_still_selected(leader, host):
     change = host.commit(host.first, {"src/lines.txt": LINES + "more\n"})
     host.set_main(host.commit(host.first, {"src/lines.txt": LINES + "more\n"}))
-    assert await selected(leader, host, change) == ["A src/lines.txt"]
+    assert await selected(leader, host, change) == ["M src/lines.txt"]
+
+
+@pytest.mark.parametrize("edits", [{"a/main.py": "2", "a/added.py": "2"}, {"a/new.py": ""}])
+async def test_a_file_that_differs_already_keeps_its_status(leader, host, edits):
+    base = host.commit(host.first, {"a/main.py": ""})
+    host.set_main(host.commit(base, {"a/main.py": "1", "a/added.py": "1"}))
+    assert await selected(leader, host, host.commit(host.main, edits), base) == [
+        "A a/added.py",
+        "M a/main.py",
+    ]
+
+
+async def test_a_large_files_twin_is_modified_too(leader, host, monkeypatch):
+    monkeypatch.setattr(selection, "MOST_TWIN_BYTES", 2)
+    change = host.commit(host.first, {"README": "edited\n"})
+    assert await selected(leader, host, change, as_twins=True) == ["M README"]
+
+
+@pytest.mark.parametrize(
+    ("path", "seen"),
+    [
+        ("app/src/billing/New.java", "app/src/core/A.java app/test.sh"),
+        ("app/schema.sql", "app/plugin/p.sql app/test.sh"),
+        ("app/src/core/New.java", "app/src/core/A.java"),
+    ],
+)
+async def test_a_borrowed_new_file_brings_a_neighbour_from_its_own_package(leader, host, path, seen):
+    files = ("app/test.sh", "app/src/core/A.java", "app/src/core/B.java", "app/plugin/p.sql")
+    host.set_main(host.commit(host.first, dict.fromkeys(files, "1")))
+    diff = await selected(leader, host, host.commit(host.main, {path: ""}), widely=False)
+    assert [each[2:] for each in diff] == seen.split()
 
 
 async def test_a_change_with_no_history_in_common_selects_nothing(leader, host):
@@ -224,6 +255,7 @@ async def test_a_landing_shows_its_own_edit_as_an_older_base_would(leader, host,
         ({"a/new.py": "1"}, ["A a/main.py", "A a/new.py"]),
         ({"a/first.py": "1"}, ["A a/main.py"]),
         ({"a/main.py": None}, ["D a/new.py"]),
+        ({"a/main.py": None, "a/other.py": "1"}, ["A a/other.py"]),
         ({"a/main.py": None, "c/main.py": LINES}, ["A c/main.py"]),
     ],
 )

@@ -58,11 +58,12 @@ LISTED = {
         ("what landed before a push is shown", "() if base_depth else state.landed_before_push", "()"),
     ],
     ("core/debts.py", BORROWED): [
+        ("main passes every file first", " and _main_passes_all_files(state, candidate)", ""),
         ("borrowed files fail nobody", "return ALL_FILES in also if", "return True or ALL_FILES in also if"),
         (
             "only a change that passes by itself gets a wider diff",
-            "if passes_by_itself(state, candidate) else []",
-            "if True else []",
+            " and not is_widened and passes_by_itself(state, candidate)",
+            " and not is_widened",
         ),
     ],
     ("core/proof.py", "tests/stories/test_control_rules.py"): [

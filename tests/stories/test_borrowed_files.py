@@ -73,6 +73,12 @@ def test_if_main_fails_the_borrowed_tests_the_gate_pauses_until_they_pass(gate):
     assert gate.change("C").state == "merged"
 
 
+@pytest.mark.parametrize("rounds", range(1, 9))
+def test_an_outage_of_them_leaves_it_no_debt_to_a_package_that_main_fails(gate, rounds):
+    play(gate, lambda _, diff, number: "O" in diff or ("A" in diff and number < rounds), rounds=25)
+    assert gate.change("C").state == "merged"
+
+
 @pytest.mark.parametrize("flakes", [1, 2, 3])
 def test_flakes_with_borrowed_files_fail_nobody(gate, flakes):
     left = iter(range(flakes))

@@ -357,6 +357,12 @@ def test_a_build_shows_what_it_leaves_out_of_a_running_one_so_that_ones_failure_
     assert diff(gate, without) == {"A", "B"} and land(gate, without)
 
 
+def test_it_does_not_if_that_one_has_yet_to_merge(gate):
+    gate.planner.start(candidate(gate, "AB"), "chain", 0, "it may conflict")
+    assert not gate.planner.start(candidate(gate, "B"), "chain", 0, "its turn").also
+    gate.settle()
+
+
 def test_a_change_owes_nothing_to_one_that_it_has_not_failed_with(gate):
     start(gate, "AB")
     start(gate, "CD")

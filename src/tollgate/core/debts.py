@@ -9,6 +9,7 @@ file beside them. So a failure blames a change only if its diff borrows nothing,
 
 from collections.abc import Iterable, Sequence
 
+from tollgate.core import controls
 from tollgate.core.model import ALL_FILES, EVERYTHING, Build, Candidate, Change, Span, shows_all
 from tollgate.core.state import State
 
@@ -53,13 +54,31 @@ def to_land(
 ) -> tuple[Span, ...]:
     """For a build that is meant to land it.
 
-    If it fails only with borrowed files, a wider diff may have what the job wants beside them.
+    If it fails only with borrowed files, a wider diff may have what the job wants beside them. A failure
+    would make it owe every file too, so it gets them only once main has passed them.
     """
     spans = merged(owed(state, candidate), () if base_depth else state.landed_before_push, more)
-    failed = _failed_borrowing(state, candidate) if passes_by_itself(state, candidate) else []
-    if shows_all(spans) or any(span.is_last_landings for each in failed for span in each.also):
-        return (*(span for span in spans if span.new), ALL_FILES)
-    return (*spans, Span.of_last_landings(state.main)) if len(failed) >= TRIES_BEFORE_WIDENING else spans
+    if shows_all(spans) or (_needs_all_files(state, candidate) and _main_passes_all_files(state, candidate)):
+        return _with_all_files(spans)
+    is_stuck = len(_failed_borrowing(state, candidate)) >= TRIES_BEFORE_WIDENING
+    is_widened = any(span.is_last_landings for span in spans)
+    if is_stuck and not is_widened and passes_by_itself(state, candidate):
+        return (*spans, Span.of_last_landings(state.main))
+    return spans
+
+
+def _needs_all_files(state: State, candidate: Candidate) -> bool:
+    failed = (each for each in state.chain_builds(candidate) if each.failure)
+    has_failed_wider = any(span.is_last_landings for each in failed for span in each.also)
+    return has_failed_wider and passes_by_itself(state, candidate)
+
+
+def _main_passes_all_files(state: State, candidate: Candidate) -> bool:
+    return any(each.state == "passed" and ALL_FILES in each.also for each in controls.of(state, candidate))
+
+
+def _with_all_files(spans: Sequence[Span]) -> tuple[Span, ...]:
+    return (*(span for span in spans if span.new), ALL_FILES)
 
 
 def may_come_to_owe(state: State, candidate: Candidate) -> list[Span]:
@@ -72,7 +91,7 @@ def may_come_to_owe(state: State, candidate: Candidate) -> list[Span]:
     at_risk = [
         each
         for each in others
-        if each.oldest_base and not (each.void or each.has_failed or each is candidate)
+        if each.tree and each.oldest_base and not (each.void or each.has_failed or each is candidate)
     ]
     ahead = {each.change or 0 for other in at_risk for each in state.lineage(other, root.depth)}
     held = {each.change for each in state.lineage(candidate, root.depth)} if ahead else set()
@@ -83,7 +102,7 @@ def to_blame(state: State, candidate: Candidate, base_depth: int) -> tuple[Span,
     """For the builds and controls that are meant to fail it. First it is tried with nothing borrowed."""
     spans = to_land(state, candidate, base_depth)
     if passes_by_itself(state, candidate):
-        return spans
+        return _with_all_files(spans) if _needs_all_files(state, candidate) else spans
     return tuple(span for span in spans if not span.is_borrowed)
 
 

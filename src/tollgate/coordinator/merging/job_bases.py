@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable, Hashable
 from typing import NamedTuple
 
-from tollgate.core.model import Build, Probe, Span
+from tollgate.core.model import ALL_FILES, Build, Probe, Span
 from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge import selection
@@ -54,7 +54,13 @@ class JobBases:
                 widely=build.purpose == "control" and not is_widest,
                 as_twins=build.with_landed or is_widest,
             )
-        return await self._widened(build, base, made, tree) if is_widest else made
+        if is_widest:
+            made = await self._widened(build, base, made, tree)
+        if subject and ALL_FILES in build.also:
+            # The suspect's own build lacks these, and the job may want one, such as a news file.
+            own = await selection.touched_between(objects, fork, subject.commit)
+            made = self._made[build.id] = await selection.write_hiding_deletions(objects, made, tree, own, at)
+        return made
 
     async def base_of_probe(self, build: Build, probe: Probe, tree: str, main: Main) -> str:
         change = self._state.changes[build.change or 0]
@@ -150,7 +156,7 @@ class JobBases:
         if not span.new or await mirror.fetch(id for id in commits if not mirror.has(id)):
             return None
         if span.is_last_landings:
-            before = selection.before_recent_landings(mirror.objects, span.new)
+            before = selection.before_recent_landings(mirror.objects, span.new, only_landings=True)
             return await self._landed_between(before, span.new, main)
         if span.reached:
             (then,), (now,) = [await self._beyond(span.new, each, main) for each in (span.old, base)]

@@ -22,7 +22,7 @@ from tollgate.runtime.turns import Turns
 
 RECENT_LANDINGS = 8
 PATHS_PER_TURN = 200
-# A larger file has no twin, and shows as added.
+# The twin of a larger file is empty.
 MOST_TWIN_BYTES = 2**20
 
 
@@ -35,12 +35,12 @@ class Touched(NamedTuple):
     landed_as: str | None = None
 
 
-def before_recent_landings(objects: Objects, commit: str) -> str:
+def before_recent_landings(objects: Objects, commit: str, *, only_landings: bool = False) -> str:
     """The commit of main from which the gate's last few landings led to this one.
 
-    If someone else made this one, as for a new gate, then anybody's commits count.
+    If someone else made this one, as for a new gate, then anybody's commits count, unless `only_landings`.
     """
-    only_landings = _is_landing(objects, commit)
+    only_landings |= _is_landing(objects, commit)
     for _ in range(RECENT_LANDINGS):
         parents = objects.parents_of(commit)
         if not parents or (only_landings and not _is_landing(objects, commit)):
@@ -80,20 +80,29 @@ async def write_showing(
         for path in touched.files.keys() - shown:
             changed = await _followed(moves, touched, touched.files[path], tested)
             await reveal(changed.path, _as_it_was(tested, changed, has_landed=bool(touched.landed_as)))
+    here = StandIns(objects, tested)
     for touched in borrowed:
         fork = Folders(objects, bytes.fromhex(objects.tree_of(touched.fork)))
         # From its own fork, so that every diff which borrows this work shows the same ones.
-        stand_ins = StandIns(objects, fork)
+        at_fork = StandIns(objects, fork)
         for edit in touched.files.values():
-            changed, has_neighbour = await _followed(moves, touched, edit, tested), False
-            for path in () if edit.old.id else stand_ins.beside(edit.path):
-                neighbour = await moves.follow(edit._replace(path=path), touched.fork, tested)
-                if has_neighbour := bool(_file(tested.entry(neighbour.path)).id):
-                    await reveal(neighbour.path, ABSENT)
-            if (present := _file(tested.entry(changed.path))).id:
+            changed = await _followed(moves, touched, edit, tested)
+            neighbours = {
+                (await moves.follow(edit._replace(path=path), touched.fork, tested)).path
+                for path in (() if edit.old.id else at_fork.beside(edit.path))
+            }
+            present = _file(tested.entry(changed.path))
+            kept = {path for path in neighbours if _file(tested.entry(path)).id}
+            if kept != neighbours or not (kept or present.id):
+                kept |= here.beside(changed.path) if changed.new.id else set()
+            for path in kept:
+                await reveal(path, ABSENT)
+            if present.id:
                 # It must not seem to be undone, as a check of compatibility would then fail.
-                await reveal(changed.path, _twin(objects, present) if _file(changed.old).id else ABSENT)
-            elif not has_neighbour:
+                await reveal(
+                    changed.path, _twin(objects, present, changed) if _file(changed.old).id else ABSENT
+                )
+            elif not kept:
                 await reveal(changed.path, _as_deleted(tested, changed))
     return await _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
 
@@ -173,7 +182,7 @@ async def write_base(
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
         present = tested.entry(path)
         if present.id and not is_folder(present):
-            edits[path] = _twin(objects, present) if as_twins else ABSENT if new == present else new
+            edits[path] = _twin(objects, present, changed) if as_twins else _undone(present, changed)
             if not stand_ins.is_stub(path, present):
                 continue
         chosen = stand_ins.of(path) if widely else stand_ins.beside(path)
@@ -184,16 +193,35 @@ async def write_base(
     # The base lacks the stand-ins, so they show as added, like the files that they stand in for.
     paths = {path for chosen in standing for path in chosen}
     folders = {path for path in paths if not path or is_folder(tested.entry(path))}
-    made = await _write_child(objects, base, dict.fromkeys(paths - folders, ABSENT) | edits, change, at)
+    # What differs already keeps its status, which the suspect's own diff has too.
+    start, edits = (
+        Folders(objects, bytes.fromhex(objects.tree_of(base))),
+        dict.fromkeys(paths - folders, ABSENT) | edits,
+    )
+    edits = {path: entry for path, entry in edits.items() if start.entry(path) == tested.entry(path)}
+    made = await _write_child(objects, base, edits, change, at)
     return await write_widest(objects, base, made, tree, at, folders) if folders else made
 
 
-def _twin(objects: Objects, entry: Entry) -> Entry:
+async def write_hiding_deletions(objects: Objects, base: str, tree: str, change: Touched, at: float) -> str:
+    """A child of `base` that does not show the files which the change deletes and the tree still has."""
+    tested = Folders(objects, bytes.fromhex(tree))
+    deleted = (path for path, edit in change.files.items() if not edit.new.id)
+    edits = {path: entry for path in deleted if (entry := _file(tested.entry(path))).id}
+    return await _write_child(objects, base, edits, "all that a change leaves", at) if edits else base
+
+
+def _twin(objects: Objects, entry: Entry, changed: Difference) -> Entry:
     """The file but for its last line break. A job that reads the patch sees that, and no check minds it."""
-    if not stat.S_ISREG(entry.mode) or objects.size_of(entry.id) > MOST_TWIN_BYTES:
-        return ABSENT
-    content = objects.read(entry.id)
+    if not stat.S_ISREG(entry.mode):
+        return _undone(entry, changed)
+    content = objects.read(entry.id) if objects.size_of(entry.id) <= MOST_TWIN_BYTES else b"\n"
     return Entry(entry.mode, objects.write_blob(content[:-1] if content.endswith(b"\n") else content + b"\n"))
+
+
+def _undone(entry: Entry, changed: Difference) -> Entry:
+    """The change's version of the file, unless the tree has that."""
+    return _file(changed.old if changed.new == entry else changed.new)
 
 
 def _is_landing(objects: Objects, commit: str) -> bool:

@@ -62,17 +62,24 @@ class StandIns:
         return all(map(_NO_CODE.match, self._objects.read(entry.id).splitlines()))
 
     def beside(self, path: bytes) -> frozenset[bytes]:
-        """At most one file, for a job that selects by folder. Any further neighbour is another package."""
-        folder = path.rpartition(b"/")[0]
-        nearest, id = self._tree.folders_to(folder)[0]
-        files = [each for each, _ in self._files(nearest, id)]
-        if not folder or nearest != folder:
-            files = [each for each in files if each.rpartition(b"/")[0] == nearest]
-        alike = [each for each in files if _suffix_of(each) == _suffix_of(path)]
-        if nearest:
-            return frozenset((alike or files)[:1])
-        # A file at the top is in no package, so a job may go by its type.
-        return frozenset(() if folder else alike[:1])
+        """A few files that make a job which selects by folder, or by type, run what it would for this one."""
+        folder, suffix = path.rpartition(b"/")[0], _suffix_of(path)
+        *way, (_, top) = self._tree.folders_to(folder)
+        if not way:
+            # A new folder at the top is a new package. A file there is in none, so only its type counts.
+            at_top = (each for each in self._directly_in(b"", top) if _suffix_of(each) == suffix)
+            return frozenset(() if folder else islice(at_top, 1))
+        own = self._directly_in(*way[0])
+        if alike := [each for each in own if _suffix_of(each) == suffix]:
+            return frozenset(alike[:1])
+        # The package may begin further up, and a deeper folder may be another.
+        nearest = next(filter(None, (self._directly_in(*each) for each in way)), [])
+        inside = [each for each, _ in self._files(*way[0])]
+        alike = [each for each in inside if _suffix_of(each) == suffix]
+        return frozenset(nearest[:1] + (alike or inside)[:1])
+
+    def _directly_in(self, folder: bytes, id: bytes) -> list[bytes]:
+        return [path for path, _ in self._files(folder, id) if path.rpartition(b"/")[0] == folder]
 
     def _choose(self, nearest: bytes, kind: _Kind, is_own_folder: bool) -> frozenset[bytes]:
         """A source file in an existing folder has that folder's tests, so close neighbours will do."""
