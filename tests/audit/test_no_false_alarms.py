@@ -115,6 +115,19 @@ def test_a_landing_that_was_forced_off_main_in_lost_records(story, is_lost_later
     assert RESTORED in findings.unchecked
 
 
+def test_a_dry_run_whose_record_does_not_say_so(story):
+    """Retention has trimmed that pause, or a backup's pause outranks it."""
+    a = story.approve()
+    dry = list(story.events)
+    story.merge(a)
+    story.end_on_origin(a, "merged", merged_as=story.main)
+    story.events, story.ran = dry, []
+    seen = evidence.Evidence(story.events, story.git, story.main, story.main)
+    assert [breach.check for breach in checks.audit(seen)[1].breaches] == ["unexplained"]
+    seen.dry_run = True
+    assert checks.audit(seen)[1].breaches == []
+
+
 def test_a_dry_run_beside_a_live_gate(story):
     a = story.approve()
     dry = list(story.events)

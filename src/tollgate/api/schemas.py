@@ -323,6 +323,7 @@ class Status(Struct, kw_only=True):
     other_gate: str | None = None
     # It is a live gate's backup in a dry run, which only answers questions and has no workers.
     is_backup: bool = False
+    dry_run: bool = False
     # The address of each coordinator, by name.
     api: dict[str, str] = {}
 

@@ -11,6 +11,7 @@ from tollgate.audit.witness_checks import check_clients, check_workers
 def audit(evidence: Evidence) -> tuple[History, Findings]:
     findings = Findings()
     history = replay(evidence.events, findings)
+    history.dry_run |= evidence.dry_run
     GitChecks(evidence, history, findings).run()
     check_clients(evidence.clients, history, findings)
     check_workers(evidence.ran, history, findings)

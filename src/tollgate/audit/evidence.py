@@ -65,6 +65,8 @@ class Evidence:
     clients: list[Exchange] = field(default_factory=list)
     ran: list[Ran] = field(default_factory=list)
     branch: str = "main"
+    # The record may not say so: it is trimmed, or a backup that is only looked at.
+    dry_run: bool = False
 
 
 async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:

@@ -124,4 +124,6 @@ async def _read_live(
             "which origin? Give --repo or --config, so that the audit need not take the gate's word for it"
         )
     async with gate.client() as client:
-        return await evidence.read_live(client, repo, branch or "main", scratch, credentials)
+        found = await evidence.read_live(client, repo, branch or "main", scratch, credentials)
+        found.dry_run = (await client.get("/v1/status")).get("dry_run", False)
+        return found

@@ -89,5 +89,6 @@ class Views:
             notices=self._notices(),
             other_gate=other_gate,
             is_backup=self._takeover.branch is BranchState.LOOKING,
+            dry_run=self._config.repo.dry_run,
             api=self._config.cluster.coordinators,
         )
