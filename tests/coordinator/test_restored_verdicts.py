@@ -116,7 +116,9 @@ async def test_a_commit_that_is_approved_again_runs_the_tests_that_it_failed(
 
 
 @pytest.mark.parametrize("backup", ["is empty", "has both"])
-@pytest.mark.parametrize("first_is", ["withdrawn", "merged by hand", "merged by hand meanwhile", "overtaken"])
+@pytest.mark.parametrize(
+    "first_is", ["withdrawn", "merged by hand", "merged by hand meanwhile", "overtaken", "in conflict"]
+)
 async def test_a_queued_change_still_runs_the_tests_that_it_failed(site, monkeypatch, backup, first_is):
     jobs, host = Jobs(site, monkeypatch), site.host
     await lead_until_caught_up(site)
@@ -130,6 +132,9 @@ async def test_a_queued_change_still_runs_the_tests_that_it_failed(site, monkeyp
         await site.ask(lambda service: service.withdraw(first.id))
     elif first_is == "overtaken":
         await site.ask(lambda service: service.promote(second.id, urgent=False))
+    elif first_is == "in conflict":
+        host.set_main(host.commit(host.main, {"a/test": "another edit\n"}))
+        assert (await site.verdict(first.id)).reason == "conflict"
     elif first_is == "merged by hand":
         host.set_main(test)
         await site.verdict(first.id)

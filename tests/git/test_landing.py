@@ -1,5 +1,6 @@
 import asyncio
 import itertools
+import time
 
 import pytest
 
@@ -184,7 +185,9 @@ async def test_a_pin_keeps_its_commit_and_its_facts(host, leaders, leader):
     host.git("fsck", "--strict")
 
     new = await leaders.next()
-    assert await new.origin.read_pins() == [Pin(1, 5, change)]
+    assert await new.origin.read_pins() == [
+        Pin(1, 5, change, approved_at=pytest.approx(time.time(), abs=600))
+    ]
     await new.land(change.commit)
     await new.origin.unpin(new.mark, [name, "0-0", "refs/heads/main"])
     assert await new.origin.read_pins() == []
@@ -258,6 +261,16 @@ async def test_the_check_finds_a_host_that_would_refuse_us(host, leader, hook, s
     with pytest.raises(PushRefused, match=complaint):
         await leader.origin.check()
     assert host.main == host.first
+
+
+@pytest.mark.parametrize(("method", "title"), [("merge", "Merge change 1"), ("squash", "PROJ-1 Add a")])
+async def test_the_check_passes_a_host_that_wants_a_ticket_in_each_authors_commit(
+    leaders, host, method, title
+):
+    host.set_main(host.commit(host.first, {"a": "a\n"}, title))
+    untitled = 'git log --no-merges --format=%s "$2..$3" | grep -qv ^PROJ-'
+    host.hook("update", f'[ "$1" != refs/heads/main ] || ! {untitled}')
+    await (await leaders.next(merge_method=method)).origin.check()
 
 
 async def test_the_check_finds_a_host_that_hides_the_gates_refs(host, leader):

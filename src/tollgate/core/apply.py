@@ -128,6 +128,7 @@ def apply(state: State, record: r.Record) -> None:
             state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
             state.untraced = set(record.untraced)
+            state.trend.add_queue(record.at, len(state.queue))
             apply_bases.caught_up(state)
             apply_debts.caught_up(state, record.left)
             apply_orders.note_order(state)
@@ -159,19 +160,23 @@ def apply(state: State, record: r.Record) -> None:
 
 
 def _approve(state: State, record: r.Approved) -> None:
-    change = Change(
-        **msgspec.structs.asdict(record.approval), approved_at=record.at, place=record.approval.id
-    )
+    at = record.first_at or record.at
+    change = Change(**msgspec.structs.asdict(record.approval), approved_at=at, place=record.approval.id)
     state.changes[change.id] = change
     if not state.queue:
         state.progress_at = record.at
     state.queue.insert(state.position(change), change.id)
-    state.trend.add_approval(record.at, len(state.queue))
+    state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
     apply_debts.approved(state, change)
     _cover(state, change)
     note_needs(state, change)
+
+
+def _queue_length(state: State) -> int | None:
+    """While a restore replays the past, the queue is not that of those days."""
+    return len(state.queue) if state.known_below is None else None
 
 
 def note_needs(state: State, change: Change) -> None:
@@ -263,7 +268,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     _forget_needs(state, change)
     if ending != "failed":
         change.because_of, change.evidence = (), ()
-    state.trend.add_ending(change, at, len(state.queue))
+    state.trend.add_ending(change, at, _queue_length(state))
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     _end_pause_over(state, id)

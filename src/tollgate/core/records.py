@@ -110,8 +110,10 @@ class EndingsSaved(Fact, frozen=True):
     last: str = ""
 
 
-class Approved(Fact, frozen=True):
+class Approved(Fact, frozen=True, omit_defaults=True):
     approval: Approval
+    # When it was given, if a restore has brought it back.
+    first_at: float | None = None
 
 
 class KeyAdded(Fact, frozen=True):

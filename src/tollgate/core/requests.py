@@ -36,9 +36,10 @@ class Requests:
         return change
 
     @fatal_errors
-    def approve(self, now: float, approval: Approval) -> Change:
+    def approve(self, now: float, approval: Approval, first_at: float | None = None) -> Change:
         """`repeat` must have found nothing."""
-        self._write(r.Approved(now, msgspec.structs.replace(approval, needs=needs_of(self._state, approval))))
+        approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
+        self._write(r.Approved(now, approval, first_at))
         return self._state.changes[approval.id]
 
     @fatal_errors

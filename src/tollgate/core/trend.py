@@ -1,5 +1,6 @@
 """The last day's queue, verdicts and worker time, in a few hundred periods. A young gate has shorter ones."""
 
+import bisect
 import copy
 import itertools
 from collections.abc import Iterable
@@ -104,10 +105,13 @@ class Trend(Struct):
                 total.add(period)
         return total
 
-    def add_approval(self, at: float, queued: int) -> None:
+    def add_queue(self, at: float, queued: int) -> None:
+        self._add(Period(int(at), queued=queued))
+
+    def add_approval(self, at: float, queued: int | None) -> None:
         self._add(Period(int(at), approved=1, queued=queued))
 
-    def add_ending(self, change: Change, at: float, queued: int) -> None:
+    def add_ending(self, change: Change, at: float, queued: int | None) -> None:
         self._add(_ending(change, at, queued))
 
     def periods_without(self, ended: Iterable[Change]) -> list[Period]:
@@ -152,6 +156,8 @@ class Trend(Struct):
 
     def _fold(self, part: Period) -> None:
         start = part.start - part.start % self.period_seconds
-        if not self.periods or self.periods[-1].start != start:
-            self.periods.append(Period(start))
-        self.periods[-1].add(part)
+        # A restore brings back the past, and a new leader's clock may be behind.
+        place = bisect.bisect_left(self.periods, start, key=lambda period: period.start)
+        if place == len(self.periods) or self.periods[place].start != start:
+            self.periods.insert(place, Period(start))
+        self.periods[place].add(part)

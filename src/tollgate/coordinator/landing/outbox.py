@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing.orders import orders_of
-from tollgate.coordinator.storage.archive import Archive, BuildRow
+from tollgate.coordinator.storage.archive import Archive, BuildRow, kept_paths
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change, Ending, Landing
 from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
@@ -265,7 +265,7 @@ class Outbox:
 
 
 def ending_of(state: State, change: Change, row: BuildRow | None = None) -> Ending:
-    ending = Ending(replace(change, paths=(), builds=[], candidates=[]))
+    ending = Ending(replace(change, paths=kept_paths(change), builds=[], candidates=[]))
     if change.state != "merged":
         ending = replace(ending, failed_with=state.failed_with.get(change.commit, ()))
     if row is None:

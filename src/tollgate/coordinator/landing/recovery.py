@@ -166,11 +166,7 @@ class Recovery:
         # A new store knows no main from before, and so no base that the builds of those days had.
         if (state.took_over or not state.main) and ((beside and merges) or landed - merges):
             return (EVERYTHING,)
-        left = (
-            each
-            for each in beside
-            if each.merged_as not in landed and each.reason not in ("conflict", "parent")
-        )
+        left = (each for each in beside if each.merged_as not in landed)
         return tuple(Span(main, each.commit) for each in left)
 
     async def _withdraw(self, ids: Sequence[int]) -> list[int]:
@@ -238,6 +234,7 @@ class Recovery:
         # A pin whose push got no answer was not acknowledged, and a later one has its key or its id.
         in_order = sorted(pins, key=lambda pin: (pin.epoch, pin.approval.id, -len(pin.approval.covers)))
         by_id = {pin.approval.id: pin.approval for pin in in_order}
+        times = {pin.approval.id: pin.approved_at for pin in in_order}
         by_key = {
             pin.approval.key: pin.approval for pin in in_order if by_id[pin.approval.id] is pin.approval
         }
@@ -249,7 +246,8 @@ class Recovery:
             known = {change.id: change for change in await self._archive.changes(named)}
             for each in batch:
                 if not (each.id in known or each.key in keys or self._is_queued(each.commit)):
-                    self._engine.request(Requests.approve, _as_of_now(each, known, landed_before))
+                    approval = _as_of_now(each, known, landed_before)
+                    self._engine.request(Requests.approve, approval, times[each.id])
                 await asyncio.sleep(0)
 
     def _is_queued(self, commit: str) -> bool:

@@ -8,12 +8,13 @@ change, so each fence is a new commit. Once a later leader has moved it, nothing
 import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.core.model import Approval, Ending
+from tollgate.core.model import Approval, Change, Ending
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import Landed, LandingStep, read_landings, write_merge
 from tollgate.git.mirror import squash_history as history
@@ -190,7 +191,8 @@ class Origin:
         """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
         wanted = [*((approval, None) for approval in approvals), *other_keys]
         await self._mirror.require(approval.commit for approval, _ in wanted)
-        pins = [Pin(epoch, index, _facts_of(approval), self._owner().gate, key) for approval, key in wanted]
+        gate = self._owner().gate
+        pins = [Pin(epoch, index, _facts_of(each), gate, key, _time_of(each)) for each, key in wanted]
         if edits := self.pins.adding(pins):
             try:
                 await self._push(self.pins.refspecs(edits))
@@ -311,10 +313,13 @@ class Origin:
         branch = self._mirror.branch
         for _ in range(CHECK_TRIES):
             main = await self.read_main()
-            child = self._objects.write_commit(main.tree, [main.commit], _PROBE)
+            # The host may have rules for authors' titles, which main's own has met.
+            message = f"{self._objects.title_of(main.commit)}\n\n{_PROBE}"
+            child = self._objects.write_commit(main.tree, [main.commit], message)
             if self._mirror.repo.merge_method == "merge":
-                # The host may require linear history.
-                child = self._objects.write_commit(main.tree, [main.commit, child], _PROBE)
+                # It may also require linear history. An old commit as second parent needs no message.
+                second = self._objects.parents_of(main.commit) or [child]
+                child = self._objects.write_commit(main.tree, [main.commit, second[0]], _PROBE)
             refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
             if not refusal or refusal.states <= usual:
                 return
@@ -460,6 +465,11 @@ class Origin:
         except PushRefused as refusal:
             return refusal
         return None
+
+
+def _time_of(approval: Approval) -> float:
+    """A new one is recorded as soon as it is pinned."""
+    return approval.approved_at if isinstance(approval, Change) else round(time.time(), 3)
 
 
 def _facts_of(approval: Approval) -> Approval:

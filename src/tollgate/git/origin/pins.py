@@ -45,6 +45,7 @@ class Pin(Struct, frozen=True, omit_defaults=True):
     gate: str = ""
     # A queued commit that is approved again under another key gets one more pin, for that key.
     other_key: str | None = None
+    approved_at: float | None = None
 
     @property
     def key(self) -> str:

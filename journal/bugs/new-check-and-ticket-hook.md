@@ -1,0 +1,13 @@
+# `check` failed a host that wants a ticket in each commit
+
+**Found by** an independent, model-run tester of the operator's tools.
+
+**How it showed.** A hook asked for a ticket in the title of each commit on main, merges excepted. The gate landed changes there, but `check` and a first `up` said that it may not push.
+
+**Cause.** The doomed push to main held a plain commit with the gate's own title, which no landing does.
+
+**Fix.** Under `merge`, its second parent is main's own parent. Under `squash`, or if main has one commit, the plain commit has main's title.
+
+**Test.** `test_the_check_passes_a_host_that_wants_a_ticket_in_each_authors_commit`.
+
+**Cost.** None. Under `squash`, such a host is still refused while main's tip has no ticket itself.

@@ -1,0 +1,45 @@
+"""A restore leaves waits, projects and trends as they were."""
+
+import pytest
+
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, take_backup
+from tests.git.rig import PINS
+from tollgate.core.model import Change
+from tollgate.core.trend import LONGEST_PERIOD_SECONDS, Trend
+
+
+@pytest.mark.parametrize("pin", ["as it was made", "made again"])
+async def test_changes_that_come_back_keep_their_times_and_projects(site, pin):
+    async def projects():
+        report = await site.ask(lambda service: service.report(2, 10))
+        return {each.name: each.merged for each in report.projects if each.merged}
+
+    await lead_until_caught_up(site)
+    backup = await take_backup(site)
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    site.farm.held = True
+    queued = await site.approve(site.host.change("B"))
+    if pin == "made again":
+        site.host.delete_refs(PINS)
+        await (await lead_until_caught_up(site)).checkpoints.lander_has_had_its_turn()
+    assert await projects() == {"src": 1}
+    await catch_up_from(site, backup)
+    assert await projects() == {"src": 1}
+    # A first pin is made just before the approval is recorded.
+    assert queued.approved_at - 60 < (await site.change(queued.id)).approved_at <= queued.approved_at + 0.002
+    periods = (await site.ask(lambda service: service.trends())).periods
+    assert [each.queued for each in periods if each.queued is not None] == [1]
+
+
+def test_endings_from_the_past_go_into_their_own_periods():
+    trend, seconds = Trend(period_seconds=LONGEST_PERIOD_SECONDS), LONGEST_PERIOD_SECONDS
+    trend.add_approval(9 * seconds, 1)
+    for id in range(150):
+        trend.add_approval(0, None)
+        change = Change(id=id, commit="", key="", approved_at=0, place=id, state="merged")
+        trend.add_ending(change, seconds, None)
+    assert [(each.start // seconds, each.approved, each.merged) for each in trend.periods] == [
+        (0, 150, 0),
+        (1, 0, 150),
+        (9, 1, 0),
+    ]
