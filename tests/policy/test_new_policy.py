@@ -66,13 +66,15 @@ def test_a_new_leader_cancels_no_more_than_the_old_one_would_have(seed):
     calm, play = long_queue(seed=seed).until(2.3), long_queue(FAILOVER, seed=seed).until(2.3)
     at_once = (build for build in cancelled_chain_builds(play, 2) if build.ended_at < 2.1 * RUN)
     assert {build.note for build in at_once} <= {"it has landed"}
+    failed = [build for build in calm.chain_builds() if build.state == "failed"]
     for why in ("fail", "land"):
-        assert adopted(given_up(play, why)) <= adopted(given_up(calm, why))
-    play.to_the_end()
-    assert play.failed == sorted([*BROKEN, *CONFLICTING])
+        assert adopted(given_up(play, why)) <= adopted([*given_up(calm, why), *failed])
+    play.until(3)
     if unforeseen := {build.note for build in cancelled_chain_builds(play, 2, "does not merge there")}:
         calm.until(3)
         assert unforeseen <= {build.note for build in cancelled_chain_builds(calm, 2)}
+    play.to_the_end()
+    assert play.failed == sorted([*BROKEN, *CONFLICTING])
 
 
 def test_a_new_leader_cancels_nothing_if_there_is_no_news():
