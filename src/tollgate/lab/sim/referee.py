@@ -217,6 +217,9 @@ class Referee:
         self.queue.remove(change)
         self._reach.clear()
         self.endings[change] = ending
+        if ending == "merged":
+            # If main then loses them, no approval from before brings them back.
+            self._on_reached({"commits": self._covers(change)})
 
     def _on_withdrawn(self, record: Json) -> None:
         landing = [id for step in self._intent["steps"] for id in step["changes"]] if self._intent else []
