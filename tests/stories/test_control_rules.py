@@ -4,7 +4,7 @@ import pytest
 
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
 from tollgate.core import bases, controls, proof, rules
-from tollgate.core.control_planner import RETRY_SECONDS
+from tollgate.core.control_planner import EARLY_ROUNDS, RETRY_SECONDS
 from tollgate.core.model import Base
 from tollgate.core.policy import Idle
 
@@ -228,3 +228,15 @@ def test_the_last_control_is_timed_to_end_just_after_the_deciding_build(gate):
     assert gate.running == ["AB"]
     gate.wait(11)
     assert gate.running == ["-B", "AB"]
+
+
+@pytest.mark.parametrize("outcome", ["passed", "failed"])
+def test_only_rounds_without_a_pass_keep_a_suspect_from_more_controls_until_it_is_first(gate, outcome):
+    fail(gate, suspect(gate, "AB"))
+    for _ in range(EARLY_ROUNDS):
+        gate.wait(1)
+        one, other = (control(gate, "AB") for _ in range(2))
+        ends(gate, one, "failed")
+        ends(gate, other, outcome)
+    is_allowed = gate.planner.controls.next_round_at(candidate(gate, "AB")) is not None
+    assert is_allowed == (outcome == "passed")

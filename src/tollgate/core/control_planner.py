@@ -1,5 +1,6 @@
 """Starts the controls. A policy only says whom it suspects, and `controls` says what a control shows."""
 
+import math
 from bisect import bisect_left
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from tollgate.core.state import State
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
 # changes, it gets one more copy.
 COPY_AT = (16, 128)
-# Controls may fail because of a change ahead, so until a suspect is the head they get only so many rounds.
+# Controls may fail because of a change ahead, so until a suspect is the head only so many rounds may fail.
 EARLY_ROUNDS = 2
 # After a control has failed on main, a short outage gets this long to end, or a run if that is less.
 RETRY_SECONDS = 5.0
@@ -27,9 +28,13 @@ class ControlPlanner:
     def next_round_at(self, suspect: Candidate) -> float | None:
         """When more controls may start for it. None: not before some build has ended."""
         state, now = self._state, self._ledger.now
-        failed = [each for each in controls.of(state, suspect) if each.state == "failed"]
+        own = controls.of(state, suspect)
+        failed = [each for each in own if each.state == "failed"]
         if suspect.change != state.queue[0]:
-            return now if len({each.planned_at for each in failed}) < EARLY_ROUNDS else None
+            # A pass shows that the prefix is sound, so what failed until then had only flaked.
+            passed_at = max((each.planned_at for each in own if each.state == "passed"), default=-math.inf)
+            rounds = {each.planned_at for each in failed if each.planned_at > passed_at}
+            return now if len(rounds) < EARLY_ROUNDS else None
         if not (failures := state.doubt.failing.get(state.queue[0])):
             return now
         awaited = (each for each in controls.of_main(state) if not controls.is_long_shot(state, each))
