@@ -371,11 +371,12 @@ def test_a_change_owes_nothing_to_one_that_it_has_not_failed_with(gate):
 
 
 def test_a_carrier_lands_a_change_only_if_it_shows_what_that_owes(gate):
+    carrier = passed(gate, "BC")
     start(gate, "AB")
     gate.fails("AB")
     gate.withdraw("A")
     with pytest.raises(RuleViolation, match="ran more tests"):
-        land(gate, passed(gate, "BC"))
+        land(gate, carrier)
 
 
 def test_a_build_that_fails_after_its_change_was_promoted_binds_what_it_showed(gate):

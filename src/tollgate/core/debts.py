@@ -98,6 +98,16 @@ def may_come_to_owe(state: State, candidate: Candidate) -> list[Span]:
     return [Span(state.main, state.changes[id].commit) for id in sorted(ahead) if id not in held]
 
 
+def is_lent(state: State, change: Change) -> bool:
+    """Whether the builds behind it show what it owes, so that they can carry it.
+
+    That ends once it has failed with more than its own diff. Otherwise files that fail a job would go from
+    each failed carrier to the next.
+    """
+    builds = state.builds_of(change) if change.id in state.debts else ()
+    return not any(each.kind == "chain" and each.failure and each.also for each in builds)
+
+
 def to_blame(state: State, candidate: Candidate, base_depth: int) -> tuple[Span, ...]:
     """For the builds and controls that are meant to fail it. First it is tried with nothing borrowed."""
     spans = to_land(state, candidate, base_depth)

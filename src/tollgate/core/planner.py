@@ -85,6 +85,10 @@ class Planner:
         """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
         return rules.verdict(self._state, candidate, self._pauses.machines) is not None
 
+    def may_be_carried(self, change: Change) -> bool:
+        """If not, it needs a pass of its own."""
+        return self.max_carry > 1 and debts.is_lent(self._state, change)
+
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
 
@@ -133,7 +137,10 @@ class Planner:
         also = tuple[Span, ...]()
         if kind == "chain":
             # The search for a fix leaves out the whole queue, and must not show it.
-            more = debts.may_come_to_owe(state, candidate) if purpose == "queue" else ()
+            more = debts.may_come_to_owe(state, candidate) if purpose == "queue" else []
+            for carried in bases.carried_by(state, candidate, self.max_carry):
+                if self.may_be_carried(state.changes[carried.change or 0]):
+                    more += debts.owed(state, carried)
             also = debts.to_land(state, candidate, base.depth, more)
         planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
         return self._ledger.begin(planned)

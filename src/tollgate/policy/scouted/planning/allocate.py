@@ -115,7 +115,7 @@ class Allocator:
                     self._try_suspect(link)
             elif any(build.state == "passed" for build in builds):
                 pass
-            elif planner.max_carry == 1 or (n + 1 < len(links) and links[n + 1].out):
+            elif not planner.may_be_carried(link.change) or (n + 1 < len(links) and links[n + 1].out):
                 why = "A second run, in case the first one flakes" if builds else "Nothing can carry it"
                 self._start(link, self._copies(link) - len(builds), why)
             elif link.position == 0 or link.chance > tuning.doubted_above:
