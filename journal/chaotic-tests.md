@@ -51,7 +51,7 @@ The test of a named partner looks its change up at the planned moment, so it cou
 
 ## The assertions from before 8961444
 
-Blame is asked at 350 seconds again, and not at 400. Today's policy does not pass these, so they are [expected failures](bugs/k62-k65-loosened-tests.md):
+Blame is asked at 350 seconds again, and not at 400. Today's policy passes only the one that is marked as fixed, so the others are [expected failures](bugs/k62-k65-loosened-tests.md):
 
 | Case | Before | Today |
 | --- | --- | --- |
@@ -60,8 +60,18 @@ Blame is asked at 350 seconds again, and not at 400. Today's policy does not pas
 | One failure of a test that has never flaked | Over 0.9 | 0.74 |
 | A pair, while the builds of each half still run | Over 0.9 | 0.78 |
 | Builds that run past a failure at 300 seconds clear it | By 350 seconds | By 400 |
-| A pass clears a culprit | At once | At the next review, within 0.1 of a run |
+| A pass clears a culprit | At once | Fixed: a pass now has the case weighed again. |
 | The suspicion of a pair names the partner | 1.1 runs after the approval | Not by 1.3 runs: blame is 84% sure that the change fails alone. The search for a partner names it. |
 | After a failover, no build is cancelled because a change is back in the chain | None | Some, as without a failover |
 | No build is left on top of a failed change at 0.9 of a run | None | Some, until the change ahead has passed |
 | The longest wait when a step does one unit of work | Under 3.5 runs | 5.1. The test gives a step 200 units. |
+
+None of them is a bug. Each was compared with the promises, the manual and the checks of `verification/`:
+
+| Cases | What is stated |
+| --- | --- |
+| The first five, on how sure blame is and how soon | No document gives a chance or a time. In the first four, the right change is over the half that takes it out of the chain. |
+| The partner in a suspicion | Only that the search names a partner after the verdict, and that nobody innocent is named. A guess that came sooner [did name one](bugs/new-verdict-names-innocent-partner.md). |
+| The failover | That a new leader adopts the running builds. `test_a_new_leader_cancels_no_more_than_the_old_one_would_have` checks that the failover itself cancels none. |
+| Builds on a failed change | That it leaves the chain within one run of its failure. The test asks for 0.4. |
+| One unit of work in a step | Nothing. It is no setting, and the gate always gives a step 8,000. |

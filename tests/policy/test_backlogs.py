@@ -97,6 +97,11 @@ def test_nameless_failures_that_move_are_tested_alone_and_the_queue_keeps_up():
     # In a pool, a change has others of its batch just ahead of it.
     for *base, change in map(play.state.members, live):
         assert change - max(base, default=0) > Tuning().largest_batch
-    # A break that another has hidden must first fail on its own diff.
-    assert longest_wait(play) < 5.5 + PROOF
+    assert longest_wait(play) < 4 + PROOF
     assert play.failed == list(LATE)
+
+
+@pytest.mark.parametrize("seed", [8, 9, 5, 2, 4])
+def test_the_queue_keeps_up_with_nameless_failures_that_move_on_any_day(seed):
+    """Nothing is known of the job as the day begins."""
+    assert longest_wait(nameless_day(seed)) < 4 + PROOF

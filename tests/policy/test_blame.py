@@ -16,6 +16,7 @@ from tollgate.policy.scouted.inference.rates import Rates, Share
 from tollgate.policy.scouted.inference.selection import Selection
 from tollgate.policy.scouted.inference.table import Moment, Standing, Table
 from tollgate.policy.scouted.planning.pools import pools
+from tollgate.policy.scouted.planning.verdicts import partners
 from tollgate.policy.scouted.tuning import Tuning
 
 RUN, TUNING = 1000, Tuning()
@@ -159,6 +160,28 @@ def test_only_a_pass_clears_a_culprit(members, chance):
     assert lab.beliefs.causes[0].lead.culprit == 3
     lab.end(silent, "passed", RUN)
     assert 3 not in lab.likely(now=RUN + 100)
+
+
+def test_a_pass_clears_a_culprit_at_once():
+    lab = Lab()
+    lab.fail((3, 4), (3, 5), (3, 6))
+    lab.likely()
+    silent = lab.start(3)
+    lab.likely(now=900)
+    lab.end(silent, "passed", RUN)
+    assert 3 not in lab.likely(now=RUN)
+
+
+@pytest.mark.parametrize("has_passed", [False, True])
+def test_a_partner_is_certain_only_once_passes_have_cleared_all_others(has_passed):
+    """A job may select its tests, so a build that failed another one later need not have run this one."""
+    lab = Lab()
+    lab.fail(*((1, 2, 3, 5, last) for last in range(6, 11)))
+    lab.passes((1, 2, 3), (1, 5), (1, 2, 3, *range(6, 11)))
+    for _ in range(3):
+        lab.end(lab.start(1, 2, 5), *(("passed", RUN) if has_passed else ("failed", 900, "another")))
+    lab.likely(now=RUN)
+    assert partners(lab.beliefs, 5, TUNING) == ([3] if has_passed else [])
 
 
 def test_failures_with_nothing_in_common_are_put_down_to_main():

@@ -167,7 +167,7 @@ def test_a_flake_storm_is_followed_in_and_out_and_fails_nobody():
     storm = [FlakeRate(at=2 * RUN, rate=0.2), FlakeRate(at=5 * RUN, rate=0.02)]
     # The rate is learnt from the last 200 runs, so one day's is off by 0.02 by chance alone.
     days = [Play([*changes(1000, 100), *storm], flake_rate=0.02, seed=seed).until(5) for seed in (1, 2, 3, 4)]
-    assert statistics.fmean(play.policy.rates.flakes.value for play in days) > 0.1
+    assert statistics.fmean(play.policy.rates.flakes.value for play in days) > 0.12
     assert all(len(play.sim.endings) > 250 and not play.failed for play in days)
     play = days[0]
     height = play.policy.rates.flakes.value
@@ -296,3 +296,9 @@ def test_a_verdict_cites_the_changes_own_failure_and_not_a_flake_of_its_tree(see
     builds = {build.id: build for build in play.builds}
     cited = [builds[play.sim.world.change(id).build].failure.test for id in broken]
     assert cited == [each.test for each in broken.values()]
+
+
+def test_a_long_outage_during_the_first_run_is_not_taken_for_the_length_of_a_run():
+    down = {"at": 0.5 * RUN, "kind": "kill", "seconds": 90 * RUN}
+    outage = Fault(target="store", count=2, **down), Fault(target="machine", share=1.0, **down)
+    assert Play([*changes(40, 1000), *outage]).to_the_end().wait_max < 93 * RUN / 60

@@ -1,12 +1,12 @@
-"""Bounds that `scouted` should meet, and misses. Each costs builds or time, and none a wrong verdict."""
+"""Aims of tuning that `scouted` misses. No promise or document states them: see journal/chaotic-tests.md."""
 
 import re
 
 import pytest
 
 from tests.policy import test_new_policy as failovers
-from tests.policy.test_backlogs import longest_wait, nameless_day
-from tests.policy.test_blame import RUN, Lab
+from tests.policy.test_backlogs import longest_wait
+from tests.policy.test_blame import Lab
 from tests.policy.test_scouted import day_of_short_steps
 from tests.policy.traffic import PROOF, Play, changes, defect
 
@@ -52,16 +52,6 @@ def test_builds_that_run_just_past_a_failure_clear_it():
     assert lab.likely(now=350) == {}
 
 
-def test_a_pass_clears_a_culprit_at_once():
-    lab = Lab()
-    lab.fail((3, 4), (3, 5), (3, 6))
-    lab.likely()
-    silent = lab.start(3)
-    lab.likely(now=900)
-    lab.end(silent, "passed", RUN)
-    assert 3 not in lab.likely(now=RUN)
-
-
 def test_the_suspicion_of_a_pair_names_the_partner():
     play = Play(changes(450, 150, {320: defect(0.9, 280)}, project={320: 280})).until(320 / 150 + 1.1)
     assert re.search(r"change 280\b", " ".join(play.policy.suspicion(play.state.changes[320])))
@@ -78,8 +68,3 @@ def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
 
 def test_the_wait_holds_when_a_step_does_one_unit_of_work():
     assert longest_wait(day_of_short_steps(work_per_step=1)) < 3.5 + PROOF
-
-
-def test_the_queue_keeps_up_with_nameless_failures_that_move_on_any_day():
-    """Seed 1 does, in `test_backlogs.py`. So do about two days in five."""
-    assert all(longest_wait(nameless_day(seed)) < 4 + PROOF for seed in (8, 9, 5, 2, 4))

@@ -109,7 +109,7 @@ class Scouted:
     def _pause(self) -> float:
         tuning = self._tuning
         rounds = float(np.interp(len(self._state.queue), *tuning.rounds_per_run))
-        return max(self._clock.run / rounds, tuning.least_pause_seconds)
+        return min(max(self._clock.run / rounds, tuning.least_pause_seconds), tuning.longest_pause_seconds)
 
     def _round(self, planner: Planner) -> Iterator[int]:
         """Yields the work done so far. The state may move on at a yield, so planning comes last."""

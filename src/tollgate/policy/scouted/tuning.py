@@ -21,7 +21,8 @@ STRAGGLERS = Prior(1, 40, 1000)
 BREAKS = Prior(4, 100, 600)
 WITHDRAWALS = Prior(1, 100, 1000)
 SHUFFLED = Prior(0.5, 2, 60)
-MOVING = Prior(0.5, 2, 60)
+# To assume wrongly that tests keep to their shards misleads blame, which is then slow to learn better.
+MOVING = Prior(1.2, 2, 60)
 BLUR = Prior(0.3, 2, 60)
 NAMED = Prior(0.5, 1, 200)
 GOING = Prior(0, 1, 200)
@@ -38,6 +39,8 @@ class Tuning:
     rounds_per_run: tuple[tuple[int, ...], tuple[int, ...]] = ((600, 1400), (45, 18))
     short_queue: int = 32
     least_pause_seconds: float = 0.05
+    # Until a build has passed, an outage or a clock that jumps can make a run seem very long.
+    longest_pause_seconds: float = 120.0
     # A round goes on in the gate's next step once it has looked at about so many changes or builds.
     work_per_step: int = 8000
     # A case of blame with this many pairs of a build and a change is spread over several steps.

@@ -4,8 +4,9 @@ import math
 from collections import Counter
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import cached_property, reduce
 from itertools import compress
+from operator import and_
 
 import numpy as np
 
@@ -151,7 +152,7 @@ class Inference:
         return self._alibis(finding, failures) > finding.alibis
 
     def _alibis(self, finding: Finding, failures: set[Failure]) -> tuple[int, ...]:
-        """What calls for weighing it again: a partner that is out, and the builds that ran past it."""
+        """What calls for weighing it again: a partner that is out, a pass, and the builds that ran past it."""
         table, pattern, tuning = self.table, finding.pattern, self.tuning
         other = table.columns.of(finding.likeliest.other)
         past = table.reach[:, pattern.shard] > tuning.past_moment * pattern.seconds / table.run
@@ -166,6 +167,8 @@ class Inference:
             ]
         # Each further one says less.
         count = sum(int(np.count_nonzero(rows & past)).bit_length() for rows in suspects)
+        passed = past & np.isinf(table.reach[:, pattern.shard])
+        count += sum(bool((rows & passed).any()) for rows in suspects)
         return other is not None and not table.expected[other], count
 
     def _solve(self, present: set[Failure], known: Sequence[Finding]) -> Generator[int, None, list[Finding]]:
@@ -185,14 +188,19 @@ class Inference:
         ]
 
     def _certainty(self, finding: Finding) -> float:
-        """A job may skip the tests of a landed change, so a pass on a newer base clears no other partner."""
+        """A partner is certain only once passes of the culprit have held all else that its failures share."""
         table, pair = self.table, finding.likeliest
         if pair.kind != Kind.PAIR:
             return finding.certainty
-        newest = max(table.observations[table.rows[each.build]].build.base_depth for each in finding.failures)
-        past = table.reach[:, finding.pattern.shard] > finding.pattern.seconds / table.run
-        without = np.flatnonzero(past & table.holders(pair.culprit) & ~table.holders(pair.other)).tolist()
-        is_shown = any(table.observations[row].build.base_depth <= newest for row in without)
+        failed = [table.rows[each.build] for each in finding.failures]
+        # A job may skip the tests of a landed change, so a pass on a newer base clears nobody.
+        newest = max(table.observations[row].build.base_depth for row in failed)
+        left = reduce(and_, (table.holds[row] for row in failed))
+        for row in np.flatnonzero(table.holders(pair.culprit)).tolist():
+            build = table.observations[row].build
+            if build.state == "passed" and not build.only and build.base_depth <= newest:
+                left &= ~table.holds[row]
+        is_shown = left == table.columns.bits([pair.other])
         return finding.certainty if is_shown else min(finding.certainty, self.tuning.settled)
 
     def _patterns(
