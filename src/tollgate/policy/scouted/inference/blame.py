@@ -152,7 +152,7 @@ class Inference:
         return self._alibis(finding, failures) > finding.alibis
 
     def _alibis(self, finding: Finding, failures: set[Failure]) -> tuple[int, ...]:
-        """What calls for weighing it again: a partner that is out, a pass, and the builds that ran past it."""
+        """What calls for weighing it again: a partner that is out, a pass, or builds that ran past it."""
         table, pattern, tuning = self.table, finding.pattern, self.tuning
         other = table.columns.of(finding.likeliest.other)
         past = table.reach[:, pattern.shard] > tuning.past_moment * pattern.seconds / table.run
