@@ -9,7 +9,7 @@ from tollgate.core.state_view import StateView
 from tollgate.policy.scouted.inference.blame import Beliefs
 from tollgate.policy.scouted.inference.findings import Finding
 from tollgate.policy.scouted.inference.odds import TIMES, Odds
-from tollgate.policy.scouted.inference.table import Flags, Floats, Table
+from tollgate.policy.scouted.inference.table import Flags, Floats, Indexes, Table
 from tollgate.policy.scouted.tuning import Tuning
 
 
@@ -58,7 +58,7 @@ def cover(
 
     hidden = _least(table, now).mean(axis=0)
     found = sum(map(beliefs.chance, beliefs.against.keys() & set(state.queue)))
-    breaks = odds.breaks_with(found, (1 - hidden[columns]).sum())
+    breaks = odds.breaks_with(found, float((1 - hidden[columns]).sum()))
     pairs = tuning.hidden_pairs * _least(table, now, untried).mean(axis=0)
     risks = breaks * (hidden + pairs)[columns]
     masks = np.minimum(
@@ -172,7 +172,7 @@ def _lacking(table: Table, tuning: Tuning) -> tuple[Floats, Floats]:
     before = np.append(0, np.cumsum(table.expected))
     between = before[columns] - before[ends]
     is_between = table.expected[columns] & (columns >= ends)
-    held: Floats = np.cumsum(is_between) - is_between
+    held: Indexes = np.cumsum(is_between, dtype=np.intp) - is_between
     lacking = between - (held - held[np.searchsorted(rows, rows)])
     weights = _partners(table, tuning)
     share = 1 - np.exp(weights[ends] - weights[np.maximum(columns, 1)])

@@ -204,7 +204,8 @@ class Case:
         """What fails only a share of builds: of all, or of those since some change brought it."""
         tuning, at = self._tuning, line + len(self.patterns)
         silent = np.log1p(tuning.unknown_rate * (self._silences[line] - 1))
-        fires, weights = [np.ones(len(self._rows), np.float32)], [math.log(tuning.unknown) + silent.sum()]
+        fires: list[Floats] = [np.ones(len(self._rows), np.float32)]
+        weights = [math.log(tuning.unknown) + silent.sum()]
         if len(self.failures) > tuning.rare_until:
             since = self._priors + math.log(tuning.unsteady) + self._table.totals(silent[None])[0]
             column = (since + (self.gains[at] + self.losses[at]) @ self._holds).argmax()

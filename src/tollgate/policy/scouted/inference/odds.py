@@ -75,7 +75,7 @@ class Odds:
             others = ~table.holders(suspect) & (table.ages < 2 * TIMES[-1])
             failed = sum(others[table.rows[each.build]] for each in table.failures.get(signature, ()))
             runs = np.minimum(table.reach[others], 1).min(axis=1).sum()
-            rate = max(rate, float(failed + tuning.rare_until) / (runs + 1))
+            rate = max(rate, float((failed + tuning.rare_until) / (runs + 1)))
         return min(max(rate, tuning.wrongly_failed), tuning.flake_rates_between[1])
 
     def _share_of_flakes(self, signature: Signature) -> float:

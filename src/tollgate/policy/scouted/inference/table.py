@@ -161,7 +161,8 @@ class Table:
             projects = self.columns.same_project(self.ids[column])
             for ids in projects:
                 shares.update(dict.fromkeys(map(self.columns.of, ids), 1 / len(ids) / len(projects)))
-            self._relatives[column] = np.array(list(shares), np.intp), np.array(list(shares.values()))
+            ahead, parts = np.array(list(shares), np.intp), np.array(list(shares.values()), np.float64)
+            self._relatives[column] = ahead, parts
         return self._relatives[column]
 
     @cached_property
