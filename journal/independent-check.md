@@ -365,3 +365,40 @@ Two more trials ran on one machine at 889f0f7. Seed 4001 (merges, with a killed 
 failed only `no_crawl`: after a slow change had landed, builds on an older base still ran its tests. 800 seeded simulations passed.
 
 `merged_once` has a false alarm. On a badly overloaded machine, the trial's own outside merge came over 30 s after the gate had landed that commit, in six runs. The check takes that for a second arrival.
+
+## Teaching it the bugs of 0.3.0
+
+Most of the worst bugs of 0.3.0 got past the check, because no run had their requests or faults. Two designs were weighed. Scripted cases, one for each bug, would bite every time, but the suite has those already, and they find nothing new.
+So the new stories join the random load, and general checks judge them. To reach orders of events that chance seldom gives, a story can hold the passes of one tree. Each job now reports its diff.
+
+These are from trials on one machine, with 12 workers and jobs of 0.5 or 1 s. Each check in the table failed on 0.3.0, and passed on the same stories with the code of that day.
+
+| bugs | story or fault | check that fails on 0.3.0 |
+| --- | --- | --- |
+| 1 | `undo` | `whole_diff` |
+| 2, 3 | `failure_made_void`, with `--selective` | `failures_bind`, in one of four tellings of one run, and in none of two other runs |
+| 5 | Any broken change | `in_turn` |
+| 15 | `work_on_a_reverted_branch`, under squash | `content` |
+| 16 | `other_merge_method` | `content`, `plain_merge` |
+| 17 | `merged_main`, under squash | `justified` |
+| 18 | `retry_of_an_orphan` | `retries` |
+| 19 | `late_condition` | `conditions` |
+| 20, 23 | `revert_sent_twice`, `revert_of_a_merge_by_hand` | `reverts` |
+| 21 | `rewritten_main` | `content`, `covers` |
+| 22 | `wrong_date` | `merged_once`, `keys` |
+| 30, 31, 34, 35 | The stories of `forge` | `only_cleared` |
+| 43 | `forge`, which runs `connect` again | `all_cleared` |
+| 52 | `foreign_backup` | `bad_backups` |
+| 61 | `restore_after_orders` | `promotes` |
+| 88 | `odd_encoding` | `answers` |
+| 90 | `unreachable_leader` | `carries_on` |
+
+Three stories did not bite at first. `wrong_date` needs later commits on the same old base, and `merged_main` needs a real conflict to resolve. `odd_encoding` ended 13 terms and passed, since a 503 always did: a request must now get an answer in the end.
+
+These have never failed on 0.3.0, so nothing shows that they bite: `damaged_backup` (bug 53 needs one of a few bits), `docs` with an outage (bug 7), `bottom_is_merged_by_hand` (bug 40 is a race), and the other partitions.
+It was not taught the workers' bugs, GitHub's, those of other Gitea releases, those of upgrades and dry runs, or those of size.
+
+On the new code the trials found a verdict that named an innocent partner, and a diff of every file that left out the deleted ones. They also had three false alarms of their own: `covers` once another change had landed a shared commit,
+and `job_base` for builds that nobody had read, or that a restore had lost. The recorder now reads every chain build.
+
+The suite runs the new stories once under squash, in about 30 s, and the forge's in about 75 s.

@@ -183,7 +183,7 @@ class Run:
         return build and self.reached(build, build["ahead"])
 
     def results(self, build: int, *outcomes: str) -> list[Entry]:
-        return [report for report in self.reports[build] if report["outcome"] in outcomes]
+        return [report for report in self.reports.get(build, ()) if report["outcome"] in outcomes]
 
     def passed_at(self, build: int, tree: str, only: Sequence[int] = ()) -> float:
         """When the last shard first said that it had passed on this tree."""

@@ -127,6 +127,9 @@ def _may_be_made(run: Run, kind: str, build: dict | None, began: float, first_fa
         return kind == "main" or began > first_failure
     if build and _hides_a_path(run, build):
         return True
+    # What a build held can't be told once a restore has lost it.
+    if not build and any(each["backup"] < began < each["to"] for each in run.outages("store")):
+        return True
     # To a restored gate, the landings that it has lost are such a push. Not every build was read.
     is_restored = any(each["replaced"] < began for each in run.outages("store"))
     pushes = [commit for commit, push in run.outside.items() if push["sent"] < began]
