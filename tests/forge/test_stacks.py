@@ -399,7 +399,7 @@ def test_a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch(team):
     bottom.edit(base="release")
     bottom.review()
     bottom.merge_by_hand()
-    until(lambda: top.changes() or "has had a /cancel" in top.status()["description"])
+    until(lambda: top.changes() or "was cancelled or has ended" in top.status()["description"])
     assert top.changes() == []
     seconds_pass()
     top.say("/merge")
@@ -420,6 +420,44 @@ def test_a_withdrawn_commit_does_not_land_inside_one_that_was_approved_before(te
     seconds_pass(3)
     top.say("/merge")
     top.queued()
+
+
+@pytest.mark.parametrize("queued", [False, True])
+@on_one_forge
+def test_a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request(team, queued):
+    middle = team.project.branch(name := f"taken-back-{queued}", push=False)
+    bottom = team.open(name, {"rest": "1"}, on=middle)
+    team.catch_up()
+    top = team.open(f"on-{name}", on=middle)
+    top.edit(draft=True)
+    top.review()
+    top.shows("draft")
+    if queued:
+        bottom.review()
+        change = bottom.queued()
+        team.gate.cli("withdraw", change["id"])
+    else:
+        bottom.say("/cancel")
+    bottom.edit(state="closed")
+    top.edit(draft=False)
+    until(lambda: top.changes() or "was cancelled or has ended" in top.status()["description"])
+    assert top.changes() == []
+
+
+def test_a_squash_by_hand_that_is_forced_off_main_clears_nothing(new_team):
+    team = new_team
+    team.start(connected=True)
+    team.gate.hold()
+    bottom = team.open("secret")
+    top = team.open("top", on=bottom.commit)
+    top.review()
+    top.shows("it is built on")
+    bottom.merge_by_hand(squash=True)
+    change = top.queued()
+    team.force_main(team.project.root)
+    team.gate.release()
+    assert "which was taken off main" in team.api.verdict(change["id"])["note"]
+    assert "secret" not in team.main()
 
 
 def test_the_halves_of_a_split_pull_request_are_a_stack(team):

@@ -493,8 +493,8 @@ LISTED = (
     (
         "forge/stacks.py",
         "a cancel outlasts a merge elsewhere",
-        "if other.has_landed and await",
-        "if False and await",
+        "if cancel.at + 1 > since and",
+        "if False and",
         f"{STACKS}a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch[github]",
     ),
     (
@@ -510,6 +510,20 @@ LISTED = (
         " or is_the_gates_word)",
         ")",
         f"{NEWER}::test_a_push_that_comes_as_a_squash_is_marked_as_merged_is_not_cleared",
+    ),
+    (
+        "forge/stacks.py",
+        "an ending takes back a middle commit",
+        "for change in ended for commit",
+        "for change in () for commit",
+        f"{STACKS}a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request[github-True]",
+    ),
+    (
+        "forge/clearance.py",
+        "a squash by hand clears nothing once main has lost it",
+        "if beneath.merges and (",
+        "if False and (",
+        f"{STACKS}a_squash_by_hand_that_is_forced_off_main_clears_nothing[github]",
     ),
 )
 

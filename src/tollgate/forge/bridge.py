@@ -76,8 +76,8 @@ class Bridge:
         self._spent = spent = Spent(forge, terms, memory)
         grounds = Grounds(forge, terms, spent, commits, claims)
         stacks = Stacks(forge, service, commits, claims, grounds, branch)
-        self.clearance = Clearance(service, terms, grounds, claims, stacks, settings)
         self._rewinds, self._main = Rewinds(forge, commits, memory), ""
+        self.clearance = Clearance(service, terms, grounds, claims, stacks, self._rewinds, settings)
         self._entry = Entry(forge, terms, grounds, claims, stacks, self._rewinds, copy_lfs)
         messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
         # A dry run would write over what the live gate shows.

@@ -25,6 +25,7 @@ from tollgate.forge.batches import read_each
 from tollgate.forge.claims import Claims
 from tollgate.forge.grounds import Finding, Grounds
 from tollgate.forge.interface import ForgeError, GateService, Judged
+from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stacks import Stacks
 from tollgate.forge.terms import Approved, Terms
 
@@ -52,10 +53,11 @@ class Clearance:
         grounds: Grounds,
         claims: Claims,
         stacks: Stacks,
+        rewinds: Rewinds,
         settings: ForgeSettings,
     ) -> None:
         self._service, self._terms, self._grounds = service, terms, grounds
-        self._claims, self._stacks = claims, stacks
+        self._claims, self._stacks, self._rewinds = claims, stacks, rewinds
         self._hold_seconds = settings.hold_seconds
         self._recheck_seconds = min(settings.sync_seconds, LONGEST_RECHECK_SECONDS)
         self._answer_seconds = ANSWER_SECONDS
@@ -178,7 +180,10 @@ class Clearance:
         if finding.is_by_hand and (await self._service.change(change.id)).position != 1:
             return Finding(pending="it was merged by hand, so it lands by itself, after those ahead of it")
         if finding.pull and not finding.refusal:
-            beneath = await self._stacks.beneath(finding.pull, self._terms.asked_at(change), change.id)
+            asked_at = self._terms.asked_at(change)
+            beneath = await self._stacks.beneath(finding.pull, asked_at, change.id)
+            if beneath.merges and (why := await self._rewinds.known_obstacle(beneath.merges, int(asked_at))):
+                return Finding(why)
             if why := beneath.obstacle:
                 return Finding(pending=why) if beneath.is_pending else Finding(why)
         return finding

@@ -36,7 +36,7 @@ class Entry:
                 await self._claims.catch_up()
                 beneath = await self._stacks.beneath(pull, asked_at)
             if not beneath.obstacle:
-                if lost := await self._rewinds.obstacle(beneath.covers, asked_at):
+                if lost := await self._rewinds.obstacle([*beneath.covers, *beneath.merges], asked_at):
                     return Beneath(obstacle=lost)
                 beneath = await self._stacks.since_endings(pull, beneath, asked_at)
         except Unavailable:

@@ -100,6 +100,7 @@ class Pull(Struct, frozen=True, kw_only=True):
     target: str = ""
     head: str = ""
     opened_at: float = 0
+    merged_as: str = ""
     # Known only where the gate can mark one as merged.
     merged_by: str = ""
     # Oldest first.

@@ -43,6 +43,11 @@ class Rewinds:
     async def obstacle(self, covers: Sequence[str], asked_at: float) -> str:
         await self.follow_main()
         await self._read_log()
+        return await self.known_obstacle(covers, asked_at)
+
+    async def known_obstacle(self, covers: Sequence[str], asked_at: float) -> str:
+        """For a landing, during which main can't be read."""
+        await self.follow_main()
         for commit, lost in (await self._memory.recall("lost", covers, _Lost)).items():
             if lost.at >= asked_at:
                 return (

@@ -5,11 +5,12 @@ Until then it belongs to each pull request that has had it as its head, whatever
 """
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tollgate.api.schemas import ChangeView
 from tollgate.forge.claims import AT_ONCE, Claim, Claims
 from tollgate.forge.grounds import Grounds
 from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Event, Forge, GateService, History, Pull
@@ -27,6 +28,8 @@ class Beneath(Struct, frozen=True):
     is_pending: bool = False
     # The commits that it was found free to bring in.
     covers: tuple[str, ...] = ()
+    # The squashes by hand that have cleared some of them.
+    merges: tuple[str, ...] = ()
 
 
 class _Other(Struct, frozen=True):
@@ -36,6 +39,8 @@ class _Other(Struct, frozen=True):
     commits: frozenset[str]
     has_landed: bool
     refusals: list[Event]
+    # Its commits that were cancelled, or whose change has ended, since this one was asked for.
+    taken_back: Set[str]
     # It is a twin of this one, or this one was split off it and is still a part of it.
     is_above: bool
     # This one was split off it, and is queued.
@@ -86,8 +91,7 @@ class Stacks:
         ]
         bringers = await self._service.bringers([each.commit for each in changes], None) if changes else {}
         for change in changes:
-            is_later = change.ended_at and self._forge.clock.latest(change.ended_at) >= asked_at
-            if is_later and change.state != "merged" and change.commit not in bringers:
+            if self._has_ended(change, asked_at) and change.commit not in bringers:
                 return Beneath(
                     obstacle=f"it holds the commit of change {change.id}, which has ended as {change.state}"
                     " since it was asked for: rebase it, or ask again if that commit is to land"
@@ -109,29 +113,28 @@ class Stacks:
             if each not in bringers
         }
         others = {
-            history.pull.number: await self._describe(history, pull, claims, is_queued=bool(queued_as))
+            history.pull.number: await self._describe(
+                history, pull, claims, asked_at, is_queued=bool(queued_as)
+            )
             for history in await self._read(sorted({number for each in owners.values() for number in each}))
         }
-        for other in others.values():
-            if other.has_landed and await self._was_cancelled(other.pull, asked_at):
-                why = f"it is built on #{other.pull.number}, which has had a /cancel since it was asked for"
-                return Beneath(obstacle=f"{why}: rebase it, or ask again if that work is to land here")
-        merged_here = (
+        merged_here = [
             each for each in others.values() if each.has_landed and each.pull.target == self._branch
-        )
+        ]
         landed = {commit for other in merged_here for commit in other.commits}
         for commit, numbers in owners.items():
             for other in map(others.__getitem__, numbers):
-                was_head = other.pull.number in claims[commit].heads
-                if commit in (other.commits if other.has_landed else ()) or (
-                    commit in landed and not was_head
-                ):
+                number, was_head = other.pull.number, other.pull.number in claims[commit].heads
+                is_merged = other.has_landed and commit in other.commits
+                if commit in landed and (is_merged or not was_head):
                     continue
-                if obstacle := await self._obstacle(pull, commit, claims[commit], other):
-                    return Beneath(
-                        obstacle=obstacle, number=other.pull.number, is_pending=other.is_pending_partner
-                    )
-        return Beneath(tuple(sorted(set(bringers.values()))), covers=tuple(covers))
+                if not is_merged and (obstacle := await self._obstacle(pull, commit, claims[commit], other)):
+                    return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending_partner)
+                if commit in other.taken_back and (is_merged or not (was_head or other.is_ready_partner)):
+                    why = f"it is built on #{number}, which was cancelled or has ended since it was asked for"
+                    return Beneath(obstacle=f"{why}: rebase it, or ask again if that work is to land")
+        merges = tuple(filter(None, (each.pull.merged_as for each in merged_here)))
+        return Beneath(tuple(sorted(set(bringers.values()))), covers=tuple(covers), merges=merges)
 
     async def _obstacle(self, pull: Pull, commit: str, claim: Claim, other: _Other) -> str:
         theirs = other.pull
@@ -183,7 +186,7 @@ class Stacks:
         return found
 
     async def _describe(
-        self, history: History, pull: Pull, claims: Mapping[str, Claim], *, is_queued: bool
+        self, history: History, pull: Pull, claims: Mapping[str, Claim], asked_at: float, *, is_queued: bool
     ) -> _Other:
         theirs, commits = history.pull, frozenset({history.pull.head, *history.commits})
         refusals = [each for each in _refusals(theirs, pull) if await self._forge.may_write(each.by)]
@@ -197,6 +200,7 @@ class Stacks:
             commits=commits,
             has_landed=await self._has_landed(theirs, refusals),
             refusals=refusals,
+            taken_back=await self._taken_back(theirs, commits, asked_at),
             is_above=pull.head == theirs.head or (pull.head in commits and was_theirs),
             has_queued_part=is_queued and was_theirs,
             was_a_twin=theirs.head in claims and pull.number in claims[theirs.head].heads,
@@ -226,12 +230,19 @@ class Stacks:
         is_approved = any([await self._forge.may_write(each.by) for each in approvals])
         return not refusals and (is_approved or not self._has_left(pull))
 
-    async def _was_cancelled(self, merged: Pull, since: float) -> bool:
-        """A merge into another branch does not take that back."""
-        if merged.target == self._branch or not self._has_left(merged):
-            return False
-        cancels = [each for each in await self._grounds.cancels_on(merged) if each.at + 1 > since]
-        return any([each.by == merged.author or await self._forge.may_write(each.by) for each in cancels])
+    async def _taken_back(self, pull: Pull, commits: Set[str], since: float) -> Set[str]:
+        if pull.target != self._branch and not self._has_left(pull):
+            return set()
+        for cancel in await self._grounds.cancels_on(pull):
+            if cancel.at + 1 > since and (cancel.by == pull.author or await self._forge.may_write(cancel.by)):
+                return commits
+        changes = await self._service.latest_of([*{*commits, *pull.past_heads} - {""}])
+        ended = (each for each in changes if each.pull == pull.number and self._has_ended(each, since))
+        return {commit for change in ended for commit in change.covers}
+
+    def _has_ended(self, change: ChangeView, since: float) -> bool:
+        is_unmerged = change.state in ("failed", "withdrawn")
+        return is_unmerged and self._forge.clock.latest(change.ended_at or 0) >= since
 
     def _has_left(self, pull: Pull) -> bool:
         return any(each.left == self._branch for each in pull.events)

@@ -138,6 +138,7 @@ class Query:
             "headRefOid": pull.head,
             "headRefName": pull.branch,
             "headRepository": {"nameWithOwner": pull.fork or REPO},
+            "mergeCommit": pull.merged_as and {"oid": pull.merged_as},
             "baseRefName": pull.base,
             "reviewDecision": repo.review_decision(pull),
             "timelineItems": timeline,

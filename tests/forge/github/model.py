@@ -55,6 +55,7 @@ class PullRequest(Issue):
     body: str = ""
     fork: str | None = None
     draft: bool = False
+    merged_as: str | None = None
     created_at: str = ""
     updated_at: str = ""
     # Newest first.
@@ -183,7 +184,8 @@ class Repository:
             tree = self.git.merge_commits(self.git[base], self.git[pull.head]).write_tree(self.git)
             github = pygit2.Signature("GitHub", "noreply@example.com", int(self.clock.now()))
             parents = [base] if squash else [base, pull.head]
-            self.git.create_commit(f"refs/heads/{pull.base}", github, github, pull.title, tree, parents)
+            ref = f"refs/heads/{pull.base}"
+            pull.merged_as = str(self.git.create_commit(ref, github, github, pull.title, tree, parents))
             self.edit(pull, "owner", state="merged")
             self.pushed("owner")
 

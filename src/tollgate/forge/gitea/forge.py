@@ -152,6 +152,7 @@ class GiteaForge:
             target=pull.base.label,
             head=pull.head.sha,
             opened_at=pull.created_at.timestamp(),
+            merged_as=pull.merge_commit_sha or "",
             merged_by=pull.merged_by.login if pull.merged_by else "",
             fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
             events=events,

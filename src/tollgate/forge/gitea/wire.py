@@ -104,6 +104,7 @@ class PullRequest(Issue):
     body: str = ""
     html_url: str = ""
     user: User | None = None
+    merge_commit_sha: str | None = None
     merged_by: User | None = None
 
 

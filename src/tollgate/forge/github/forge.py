@@ -149,6 +149,7 @@ class GitHubForge:
             target=pull.base_ref_name,
             head=pull.head_ref_oid,
             opened_at=pull.created_at.timestamp(),
+            merged_as=pull.merge_commit.oid if pull.merge_commit else "",
             fork="" if self._api.is_own(source) else source,
             events=tuple(events),
             reading=pull,

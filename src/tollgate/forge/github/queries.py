@@ -22,7 +22,7 @@ fragment Summary on PullRequest {{
 _WHOLE = f"""
 fragment Whole on PullRequest {{
   ...Summary title createdAt headRefName isMergeQueueEnabled author {_WHO}
-  headRepository {{ nameWithOwner }}
+  headRepository {{ nameWithOwner }} mergeCommit {{ oid }}
   events: timelineItems(first: 100, after: $events, {_EVENTS}) {{ {_MORE} nodes {{
     __typename ... on Node {{ id }}
     ... on PullRequestReview {{ submittedAt state body lastEditedAt actor: author {_WHO} commit {{ oid }} }}

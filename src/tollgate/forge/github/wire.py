@@ -315,6 +315,7 @@ class PullRequest(Summary):
     head_ref_name: str
     author: Actor | None
     head_repository: Repository | None
+    merge_commit: Commit | None
     events: Nodes[Entry]
     status_check_rollup: Rollup | None
     threads: Nodes[Thread]
