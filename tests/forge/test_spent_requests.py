@@ -102,7 +102,10 @@ def test_a_cancel_that_is_gone_before_the_gate_can_look_still_counts(team, how):
     pull.queued()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the webhook is lost, and the comment is gone")
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea lists no lost webhook")
+
+
+@pytest.mark.parametrize("new_team", [pytest.param("gitea", marks=NO_TRACE), "github"], indirect=True)
 def test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts(new_team):
     team = new_team
     team.start(connected=True)
@@ -116,6 +119,22 @@ def test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts(new_team):
     team.gate.cli("up")
     team.gate.release()
     assert team.api.endings(change["id"]) == ["withdrawn"]
+
+
+def test_a_lost_webhook_for_an_erased_cancel_is_fetched_before_the_landing(github_team):
+    team = github_team
+    team.start(sync_seconds=3600, connected=True)
+    team.gate.hold()
+    pulls = [team.open(name) for name in ("reworded", "chatty")]
+    for pull in pulls:
+        pull.review()
+    ids = [pull.queued()["id"] for pull in pulls]
+    team.lose_webhooks()
+    pulls[0].reword(pulls[0].say("/cancel"), "Hm.")
+    for _ in range(6):
+        pulls[1].delete(pulls[1].say("Never mind."))
+    team.gate.release()
+    assert team.api.endings(*ids) == ["withdrawn", "merged"]
 
 
 def test_a_command_that_was_refused_does_not_come_alive(team):

@@ -107,22 +107,39 @@ def test_a_head_that_came_and_went_in_a_short_outage_is_found(team, then):
     top.shows(f"it is built on #{bottom.number} at {team.project.git('rev-parse', f'{top.commit}^')[:10]}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="neither the timeline nor the log has that head"
-)
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea shows that head nowhere")
+
+
+@pytest.mark.parametrize("is_down", [False, pytest.param(True, marks=NO_TRACE)])
 @pytest.mark.parametrize("connected", ["gitea"], indirect=True, scope="module")
-def test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity(team):
+def test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity(team, is_down):
     team.author.call("PATCH", "/user/settings", {"hide_activity": True})
     try:
-        team.gate.kill("coordinator-1")
-        bottom = team.open("secretive")
-        top = team.open("on-secretive", on=bottom.commit)
-        for attempt in "12":
-            bottom.push({"secretive": attempt})
+        with team.api_refusing():
+            until(lambda: "refused" in team.notices())
+            if is_down:
+                team.gate.kill("coordinator-1")
+            bottom = team.open(f"secretive-{is_down}")
+            top = team.open(f"on-secretive-{is_down}", on=bottom.commit)
+            for attempt in "12":
+                bottom.push({"secretive": attempt})
         team.gate.cli("up")
-        assert top.approve_by_token()[0] == 409
+        assert until(lambda: (status := top.approve_by_token()[0]) != 503 and status) == 409
     finally:
         team.author.call("PATCH", "/user/settings", {"hide_activity": False})
+
+
+@on_one_forge
+def test_a_head_that_came_and_went_in_a_private_fork_is_found_in_a_lost_webhook(team):
+    team.gate.kill("coordinator-1")
+    bottom = team.open_from_fork("private")
+    top = team.open("on-private", on=bottom.commit)
+    team.project.branch("private", {"fix": "1"}, on=bottom.commit, push=False)
+    team.repo.push_to_fork(bottom.model, team.project.clone)
+    bottom.edit(state="closed")
+    team.gate.cli("up")
+    top.review()
+    waits(top, bottom)
 
 
 @on_one_forge

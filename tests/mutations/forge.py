@@ -316,7 +316,7 @@ LISTED = (
         "tests/forge/test_adoption_and_faults.py::test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button[github]",
     ),
     (
-        "forge/bridge.py",
+        "forge/hearsay.py",
         "a webhook's /cancel is kept",
         "await self._spent.note_objections(number, [cancel])",
         "pass",
@@ -524,6 +524,20 @@ LISTED = (
         "if beneath.merges and (",
         "if False and (",
         f"{STACKS}a_squash_by_hand_that_is_forced_off_main_clears_nothing[github]",
+    ),
+    (
+        "forge/clearance.py",
+        "lost webhooks are read before a landing",
+        "self._hearsay.catch_up())",
+        "asyncio.sleep(0))",
+        f"{SPENT}a_lost_webhook_for_an_erased_cancel_is_fetched_before_the_landing",
+    ),
+    (
+        "forge/hearsay.py",
+        "a head that only a webhook shows is kept",
+        "await self._claims.note_heads(hint.heads)",
+        "pass",
+        f"{STACKS}a_head_that_came_and_went_in_a_private_fork_is_found_in_a_lost_webhook[github]",
     ),
 )
 

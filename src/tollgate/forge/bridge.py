@@ -20,6 +20,7 @@ from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
 from tollgate.forge.entry import Entry
 from tollgate.forge.grounds import Grounds
+from tollgate.forge.hearsay import Hearsay
 from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, GateService, Vetted
 from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
@@ -74,10 +75,11 @@ class Bridge:
         terms = Terms(forge.name, settings, branch, forge.clock)
         self._claims = claims = Claims(forge, commits, memory, lambda numbers: self._add(self._due, numbers))
         self._spent = spent = Spent(forge, terms, memory)
+        self._hearsay = hearsay = Hearsay(forge, spent, claims, memory)
         grounds = Grounds(forge, terms, spent, commits, claims)
         stacks = Stacks(forge, service, commits, claims, grounds, branch)
         self._rewinds, self._main = Rewinds(forge, commits, memory), ""
-        self.clearance = Clearance(service, terms, grounds, claims, stacks, self._rewinds, settings)
+        self.clearance = Clearance(service, terms, grounds, claims, hearsay, stacks, self._rewinds, settings)
         self._entry = Entry(forge, terms, grounds, claims, stacks, self._rewinds, copy_lfs)
         messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
         # A dry run would write over what the live gate shows.
@@ -116,8 +118,7 @@ class Bridge:
         if request.match_info["forge"] != self._forge.name:
             raise NotFound(f"this gate takes webhooks from {self._forge.name} only")
         hint = self._forge.notified(request.headers, await request.read())
-        for number, cancel in hint.cancels.items():
-            await self._spent.note_objections(number, [cancel])
+        await self._hearsay.note(hint)
         if len(self._due) + len(self._moved) < MOST_DUE:
             self._add(self._due, hint.news)
             self._moved.update(hint.moved)
@@ -192,6 +193,7 @@ class Bridge:
         queue = await self._ticker.read_queue()
         ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
         await self._claims.catch_up()
+        await self._hearsay.catch_up()
         known = {each.id: number for each in (*queue, *ended) if (number := self._watched.adopt(each))}
         for id, number in known.items():
             self._ticker.follow(id, number)
@@ -211,6 +213,7 @@ class Bridge:
     async def _sync(self) -> float:
         self._syncs += 1
         await self._claims.catch_up()
+        await self._hearsay.catch_up()
         self._add(self._backlog, await self._ticker.late_news())
         if self._syncs in SYNCS_OF_REPEATS and self._forge.has_spare_quota:
             told = (number for id, number in self._inherited.items() if id not in self._watched.numbers)

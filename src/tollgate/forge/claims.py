@@ -1,4 +1,4 @@
-"""Which pull requests have held which commit. It only grows, and only from reading the forge.
+"""Which pull requests have held which commit. It only grows, and only by the forge's word.
 
 No timeline has all of this: Gitea erases earlier pushes at a force push or a change of target, and GitHub
 lists no plain push. Heads that came and went unseen are found in the log of pushes to the branch.
@@ -93,6 +93,10 @@ class Claims:
                 await self._memory.keep("progress", {"heads": progress})
                 self._progress = progress
             self._since, self._detours, self._listed_at = listing.since, listing.detours, began
+
+    async def note_heads(self, heads: Mapping[int, str]) -> None:
+        if heads:
+            await self._add({number: [head] for number, head in heads.items()}, {})
 
     async def read(self, numbers: Sequence[int]) -> list[int]:
         """Learns their heads, past and present. Returns those that can't be read."""

@@ -24,10 +24,12 @@ from tollgate.base.wording import duration
 from tollgate.forge.batches import read_each
 from tollgate.forge.claims import Claims
 from tollgate.forge.grounds import Finding, Grounds
+from tollgate.forge.hearsay import Hearsay
 from tollgate.forge.interface import ForgeError, GateService, Judged
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stacks import Stacks
 from tollgate.forge.terms import Approved, Terms
+from tollgate.runtime.tasks import both
 
 log = structlog.get_logger()
 
@@ -52,12 +54,14 @@ class Clearance:
         terms: Terms,
         grounds: Grounds,
         claims: Claims,
+        hearsay: Hearsay,
         stacks: Stacks,
         rewinds: Rewinds,
         settings: ForgeSettings,
     ) -> None:
         self._service, self._terms, self._grounds = service, terms, grounds
         self._claims, self._stacks, self._rewinds = claims, stacks, rewinds
+        self._hearsay = hearsay
         self._hold_seconds = settings.hold_seconds
         self._recheck_seconds = min(settings.sync_seconds, LONGEST_RECHECK_SECONDS)
         self._answer_seconds = ANSWER_SECONDS
@@ -148,7 +152,7 @@ class Clearance:
         answer = _Answer()
         try:
             try:
-                await self._claims.catch_up()
+                await both(self._claims.catch_up(), self._hearsay.catch_up())
             except Unavailable as error:
                 answer.outage = str(error)
             numbers = {change.id: number for change in changes if (number := self._terms.number_of(change))}

@@ -158,6 +158,8 @@ class Hint(NamedTuple):
     moved: Sequence[int] = ()
     # By pull request, a `/cancel` that may be edited away or deleted before the gate looks.
     cancels: Mapping[int, Event] = {}
+    # By pull request, a commit that has been its head, of which the forge may show no trace.
+    heads: Mapping[int, str] = {}
 
 
 class Vetted(NamedTuple):
@@ -232,6 +234,9 @@ class Forge(Protocol):
 
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         """Raises unless the webhook is signed."""
+
+    async def undelivered(self, since: float) -> list[Hint]:
+        """From the webhooks that were lost, as far as they may tell of what has been erased."""
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         """Pull requests changed since then, or else all open ones. With `most`, only about so many."""

@@ -126,9 +126,16 @@ class Repository:
 
     def open_from_fork(self, author: str, clone: Path, branch: str) -> PullRequest:
         """The fork is private: its commit is here only as the pull request's head."""
-        run(["git", "fetch", "--quiet", clone, branch], self.path)
-        head = run(["git", "rev-parse", "FETCH_HEAD"], self.path).stdout.strip()
+        head = self._fetch(clone, branch)
         return self.open(author, branch, head=head, title="From outside", fork=f"{author}/shop")
+
+    def push_to_fork(self, pull: PullRequest, clone: Path) -> None:
+        with self.lock:
+            self._new_head(pull, pull.author, self._fetch(clone, pull.branch))
+
+    def _fetch(self, clone: Path, branch: str) -> str:
+        run(["git", "fetch", "--quiet", clone, branch], self.path)
+        return run(["git", "rev-parse", "FETCH_HEAD"], self.path).stdout.strip()
 
     def review(
         self, pull: PullRequest, by: str, state: str, commit: str | None = None, body: str = ""
@@ -344,8 +351,9 @@ class Repository:
                 afterCommit={"oid": head},
                 beforeCommit={"oid": pull.head},
             )
+        before = pull.head
         self._set_head(pull, head)
-        self._changed(pull, by, "synchronize")
+        self._changed(pull, by, "synchronize", before=before, after=head)
 
     def _branches(self) -> dict[str, str]:
         return {name: str(self.git.branches.local[name].target) for name in self.git.branches.local}
@@ -370,7 +378,7 @@ class Repository:
         return entry
 
     def _changed(
-        self, pull: PullRequest, by: str, action: str, event: str = "pull_request", **more: dict
+        self, pull: PullRequest, by: str, action: str, event: str = "pull_request", **more: object
     ) -> None:
         pull.updated_at = self.clock.stamp()
         ends = {"head": {"ref": pull.branch, "sha": pull.head}, "base": {"ref": pull.base}}

@@ -59,6 +59,10 @@ class GitHubServer:
         self.token_seconds, self.api_is_down = 3600, False
         self.lfs = Lfs(self._git_login)
         self.hook: dict[str, str] = {}
+        # Until the webhook is next set, each delivery fails.
+        self.loses_webhooks = False
+        # Those that failed, oldest first.
+        self._failed: list[dict] = []
         self.calls: Counter[str] = Counter()
         # The numbers of the pull requests that were asked for.
         self.read: set[int] = set()
@@ -97,6 +101,8 @@ class GitHubServer:
         own = [
             Endpoint("POST", "/app/installations/{installation_id}/access_tokens", "app", self._new_token),
             Endpoint("PATCH", "/app/hook/config", "app", self._set_hook),
+            Endpoint("GET", "/app/hook/deliveries", "app", self._list_failed),
+            Endpoint("GET", "/app/hook/deliveries/{delivery_id}", "app", self._show_failed),
         ]
         for each in (*own, *ENDPOINTS):
             app.router.add_route(each.method, f"/api/v3{each.template}", functools.partial(self._rest, each))
@@ -135,8 +141,22 @@ class GitHubServer:
 
     def _set_hook(self, _: Repository, body: dict) -> dict:
         assert is_loopback(URL(body["url"]).host), "a test's webhook stays on this machine"
-        self.hook = body
+        self.hook, self.loses_webhooks = body, False
         return body | {"secret": "********"}
+
+    def _list_failed(self, _: Repository, body: None, status: str) -> list:
+        assert status == "failure"
+        if not self.hook:
+            raise Refusal(404, "Not Found")
+        return [{key: each[key] for key in each if key != "request"} for each in reversed(self._failed)]
+
+    def _show_failed(self, _: Repository, body: None, delivery_id: str) -> dict:
+        return self._failed[int(delivery_id)]
+
+    def _note_failure(self, event: str, payload: dict) -> None:
+        with self.repo.lock:
+            facts = {"event": event, "action": payload.get("action"), "delivered_at": self.clock.stamp()}
+            self._failed.append(facts | {"id": len(self._failed), "request": {"payload": payload}})
 
     def _admit(self, request: web.Request, resource: str, endpoint: str, needs: str = "") -> None:
         shown = request.headers.get("Authorization", "").partition(" ")[2]
@@ -168,7 +188,8 @@ class GitHubServer:
         self.calls[f"{method} {template}"] += 1
         await asyncio.sleep(self.rest_seconds)
         self._admit(request, "core", template, needs)
-        page, size = int(asked.pop("page", 1)), min(int(asked.pop("per_page", 30)), self._page_size)
+        paging = "cursor" if template == "/app/hook/deliveries" else "page"
+        page, size = int(asked.pop(paging, 1)), min(int(asked.pop("per_page", 30)), self._page_size)
         status, headers = 201 if method == "POST" else 200, {}
         try:
             if "repo" in asked and f"{asked.pop('owner')}/{asked.pop('repo')}" != REPO:
@@ -177,7 +198,7 @@ class GitHubServer:
                 reply = answer(self.repo, body, **asked)
                 if isinstance(items := reply if isinstance(reply, list) else reply.get("check_runs"), list):
                     if len(items) > page * size:
-                        headers["Link"] = f'<{request.url.update_query(page=page + 1)}>; rel="next"'
+                        headers["Link"] = f'<{request.url.update_query({paging: page + 1})}>; rel="next"'
                     items = items[(page - 1) * size : page * size]
                     reply = items if isinstance(reply, list) else reply | {"check_runs": items}
                 text = json.dumps(
@@ -255,7 +276,9 @@ class GitHubServer:
 
     def _announce(self, event: str, payload: dict) -> None:
         whole = schemas.webhook(event, payload.get("action", "")).complete(payload)
-        if self.hook:
+        if self.loses_webhooks:
+            self._note_failure(event, whole)
+        elif self.hook:
             self._loop.call_soon_threadsafe(self._deliveries.put_nowait, (self.hook, event, whole))
 
     async def _deliver(self) -> None:
@@ -274,5 +297,8 @@ class GitHubServer:
                 try:
                     async with session.post(hook["url"], data=body, headers=headers) as reply:
                         self.violations += [f"{event} got {reply.status}"] * (reply.status not in (202, 503))
+                        if not reply.ok:
+                            self._note_failure(event, payload)
                 except (aiohttp.ClientError, TimeoutError):
                     self.calls["webhooks lost"] += 1
+                    self._note_failure(event, payload)

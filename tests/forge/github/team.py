@@ -178,7 +178,7 @@ class GitHubTeam(Team):
         self.server.api_is_down = False
 
     def lose_webhooks(self) -> None:
-        self.server.hook = {}
+        self.server.loses_webhooks = True
 
     def close(self) -> None:
         super().close()

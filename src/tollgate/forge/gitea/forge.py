@@ -96,7 +96,14 @@ class GiteaForge:
         if not (subject := delivery.pull_request or (delivery.issue if delivery.is_pull else None)):
             return Hint()
         moved = [subject.number] if delivery.action in ("opened", "synchronized") else []
-        return Hint([subject.number], moved, cancels_in(subject.number, delivery.comment, delivery.changes))
+        cancels = cancels_in(subject.number, delivery.comment, delivery.changes)
+        return Hint(
+            [subject.number], moved, cancels, dict.fromkeys(moved, subject.head.sha) if subject.head else {}
+        )
+
+    async def undelivered(self, since: float) -> list[Hint]:
+        """Only its web pages list them."""
+        return []
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         began, found = time.time(), await self._list(since, most)

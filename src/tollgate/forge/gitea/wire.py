@@ -197,6 +197,7 @@ class Checks(Struct):
 
 class Numbered(Struct):
     number: int
+    head: Commit | None = None
 
 
 class Delivery(Struct):

@@ -1,7 +1,7 @@
 """Calls to GitHub's REST and GraphQL APIs, as the App's installation on the repository."""
 
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import aiohttp
@@ -93,6 +93,11 @@ class GitHubApi:
                 else self.client.getitem(path, jwt=proof)
             )
             return msgspec.convert(await call, kind)
+
+    async def list_as_app(self, path: str, kind: type[T]) -> AsyncGenerator[T, None]:
+        with self.client.explaining(path):
+            async for each in self.client.getiter(path, jwt=self.app.proof()):
+                yield msgspec.convert(each, kind)
 
     async def all_pages(self, text: str, **variables: object) -> Reply:
         """A list is read to its end if it asks for `pageInfo`. Its cursor is the variable of its own name."""

@@ -14,6 +14,7 @@ from tollgate.base.config import Config, GitHub
 from tollgate.forge.github import checks, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.client import for_landing
+from tollgate.forge.github.deliveries import Deliveries
 from tollgate.forge.github.events import last_pushes, listed_events, pushes_to, read_events
 from tollgate.forge.github.limits import Need
 from tollgate.forge.github.news import MOST_REMEMBERED, News, list_pulls
@@ -63,7 +64,7 @@ class GitHubForge:
 
     def __init__(self, config: Config, github: GitHub, tokens: Tokens, api: GitHubApi) -> None:
         self._api, self._repo, self._settings, self._tokens = api, config.repo, github, tokens
-        self._news = News(api, github, config.repo.branch)
+        self._news, self._deliveries = News(api, github, config.repo.branch), Deliveries(api)
         self.heads, self.clock = self._news.heads, api.clock
         self._context = CONTEXT
         # By commit, the gate's check run, or None if it is known to have none.
@@ -115,6 +116,9 @@ class GitHubForge:
         signature = headers.get("X-Hub-Signature-256", "").removeprefix("sha256=")
         require_signature(self._tokens, self.name, signature, body)
         return self._news.in_webhook(msgspec.json.decode(body, type=wire.Delivery))
+
+    async def undelivered(self, since: float) -> list[Hint]:
+        return [*map(self._news.in_webhook, await self._deliveries.failed(since))]
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         return await self._news.since(since, most)

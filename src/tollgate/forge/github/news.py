@@ -46,7 +46,8 @@ class News:
             speaks = any(map(addresses_the_gate, texts_of(news.comment, news.changes)))
             return Hint([issue.number] * speaks, cancels=cancels_in(issue.number, news.comment, news.changes))
         moved = news.pull_request if news.action in ("opened", "synchronize") else None
-        return Hint(self._worth_a_look(news), [moved.number] if moved else [])
+        heads = {moved.number: news.before} if moved and news.before else {}
+        return Hint(self._worth_a_look(news), [moved.number] if moved else [], heads=heads)
 
     def _worth_a_look(self, news: wire.Delivery) -> list[int]:
         if pull := news.pull_request:

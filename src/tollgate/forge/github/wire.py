@@ -153,6 +153,22 @@ class Delivery(Struct):
     sha: str = ""
     context: str = ""
     state: str = ""
+    # The head that a push replaced.
+    before: str = ""
+
+
+class Sent(Struct):
+    payload: Delivery | None = None
+
+
+class Attempt(Struct):
+    """To deliver a webhook. A list of them leaves out the request."""
+
+    id: int
+    delivered_at: datetime
+    event: str
+    action: str | None
+    request: Sent = field(default_factory=Sent)
 
 
 class Node(Struct, rename="camel", kw_only=True):

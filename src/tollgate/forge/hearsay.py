@@ -1,0 +1,42 @@
+"""Keeps what only a webhook may show: an erased `/cancel`, or a past head. Neither can clear a commit."""
+
+import asyncio
+import time
+
+from msgspec import Struct
+
+from tollgate.forge.claims import FIRST_LOG_SECONDS, SAVE_SECONDS, Claims
+from tollgate.forge.interface import LOG_LAG_SECONDS, Forge, Hint
+from tollgate.forge.memory import Memory
+from tollgate.forge.spent import Spent
+
+
+class _Progress(Struct, frozen=True):
+    # By the forge's clock: every webhook that was lost before then has been made up for.
+    since: float = 0
+
+
+class Hearsay:
+    def __init__(self, forge: Forge, spent: Spent, claims: Claims, memory: Memory) -> None:
+        self._forge, self._spent, self._claims, self._memory = forge, spent, claims, memory
+        self._lock = asyncio.Lock()
+        self._since = self._saved = 0.0
+
+    async def note(self, hint: Hint) -> None:
+        for number, cancel in hint.cancels.items():
+            await self._spent.note_objections(number, [cancel])
+        await self._claims.note_heads(hint.heads)
+
+    async def catch_up(self) -> None:
+        """On the webhooks that the forge could not deliver, if it lists them."""
+        async with self._lock:
+            began = self._forge.clock.earliest(time.time())
+            if not self._since:
+                (progress,) = (await self._memory.recall("progress", ["webhooks"], _Progress)).values()
+                self._since = progress.since or began - FIRST_LOG_SECONDS
+            for hint in await self._forge.undelivered(self._since - LOG_LAG_SECONDS):
+                await self.note(hint)
+            if began > self._saved + SAVE_SECONDS:
+                await self._memory.keep("progress", {"webhooks": _Progress(began)})
+                self._saved = began
+            self._since = began
