@@ -121,8 +121,8 @@ def test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts(new_team):
     assert team.api.endings(change["id"]) == ["withdrawn"]
 
 
-def test_a_lost_webhook_for_an_erased_cancel_is_fetched_before_the_landing(github_team):
-    team = github_team
+def test_a_cancel_that_was_edited_away_unheard_is_found_before_the_landing(new_team):
+    team = new_team
     team.start(sync_seconds=3600, connected=True)
     team.gate.hold()
     pulls = [team.open(name) for name in ("reworded", "chatty")]
@@ -130,7 +130,10 @@ def test_a_lost_webhook_for_an_erased_cancel_is_fetched_before_the_landing(githu
         pull.review()
     ids = [pull.queued()["id"] for pull in pulls]
     team.lose_webhooks()
-    pulls[0].reword(pulls[0].say("/cancel"), "Hm.")
+    pulls[0].reword(pulls[0].say("/cancel for now\n\nMore."), "Hm.")
+    pulls[1].reword(pulls[1].say("Shall I /cancel it?"), "No.")
+    if team.forge == "gitea":
+        pulls[1].review(event="COMMENT", comments=[{"path": "chatty", "body": "/cancel", "new_position": 1}])
     for _ in range(6):
         pulls[1].delete(pulls[1].say("Never mind."))
     team.gate.release()

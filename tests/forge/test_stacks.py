@@ -615,6 +615,22 @@ def test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines(team):
     assert team.api.endings(change["id"]) == ["merged"]
 
 
+def test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed(team):
+    pull = team.open("edited-after")
+    pull.review()
+    pull.queued()
+    pull.merge_by_hand(squash=True)
+    pull.say("/merge")
+    pull.is_told("the pull request is merged")
+    team.main()
+    squash = team.project.git("rev-parse", "FETCH_HEAD")
+    team.force_main(team.project.branch("edit", {"edited-after": "more"}, on=squash, push=False))
+    team.gate.release()
+    assert pull.shows("Merged by hand, as " + squash[:10])["status"] == "pending"
+    pull.is_told("nothing left to land")
+    assert not any("**Failed" in each for each in pull.texts())
+
+
 @pytest.mark.parametrize("method", ["squash", "merge"])
 def test_a_bottom_that_lands_inside_its_top_is_closed(new_team, method):
     team = new_team

@@ -530,7 +530,7 @@ LISTED = (
         "lost webhooks are read before a landing",
         "self._hearsay.catch_up())",
         "asyncio.sleep(0))",
-        f"{SPENT}a_lost_webhook_for_an_erased_cancel_is_fetched_before_the_landing",
+        f"{SPENT}a_cancel_that_was_edited_away_unheard_is_found_before_the_landing[gitea]",
     ),
     (
         "forge/hearsay.py",

@@ -6,7 +6,7 @@ import time
 from msgspec import Struct
 
 from tollgate.forge.claims import FIRST_LOG_SECONDS, SAVE_SECONDS, Claims
-from tollgate.forge.interface import LOG_LAG_SECONDS, Forge, Hint
+from tollgate.forge.interface import Forge, Hint
 from tollgate.forge.memory import Memory
 from tollgate.forge.spent import Spent
 
@@ -28,13 +28,13 @@ class Hearsay:
         await self._claims.note_heads(hint.heads)
 
     async def catch_up(self) -> None:
-        """On the webhooks that the forge could not deliver, if it lists them."""
+        """On the webhooks that the forge could not deliver."""
         async with self._lock:
             began = self._forge.clock.earliest(time.time())
             if not self._since:
                 (progress,) = (await self._memory.recall("progress", ["webhooks"], _Progress)).values()
                 self._since = progress.since or began - FIRST_LOG_SECONDS
-            for hint in await self._forge.undelivered(self._since - LOG_LAG_SECONDS):
+            for hint in await self._forge.missed(self._since):
                 await self.note(hint)
             if began > self._saved + SAVE_SECONDS:
                 await self._memory.keep("progress", {"webhooks": _Progress(began)})

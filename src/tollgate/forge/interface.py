@@ -235,8 +235,8 @@ class Forge(Protocol):
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         """Raises unless the webhook is signed."""
 
-    async def undelivered(self, since: float) -> list[Hint]:
-        """From the webhooks that were lost, as far as they may tell of what has been erased."""
+    async def missed(self, since: float) -> list[Hint]:
+        """What lost webhooks would have told, as far as the forge keeps it. Some may be older."""
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         """Pull requests changed since then, or else all open ones. With `most`, only about so many."""

@@ -87,6 +87,14 @@ class Messages:
         # No build had it alone. Green would open the merge button of any pull request with that head.
         return CommitStatus("pending", text, self._link(carrier), detail)
 
+    def overtaken(self, change: ChangeView, merged_as: str) -> CommitStatus:
+        """For a change that has come to conflict with its own squash by hand."""
+        detail = (
+            f"**Merged by hand**, as {merged_as}. Its lines have been edited since, so {self.name(change)}"
+            " has ended with a conflict, though it had nothing left to land. Rebase what is built on it."
+        )
+        return CommitStatus("pending", f"Merged by hand, as {merged_as[:10]}", self._link(change), detail)
+
     def comment(self, story: Story, head: str) -> str:
         """For a suspect, or a change that has ended. `head` is the pull request's."""
         change, parts = story.change, self._account(story)

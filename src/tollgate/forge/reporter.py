@@ -75,7 +75,9 @@ class Reporter:
         is_untold = not (said or queued) and (due or change.id in outcome.watched)
         if is_untold and change.commit != pull.head and await self._is_latest(change):
             await self._set_status(change.commit, await self._ending(change))
-        if due and (not said or change.reason == "tests"):
+        if not said and (overtaken := self._overtaken(outcome, change)):
+            await self._forge.comment(pull.number, f"{marker(change)}\n\n{overtaken.detail}")
+        elif due and (not said or change.reason == "tests"):
             story = await self._service.story(change.id)
             text = self._messages.comment(story, pull.head)
             if not said:
@@ -83,6 +85,13 @@ class Reporter:
             # The partner that it fails with may be found, or ruled out, after the verdict.
             elif self._messages.cause(story) not in said.text:
                 await self._forge.edit_comment(said, text)
+
+    def _overtaken(self, outcome: Outcome, change: ChangeView) -> CommitStatus | None:
+        pull = outcome.pull
+        if (change.reason, change.commit, pull.state) != ("conflict", pull.head, "merged"):
+            return None
+        is_here = outcome.answers_commands and pull.target in self._forge.standing.gated
+        return self._messages.overtaken(change, pull.merged_as) if is_here else None
 
     async def _is_latest(self, change: ChangeView) -> bool:
         """A status belongs to the commit, which may have been queued again for another pull request."""
@@ -210,7 +219,7 @@ class Reporter:
         if outcome.obstacle:
             return self._messages.not_queued(outcome.obstacle, minor=False)
         if latest:
-            return await self._ending(latest)
+            return self._overtaken(outcome, latest) or await self._ending(latest)
         if outcome.elsewhere:
             return None
         if outcome.signals and (void := [*outcome.signals][-1].void):

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from tollgate.forge.claims import FIRST_LOG_SECONDS
-from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge
+from tollgate.forge.interface import Commits, Forge
 from tollgate.forge.memory import Memory
 
 
@@ -63,7 +63,7 @@ class Rewinds:
             if self._log_read_at > asked_at:
                 return
             began, now = time.monotonic(), self._now()
-            pushes = await self._forge.pushes_to_main(self._main.at - LOG_LAG_SECONDS)
+            pushes = await self._forge.pushes_to_main(self._main.at)
             # By commit, when it last stopped being main's tip. The log may lack the push that replaced it.
             tips = dict[str, int]()
             for push in pushes:

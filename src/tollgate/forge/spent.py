@@ -16,7 +16,7 @@ from tollgate.forge.interface import Event, Forge, Judged, Pull, Reset
 from tollgate.forge.memory import Memory
 from tollgate.forge.messages import voided_by
 from tollgate.forge.terms import Terms
-from tollgate.forge.timeline import Signal, is_cancel, is_command, may_ask
+from tollgate.forge.timeline import IN_REVIEW, Signal, is_cancel, is_command, may_ask
 
 
 class _Row(Struct, frozen=True, omit_defaults=True):
@@ -79,7 +79,7 @@ class Spent:
     async def with_objections(self, pull: Pull) -> Pull:
         events = [*pull.events]
         for noted in (await self._read(pull.number)).objections.values():
-            if not any(each.id == noted.id and is_cancel(each) for each in events):
+            if not any(each.id.removesuffix(IN_REVIEW) == noted.id and is_cancel(each) for each in events):
                 events.insert(sum(not _is_later(each, noted) for each in events), noted)
         return replace(pull, events=tuple(events))
 

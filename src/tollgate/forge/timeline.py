@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from tollgate.base.config import ForgeSettings
 from tollgate.forge.interface import Event, Pull, Reset
 
+# Ends the id of a command in the text of a review.
+IN_REVIEW = "-text"
 _MERGE_ATTEMPT = re.compile(r"\s*/merge(?![\w/-])", re.I)
 _MERGE = re.compile(r"\s*/merge(?:[ \t]+(?P<commit>[0-9a-f]{7,64}))?[ \t\r]*$", re.M | re.I)
 # Whatever follows it, such as a reason: a doubt must not land a commit.
@@ -50,7 +52,7 @@ def addresses_the_gate(comment: str) -> bool:
 
 def commands_in_review(text: Event) -> list[Event]:
     """A review's text counts as a comment that follows it."""
-    return [replace(text, id=f"{text.id}-text")] if addresses_the_gate(text.text) else []
+    return [replace(text, id=text.id + IN_REVIEW)] if addresses_the_gate(text.text) else []
 
 
 def hidden_after(earlier: Sequence[Event]) -> Event:

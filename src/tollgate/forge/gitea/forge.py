@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.forge.gitea import code_owners, issues, pushes, rights, rules, settings, timeline, wire
+from tollgate.forge.gitea import activity, code_owners, issues, rights, rules, settings, timeline, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi
 from tollgate.forge.interface import (
     CONTEXT,
@@ -101,9 +101,9 @@ class GiteaForge:
             [subject.number], moved, cancels, dict.fromkeys(moved, subject.head.sha) if subject.head else {}
         )
 
-    async def undelivered(self, since: float) -> list[Hint]:
-        """Only its web pages list them."""
-        return []
+    async def missed(self, since: float) -> list[Hint]:
+        """Only its web pages list lost webhooks."""
+        return await activity.cancels(self._api, since - OVERLAP_SECONDS)
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         began, found = time.time(), await self._list(since, most)
@@ -226,11 +226,15 @@ class GiteaForge:
         return commits
 
     async def pushes(self, pulls: Sequence[Pull], since: float) -> list[list[Push]]:
-        logs = {fork: await pushes.read(self._api, fork, since) for fork in {each.fork for each in pulls}}
+        logs = {
+            fork: await activity.pushes_by_ref(self._api, fork, since)
+            for fork in {each.fork for each in pulls}
+        }
         return [logs[each.fork].get(f"refs/heads/{each.branch}", []) for each in pulls]
 
     async def pushes_to_main(self, since: float) -> list[Push]:
-        return (await pushes.read(self._api, "", since)).get(f"refs/heads/{self._branch}", [])
+        log = await activity.pushes_by_ref(self._api, "", since - OVERLAP_SECONDS)
+        return log.get(f"refs/heads/{self._branch}", [])
 
     async def may_write(self, login: str) -> bool:
         return await rights.may_merge(self._api, login, wire.Protection())

@@ -151,6 +151,8 @@ class Action(Struct):
     created: datetime
     ref_name: str = ""
     content: str = ""
+    act_user: webhooks.Writer | None = None
+    comment: webhooks.Comment | None = None
 
 
 class Pushed(Struct):

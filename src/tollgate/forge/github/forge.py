@@ -22,6 +22,7 @@ from tollgate.forge.github.pulls import read_pulls
 from tollgate.forge.github.ruling import permission_of, rule_on
 from tollgate.forge.interface import (
     CONTEXT,
+    LOG_LAG_SECONDS,
     CommitStatus,
     Deferred,
     Event,
@@ -117,8 +118,8 @@ class GitHubForge:
         require_signature(self._tokens, self.name, signature, body)
         return self._news.in_webhook(msgspec.json.decode(body, type=wire.Delivery))
 
-    async def undelivered(self, since: float) -> list[Hint]:
-        return [*map(self._news.in_webhook, await self._deliveries.failed(since))]
+    async def missed(self, since: float) -> list[Hint]:
+        return [*map(self._news.in_webhook, await self._deliveries.failed(since - LOG_LAG_SECONDS))]
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         return await self._news.since(since, most)
@@ -205,7 +206,7 @@ class GitHubForge:
 
     async def pushes_to_main(self, since: float) -> list[Push]:
         found = await pushes_to(self._api, self._settings.repo, self._repo.branch, MOST_PUSHES)
-        return [each for each in found if each.at >= since]
+        return [each for each in found if each.at >= since - LOG_LAG_SECONDS]
 
     async def may_write(self, login: str) -> bool:
         return bool(await permission_of(self._api, login))

@@ -1,0 +1,65 @@
+"""What only a repository's log of activity shows. It leaves out users who hide their activity."""
+
+from collections import defaultdict
+
+import msgspec
+from msgspec.structs import replace
+
+from tollgate.forge.gitea import wire
+from tollgate.forge.gitea.api import GiteaApi
+from tollgate.forge.gitea.timeline import Entries
+from tollgate.forge.interface import ForgeRefused, Hint, Push
+from tollgate.forge.webhooks import cancels_in
+
+_REMARKS = ("comment_pull", "approve_pull_request", "reject_pull_request")
+
+
+async def _read(api: GiteaApi, fork: str, since: float) -> list[wire.Action]:
+    """Oldest first."""
+    path, actions = f"{f'/repos/{fork}' if fork else api.repo}/activities/feeds", dict[int, wire.Action]()
+    try:
+        async for action in api.paged(path, list[wire.Action], list):
+            if action.created.timestamp() < since:
+                break
+            actions[action.id] = action
+    except ForgeRefused as error:
+        await api.confirm(error, *((403, 404) if fork else ()))
+    return [actions[id] for id in sorted(actions)]
+
+
+async def cancels(api: GiteaApi, since: float) -> list[Hint]:
+    """It keeps the start of a comment as that was written, until the comment is deleted."""
+    found = []
+    for action in await _read(api, "", since):
+        number, _, text = action.content.partition("|")
+        if action.op_type in _REMARKS and action.comment and number.isdecimal():
+            written = cancels_in(int(number), replace(action.comment, body=text, user=action.act_user), None)
+            if written and await _is_in_timeline(api, number, action.comment.id):
+                found.append(Hint(cancels=written))
+    return found
+
+
+async def _is_in_timeline(api: GiteaApi, number: str, comment: int) -> bool:
+    """One on a line of the diff is not, and is no command."""
+    try:
+        entries = await api.filtered(f"{api.repo}/issues/{number}/timeline", Entries)
+    except ForgeRefused as error:
+        await api.confirm(error, 404)
+        return False
+    return any(each and each.id == comment for each in entries)
+
+
+async def pushes_by_ref(api: GiteaApi, fork: str, since: float) -> dict[str, list[Push]]:
+    """Oldest first."""
+    pushes, just_made = defaultdict[str, list[Push]](list), set[str]()
+    for action in [each for each in await _read(api, fork, since) if each.op_type == "commit_repo"]:
+        # A new branch gets an empty action, and then one that gives some parent as the old head.
+        if not action.content:
+            just_made.add(action.ref_name)
+            continue
+        link = msgspec.json.decode(action.content, type=wire.Pushed).compare_url
+        before, _, after = link.rpartition("/")[2].partition("...")
+        replaced = "" if action.ref_name in just_made else before
+        pushes[action.ref_name].append(Push(action.created.timestamp(), replaced, after))
+        just_made.discard(action.ref_name)
+    return pushes
