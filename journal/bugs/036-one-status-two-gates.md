@@ -13,3 +13,8 @@ Found by an independent, model-run tester of the clients, and by an independent,
 **Cost.** An upgrade step for repositories with several gates.
 
 Letting the default branch keep `tollgate` was rejected: it would go on opening a release whose rule still has that name. One of the two original cases reads the status by its exact old name, so it was run as a copy that reads each branch's own. The copy holds, and shows the bug on 0.3.0.
+
+The copy was later confirmed by someone who wrote neither it nor the first fix. It differs in one line, which accepts either name of the status.
+
+The other case then showed the bug in one of two runs. A gate counted its neighbours only at every sixth sync, so for 90 seconds after a second one was connected it still wrote a green `tollgate`.
+A gate that is alone now counts them before each green status, and before it says that a branch has no gate. That costs one call or two. The test had hidden this by restarting the gate, and no longer does.

@@ -12,10 +12,17 @@ Known from the project's own records, as a stated limit.
 
 **Cost.** One write to the store for each `/cancel`.
 
-**Still open** if every webhook for the comment is lost too, as when the whole gate is down. `test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts` is expected to fail.
+**With lost webhooks.** GitHub lists the deliveries that failed, with their bodies. Gitea's log of activity keeps the start of a comment as it was written. The gate reads these at its start, at each sync and before each
+landing, from a stored date on. That costs one call each time, and one more for each edit, deletion or push that GitHub failed to deliver. `test_a_cancel_that_was_edited_away_unheard_is_found_before_the_landing` shows it.
+The part for GitHub follows its schema, and has run only on the stand-in. How soon a failure is listed there is not documented.
+
+**Still open** for a comment that is deleted on Gitea. `test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts[gitea]` is expected to fail, and no fix is possible.
+`experiments/gitea_traces.py` asked a real Gitea 1.25, as the gate, for every GET route that needs no more than the repository, the pull request or a user. Of the 102 that answered, four had the text of a `/cancel` that was kept,
+one that of an edited one, and none that of a deleted one. So a deleted `/cancel`, which must withdraw, looks like a deleted "thanks", which must not.
 
 | Tried | Outcome |
 | --- | --- |
-| Gitea's timeline and its log of activity | On a real 1.25 a deleted comment left no entry in either. The API has no list of failed webhooks, and no history of edits. |
+| Voiding the requests on each pull request whose date moved while no webhook came | Not built. It would withdraw good pull requests at each restart, and any later event hides the date. |
+| Voiding them for any comment that was edited unseen | Not built. Typos and bots' comments would withdraw, and the log gives the exact text. |
 | GitHub's `CommentDeletedEvent` | Read in the schema, and not built. It has no text, so tidying away any comment of a reviewer would withdraw the pull request. |
-| GitHub's list of the App's deliveries | Not built. It lists every event of every repository, would have to be read before each landing, and does nothing for Gitea. |
+| Gitea's log as it is | It shows a comment on a line of the diff like any other, so the gate also looks for it in the timeline. |

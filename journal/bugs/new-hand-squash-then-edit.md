@@ -8,6 +8,15 @@ Found by an independent, model-run tester of the forges. It is open.
 
 **Fix.** `revert` now says that the change changed nothing, and what to revert. The conflict is not fixed. Ending the change as merged at once was traced through the code and dropped: its commit would never become an ancestor of main, so a top that undoes one of its edits would lose that undoing in silence. The full fix is to put the admin's squash into the gate's own history of squashes, which only a landing can extend.
 
-**Test.** `test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines`, which is expected to fail, and `test_a_revert_of_a_squash_by_hand_says_which_commit_to_revert` in `tests/forge/test_stacks.py`.
+The pull request used to be told that it "did not land". It is now told that it was merged by hand, and why its change ended with a conflict. Nothing wrong lands. These ways to end the change as merged were traced through the code, and not built:
+
+| Design | Why not |
+| --- | --- |
+| End it when the forge shows the merge | A conflict needs no build, so at the front of the queue the verdict comes first. |
+| Ask the forge at each conflict | A slow forge would hold up the merging of the whole chain, and the tops would still fail. |
+| At a conflict, look on main for a commit that holds the work | An open pull request that restores such work would be closed as merged. |
+| Link the squash into the history when main is read | Each outside push would cost a merge for each queued change on its files, and a push of the fence in the middle of a read. It would also put gates that never squash under the rules for squashes. |
+
+**Test.** `test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed`, `test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines`, which is expected to fail, and `test_a_revert_of_a_squash_by_hand_says_which_commit_to_revert` in `tests/forge/test_stacks.py`.
 
 **Cost.** None.
