@@ -12,4 +12,4 @@ An independent, model-run tester of the forges found the first, and another gave
 
 **Cost.** One more ruling before such a landing.
 
-**Still open**, from a second tester: under squash such a bottom stays open, and says that it is already in main. It has no change, and every ending is told from one. `test_a_bottom_that_is_squashed_inside_its_top_is_closed` is expected to fail.
+A second tester showed that under squash such a bottom stayed open, which is [fixed](new-bottom-inside-its-top.md).
