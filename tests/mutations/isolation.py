@@ -104,6 +104,7 @@ LISTED = {
         (NEIGHBOURS,),
         ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(path)", "False"),
         ("so is a lock that is given back", "if is_small and self._made[own].was_held:", "if False:"),
+        ("and a token that is put back", "if deleted.was_held and _is_token(own):", "if False:"),
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),

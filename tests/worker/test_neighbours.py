@@ -221,7 +221,7 @@ async def test_a_job_whose_socket_a_newcomer_deleted_has_not_failed(tmp_path):
 
 @pytest.fixture
 def home(tmp_path, monkeypatch):
-    for folder in ("locks", ".app", ".cargo"):
+    for folder in ("locks", ".app", ".cargo", ".app/stale"):
         (tmp_path / "home" / folder).mkdir(parents=True)
     (tmp_path / "settings").mkdir()
     for file in ("locks/db", "db", ".app/db", "old.lock", "../elsewhere"):
@@ -336,6 +336,9 @@ GIVEN_BACK = {
     "file in a new folder": f"mkdir -p ~/a/b; set -C; seq 99 > ~/a/b/in-use; {HOLD}; rm ~/a/b/in-use",
     "link behind a link": f"ln -s $$ ~/.config/mine; {HOLD}; rm ~/.config/mine",
     "token that is renamed": f"mv ~/db ~/taken; {HOLD}; mv ~/taken ~/db",
+    "stale one that is broken": f"rmdir ~/.app/stale; mkdir ~/.app/stale; {HOLD}; rmdir ~/.app/stale",
+    "stale file that is written anew": f"echo $$ > ~/.app/db; {HOLD}; rm ~/.app/db",
+    "token that is deleted": f"rm ~/db; {HOLD}; touch ~/db",
     "by a job that fails": f"mkdir ~/busy; {HOLD}; rmdir ~/busy; false",
 }
 
@@ -355,8 +358,12 @@ async def test_what_a_job_installs_or_downloads_in_its_home_is_no_lock(tmp_path,
     if has_store:
         use_a_store(home)
     command = f"""set -e; cd; mkdir .app/plugins src unpacked; echo 1 > .app/installed
-    seq 999 > download; seq 999 > unpacked/program; touch $(seq -f src/%g 20); cd -
-    {HOLD}; rm -r ~/download ~/src ~/unpacked ~/db"""
+    seq 999 > download; seq 999 > unpacked/program; touch $(seq -f src/%g 20); rmdir .app/stale; cd -
+    {HOLD}; rm -r ~/download ~/src ~/unpacked ~/db
+    mkdir ~/.app/stale; seq 999 > ~/.app/stale/program
+    touch ~/.ssh/known_hosts"""
+    (home / ".ssh").mkdir()
+    (home / ".ssh/known_hosts").touch()
     async with neighbour(tmp_path, "", 0):
         job, output = start(tmp_path / "job", command)
         assert await job == Verdict(True), output

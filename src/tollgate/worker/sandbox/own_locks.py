@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 # A lock in one of these folders guards files that are as much the job's own. A missing name costs only time.
 TOOLS = frozenset(
-    {"git", "gnupg", "pki", "chromium", "google-chrome", "mozilla", "cypress"}
+    {"git", "gnupg", "ssh", "gh", "glab-cli", "tea", "pki", "chromium", "google-chrome", "mozilla", "cypress"}
     | {
         "uv",
         "pipx",
@@ -67,8 +67,8 @@ class _Place(NamedTuple):
         return _DESCRIPTORS / str(self.descriptor)
 
 
-class _Made(NamedTuple):
-    """Something of the job's that the machine's home lacks."""
+class _Change(NamedTuple):
+    """Something that the job has made, written or deleted."""
 
     path: Path
     size: int
@@ -86,7 +86,10 @@ class OwnLocks:
     def __init__(self, places: Mapping[str, str], init: int) -> None:
         # Without this, the mounts inside a place would end with the job, before the last look.
         self._namespace = os.open(f"/proc/{init}/ns/mnt", os.O_RDONLY)
-        self._made: dict[Path, _Made] = {}
+        self._made: dict[Path, _Change] = {}
+        self._deleted: dict[Path, _Change] = {}
+        # When the sandbox made each of its own copies.
+        self._copied_ns: dict[Path, int] = {}
         self._places = []
         for name, path in places.items():
             with contextlib.suppress(FileNotFoundError, NotADirectoryError):
@@ -100,6 +103,7 @@ class OwnLocks:
                 break
             time.sleep(0.001)
             self._began_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
+        self._copied_ns, self._made = {own: _changed_ns(own) for own in self._made}, {}
 
     def close(self) -> None:
         os.close(self._namespace)
@@ -129,7 +133,10 @@ class OwnLocks:
         return found
 
     def given_back(self) -> Path | None:
-        """Once the job has ended. An installer leaves what it makes, and a lock of any name is deleted."""
+        """Once the job has ended. An installer leaves what it makes, and a lock of any name is put back."""
+        for own, deleted in self._deleted.items():
+            if deleted.was_held and _is_token(own):
+                return deleted.path
         gone = {own for own in self._made if not os.path.lexists(own)}
         sizes: dict[Path, list[int]] = {}
         for own in gone:
@@ -148,22 +155,36 @@ class OwnLocks:
                 return
             facts = own.stat(follow_symlinks=own.parent == _DESCRIPTORS)
             # A cache has the machine's own time, and so has whatever the job has left alone.
-            newer_ns = facts.st_ctime_ns - (machines_ns := _changed_ns(machines))
-            if not machines_ns:
+            newer_ns = facts.st_ctime_ns - _changed_ns(machines)
+            if newer_ns > 0 and facts.st_ctime_ns != self._copied_ns.get(own):
                 size = facts.st_size if stat.S_ISREG(facts.st_mode) else 0
-                self._made[own] = _Made(machines, size, was_held=own in self._made)
+                self._made[own] = _Change(machines, size, was_held=own in self._made)
             if newer_ns > 0 and _is_lock(own, name, facts, is_new=facts.st_ctime_ns >= self._began_ns):
                 yield machines
             elif newer_ns and stat.S_ISDIR(facts.st_mode) and len(name.parts) < DEEPEST:
                 entries = os.listdir(own)  # noqa: PTH208
-                for entry in entries if len(entries) <= LARGEST_FOLDER or not name.parts else ():
+                if len(entries) > LARGEST_FOLDER and name.parts:
+                    return
+                for entry in entries:
                     yield from self._locks_at(own / entry, name / entry, machines / entry)
+                for entry in set(os.listdir(machines)).difference(entries):  # noqa: PTH208
+                    if not _is_a_tools(name / entry):
+                        was_held = own / entry in self._deleted
+                        self._deleted[own / entry] = _Change(machines / entry, 0, was_held)
 
 
 def _changed_ns(path: Path) -> int:
     with contextlib.suppress(OSError):
         return path.lstat().st_ctime_ns
     return 0
+
+
+def _is_token(path: Path) -> bool:
+    with contextlib.suppress(OSError):
+        if stat.S_ISDIR((facts := path.lstat()).st_mode):
+            return not any(path.iterdir())
+        return facts.st_size <= LARGEST_LOCK_BYTES
+    return False
 
 
 def _is_a_tools(name: PurePath) -> bool:
