@@ -6,12 +6,15 @@
 
 **Cause.** The [first fix](021-dropped-commits-come-back.md) inferred "has landed since" from the ids of merged changes. An earlier id can land later, and a direct push has no id.
 
-**Fix.** The leader no longer only infers it. When main moves from outside, it writes what main lost to one row of the store, with the next change's id, and a retry of an earlier change may bring none of that.
+**Fix.** The leader no longer only infers it. When main moves from outside, it records the oldest commits that main lost, with the next change's id, and a retry of an earlier change may bring none of them.
+Whatever holds a later one holds those too. The fence carries the list with the admin's standing orders.
 
-**Test.** `test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_ended`, under both methods.
+**A failed attempt.** The list was first a row of the store. An independent, model-run tester of that fix brought the secret back after a take-over, which has no store, and on a leader whose mirror lacked the old tip, which it did not fetch.
 
-**Cost.** A push from outside costs one more walk of the history, and a retry one more look at the origin and at the store, so a retry that is sent again during an outage of the origin now gets 503. None of this was timed.
+**Test.** `test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_ended`, under both methods, and the restore that follows it.
 
-**What it can't know.** A commit that comes and goes while no leader reads main, or after the backup that is then restored, is not in that row.
+**Cost.** A push from outside costs one more walk of the history, a forced one a push of the fence and up to 14 kB in each later fence, and a retry one more look at the origin, so a retry that is sent again during an outage of the origin now gets 503. None of this was timed.
+
+**What it can't know.** A commit that comes and goes while no leader reads main is not on that list.
 
 **Dropped unbuilt.** Comparing the times of endings would have mended the sibling, but not the direct push.

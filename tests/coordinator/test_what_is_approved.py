@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_revert import land_first
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
@@ -102,6 +103,21 @@ async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_e
 
     await withdraw(site, anew := await site.approve(host.change("broken", secret)))
     assert await retry(site, anew.id, key="again")
+
+
+async def test_nor_does_it_after_a_restore_from_before_that(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, change := await site.approve(host.change("B", secret := host.change("Secret"))))
+    backup = await take_backup(site)
+    site.farm.held = False
+    for tip in (secret, host.first):
+        host.set_main(tip)
+        await site.verdict((await site.approve(host.change(f"On {tip}", tip))).id)
+    await catch_up_from(site, backup)
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
 
 
 async def test_a_retry_does_not_bring_back_a_parent_that_landed_and_was_forced_off_main(held):

@@ -65,6 +65,9 @@ LISTED = {
     ("coordinator/approvals/retry.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a retry brings back nothing that was forced off", "lost.get(c, 0) > change.id", "False"),
     ],
+    ("coordinator/landing/orders.py", "tests/coordinator/test_what_is_approved.py"): [
+        ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
+    ],
     ("audit/merge_checks.py", "tests/audit/test_checks.py"): [
         ("no part of squashed work is dropped", '"content", not paths,', '"content", True,'),
         ("a refusal at assembly has a cause", '"conflict", has_cause,', '"conflict", True,'),

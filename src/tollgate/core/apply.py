@@ -151,6 +151,8 @@ def apply(state: State, record: r.Record) -> None:
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
             apply_orders.note_order(state)
+        case r.ForcedOff():
+            apply_orders.forced_off(state, record)
         case r.Learned():
             state.memories[record.policy] = record.memory
         case r.Archived():

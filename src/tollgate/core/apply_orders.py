@@ -3,12 +3,19 @@
 from msgspec.structs import replace
 
 from tollgate.core import records as r
+from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Pause
 from tollgate.core.state import State
 
 
 def note_order(state: State) -> None:
     state.orders_index = state.event_index(state.index)
+
+
+def forced_off(state: State, record: r.ForcedOff) -> None:
+    known = state.forced_off | {c: max(id, state.forced_off.get(c, 0)) for c, id in record.commits.items()}
+    state.forced_off = dict(sorted(known.items(), key=lambda each: each[::-1])[-MOST_FORCED_OFF:])
+    note_order(state)
 
 
 def pause(state: State, record: r.Paused) -> None:

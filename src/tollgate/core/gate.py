@@ -160,6 +160,10 @@ class Gate:
         if not self.state.landing and (change := self.state.changes.get(id)) and change.state == "queued":
             self._at(now).write(r.Arrived(now, id, commit, "it reached main by a push from outside the gate"))
 
+    def forced_off(self, now: float, commits: Sequence[str]) -> None:
+        """Before the `main_read` that lacks them: if only this is stored, the move is found again."""
+        self._at(now).write(r.ForcedOff(now, dict.fromkeys(commits, self.state.next_change)))
+
     def origin_failed(self, message: str) -> None:
         """Pauses until the next `main_read`."""
         self.pauses.begin(Pause("origin", message))

@@ -1,3 +1,5 @@
-"""Bounds on one change, so that it fits in any record or row."""
+"""Bounds that let whatever is stored fit in any record or row."""
 
 MOST_KEYS = 1000
+# Each fence lists them.
+MOST_FORCED_OFF = 300

@@ -328,6 +328,12 @@ class Drained(Fact, frozen=True):
     by: str = ""
 
 
+class ForcedOff(Fact, frozen=True):
+    """Main has lost these commits. With each is the id of the first change that was approved after that."""
+
+    commits: dict[str, int]
+
+
 class Learned(Fact, frozen=True):
     policy: str
     memory: dict[str, Any]
@@ -376,6 +382,7 @@ Record = (
     | PoolLost
     | PauseChanged
     | Drained
+    | ForcedOff
     | Learned
     | Archived
 )

@@ -12,14 +12,15 @@ from tollgate.base.config import Repo
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.landing.branch_state import BranchState
-from tollgate.coordinator.landing.lost_commits import LostCommits
 from tollgate.coordinator.landing.outbox import PACED_TURNS
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
+from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Change, Landing, Pause
+from tollgate.git.mirror.lost import first_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.packs.publish.added_content import AddedContent
@@ -48,14 +49,13 @@ class Lander:
         assembler: Assembler,
         takeover: Takeover,
         pins: QueuePins,
-        lost: LostCommits,
         due: asyncio.Event,
         added: AddedContent,
         may_land: LandingCheck | None,
     ) -> None:
         self._repo, self._engine, self._state = repo, engine, engine.state
         self._mirror, self._origin, self._assembler, self._takeover = mirror, origin, assembler, takeover
-        self._pins, self._lost, self._added, self._may_land = pins, lost, added, may_land
+        self._pins, self._added, self._may_land = pins, added, may_land
         # Held while approvals are compared with main, so that none slips past a move of it.
         self.main_lock = asyncio.Lock()
         # Notified when the outcome of a push becomes known.
@@ -191,7 +191,8 @@ class Lander:
             covered = set[str]().union(*(change.covers for change in known if change.commit in outside))
             if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
-                await self._lost.note(self._state.main, main, self._state.next_change)
+                if lost := await first_lost(self._mirror, self._state.main, main):
+                    self._engine.submit(Gate.forced_off, lost[:MOST_FORCED_OFF])
             await self._report_in_turns(main, arrived)
             self._report(main, arrived, reached := sorted(covered.difference(outside)))
             if reached:

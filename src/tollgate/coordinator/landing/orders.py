@@ -19,6 +19,7 @@ def orders_of(state: State) -> Orders:
         tuple(sorted(state.drained)),
         tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
         tuple(sorted(state.untraced)),
+        state.forced_off,
     )
 
 
@@ -37,6 +38,8 @@ def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
             yield r.Resumed(now, ended=("admin",), named=True)
     for machine in sorted({*told.drained} ^ {*own.drained}):
         yield r.Drained(now, machine, machine not in own.drained)
+    if told.forced_off != own.forced_off:
+        yield r.ForcedOff(now, told.forced_off)
     queued = set(state.queue)
     for promotion in reversed(told.promoted) if told.promoted != own.promoted else ():
         if changes := tuple(filter(queued.__contains__, promotion.changes)):

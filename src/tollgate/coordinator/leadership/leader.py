@@ -22,7 +22,6 @@ from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lander import Lander
-from tollgate.coordinator.landing.lost_commits import LostCommits
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.restore_notes import RestoreNotes
@@ -148,7 +147,6 @@ class Leader:
         self._takeover = Takeover(
             store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch
         )
-        self._lost = LostCommits(store, term, mirror)
         self._lander = Lander(
             config.repo,
             engine,
@@ -157,7 +155,6 @@ class Leader:
             self._assembler,
             self._takeover,
             pins,
-            self._lost,
             lander_is_due,
             self.publisher.added,
             self._may_land if config.forge else None,
@@ -191,7 +188,7 @@ class Leader:
             Reverts(
                 engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
             ),
-            lambda request: Retry(request, engine.state, archive, history, self._lost_commits),
+            lambda request: Retry(request, engine.state, archive, history, self._lander.confirm_main),
         )
         commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool)
         return GateService(approvals, commands, queries)
@@ -227,10 +224,6 @@ class Leader:
     async def _run_pool(self) -> None:
         await self._takeover.until_known_to_be_no_backup()
         await self.pool.run()
-
-    async def _lost_commits(self) -> dict[str, int]:
-        await self._lander.confirm_main()
-        return await self._lost.read()
 
     async def _may_land(self, changes: Sequence[Change]) -> bool:
         assert self.bridge

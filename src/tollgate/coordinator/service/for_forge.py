@@ -54,7 +54,7 @@ class CommitsForForge:
         return self._assembler.require_main().commit
 
     async def lost_from(self, tips: Sequence[str]) -> list[str]:
-        return await lost_from(self._mirror, tips, self._assembler.require_main(), fetching=True)
+        return [*await lost_from(self._mirror, tips, self._assembler.require_main())]
 
     async def covers(self, commit: str) -> tuple[str, ...]:
         span = (await self._mirror.spans([commit], self._assembler.require_main()))[commit]

@@ -8,19 +8,33 @@ from tollgate.git.mirror.mirror import Main, Mirror
 
 # A branch that holds more of a rewritten main is too long to be approved.
 MOST_LOST = 50_000
+# Someone may put the very first ones back.
+OLDEST_KEPT = 20
 
 
-async def lost_from(mirror: Mirror, tips: Sequence[str], main: Main, *, fetching: bool) -> list[str]:
-    """What earlier `tips` of main had, children first, and then what their squashes stood for."""
+async def lost_from(
+    mirror: Mirror, tips: Sequence[str], main: Main, *, insists: bool = True
+) -> dict[str, list[str]]:
+    """What earlier `tips` of main had, and then what their squashes stood for. Children first, with parents.
 
-    async def outside_main(commits: Sequence[str]) -> list[str]:
-        for problem in (await mirror.fetch(commits)).values() if fetching else ():
-            if isinstance(problem, Unavailable):
+    Unless it `insists`, it goes without the commits that the origin fails to send.
+    """
+
+    async def outside_main(commits: Sequence[str]) -> dict[str, list[str]]:
+        for problem in (await mirror.fetch(commits)).values():
+            if insists and isinstance(problem, Unavailable):
                 raise problem
         known = [*filter(mirror.has, commits)]
-        return [*await mirror.ancestry.between(known, [main.history], limit=MOST_LOST)] if known else []
+        return await mirror.ancestry.between(known, [main.history], limit=MOST_LOST) if known else {}
 
     lost = await outside_main(tips)
     # A squash is no child of the commit that it stands for, and only names it.
-    named = [each.commit for landed in await read_landings(mirror.git, lost) for each in landed.changes]
-    return [*lost, *await outside_main(named)]
+    named = [each.commit for landed in await read_landings(mirror.git, [*lost]) for each in landed.changes]
+    return lost | await outside_main(named)
+
+
+async def first_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
+    """Whatever holds a commit that main has lost since `tip` holds one of these."""
+    lost = await lost_from(mirror, [tip], main, insists=False)
+    roots = [commit for commit in reversed(lost) if lost.keys().isdisjoint(lost[commit])]
+    return [*dict.fromkeys([*roots, *list(lost)[-OLDEST_KEPT:]])]

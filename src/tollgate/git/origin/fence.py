@@ -54,6 +54,8 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     promoted: tuple[Promotion, ...] = ()
     # Queued changes that an admin has yet to confirm after a restore.
     untraced: tuple[int, ...] = ()
+    # By commit that a forced push took off main: the first change that was approved after that.
+    forced_off: dict[str, int] = {}
 
 
 class Fence(Struct, frozen=True):
