@@ -6,8 +6,11 @@
 
 **Cause.** Git guesses at a destination, and the way round that covered only main.
 
-**Fix.** After that error every ref of the push goes by a pattern, which git takes literally. A pattern can't delete, so a pin with a namesake counts as one that the host won't delete, and is left.
+**Fix.** After that error every ref of the push goes by a pattern, which git takes literally. A pattern can't delete, so a pin with a namesake is left.
 
-**Test.** `test_branches_that_are_named_like_the_gates_refs_stop_no_landing_and_fence_no_less`.
+An independent, model-run tester of this fix deleted the fence beside such a branch. Git then found one match, the branch, and the fence never came back. A push that git aimed at a namesake is now made again by pattern too.
+That tester also saw one pin's namesake keep the pins of later changes, since the whole deletion was given up. Only that pin is left now.
 
-**Cost.** While such a branch exists, each push connects twice, or four times if a pin has a namesake too. Nothing changes otherwise.
+**Test.** `test_branches_that_are_named_like_the_gates_refs_stop_no_landing_and_fence_no_less`, and the two that follow it.
+
+**Cost.** While such a branch exists, each push connects twice. Nothing changes otherwise.

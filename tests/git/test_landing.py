@@ -103,6 +103,24 @@ async def test_branches_that_are_named_like_the_gates_refs_stop_no_landing_and_f
     assert (host.main, host.git("for-each-ref", "refs/heads/refs")) == (commits[0], namesakes)
 
 
+async def test_a_deleted_fence_comes_back_beside_a_branch_of_its_name(host, leader):
+    host.git("update-ref", namesake := f"refs/heads/{FENCE}", host.first)
+    host.git("update-ref", "-d", FENCE)
+    await leader.origin.read_fence()
+    await leader.origin.move_fence(leader.mark)
+    landed = await leader.land(host.change("a"))
+    assert (host.main, host.git("rev-parse", namesake)) == (landed.commit, host.first)
+
+
+async def test_a_pin_with_a_namesake_keeps_no_other_pin(host, leader):
+    names = await leader.origin.pin(1, 5, [approval(host.change("a"))])
+    [stuck] = host.git("for-each-ref", "--format=%(refname)", PINS).split()
+    host.git("update-ref", f"refs/heads/{stuck}", host.first)
+    names += await leader.origin.pin(1, 6, [approval(host.change("b"))])
+    await leader.origin.unpin(leader.mark, names)
+    assert host.git("for-each-ref", "--format=%(refname)", PINS) == stuck
+
+
 @pytest.mark.parametrize("rewind", [False, True])
 async def test_an_outside_push_is_never_overwritten(host, leader, rewind):
     await leader.land(host.change("a"))

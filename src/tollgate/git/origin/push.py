@@ -1,6 +1,7 @@
 """One atomic push, and whether it certainly failed or may have happened."""
 
 import contextlib
+import re
 import secrets
 from collections.abc import Mapping, Sequence, Set
 
@@ -9,7 +10,7 @@ from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
 
-_AMBIGUOUS = " matches more than one"
+_AMBIGUOUS = re.compile(r"dst refspec (\S+) matches more than one")
 
 
 class PushRefused(Unavailable):
@@ -26,9 +27,12 @@ async def push(mirror: Mirror, refspecs: Sequence[str], leases: Mapping[str, str
         try:
             await mirror.push("--atomic", *conditions, *refspecs)
         except GitFailed as error:
-            if _AMBIGUOUS not in str(error):
+            # If the ref itself is absent, git takes its namesake, which the lease then refuses.
+            is_mistaken = any(f"/{ref}\t" in error.output for ref in leases or ())
+            if not ((ambiguous := _AMBIGUOUS.findall(str(error))) or is_mistaken):
                 raise
-            await _push_past_namesake(mirror, conditions, refspecs)
+            stuck = {f":{ref}" for ref in ambiguous}
+            await _push_past_namesake(mirror, conditions, [each for each in refspecs if each not in stuck])
     except GitFailed as error:
         raise _explain(error) from None
     mirror.note_push(refspecs)
@@ -48,6 +52,8 @@ async def _push_past_namesake(mirror: Mirror, conditions: Sequence[str], refspec
         made += f"create {folder}/{number}/{target} {source.lstrip('+')}\n"
         deleted += f"delete {folder}/{number}/{target}\n"
         patterns.append(f"{'+' * source.startswith('+')}{folder}/{number}/refs/*:refs/*")
+    if not patterns:
+        raise PushRefused("git can't delete a ref of the gate while a branch or tag has its name")
     await mirror.git("update-ref", "--stdin", stdin=made.encode())
     try:
         await mirror.push("--atomic", *conditions, *patterns)
@@ -60,7 +66,7 @@ def _explain(error: GitFailed) -> Unavailable:
     # `FLAG<tab>FROM:TO<tab>SUMMARY` for each ref. A "remote failure" is a reply that never came.
     rows = [line.split("\t") for line in error.output.splitlines() if line.count("\t") == 2]
     states = {summary if flag == "!" else "ok" for flag, _, summary in rows}
-    was_not_sent = any(why in str(error) for why in ("does not support --atomic", _AMBIGUOUS))
+    was_not_sent = "does not support --atomic" in str(error) or _AMBIGUOUS.search(str(error))
     if was_not_sent or any("rejected]" in state for state in states):
         said = [part for part in str(error).split("; ") if not part.startswith("error: failed to push")]
         refusal = PushRefused("the origin refused the push: " + "; ".join([*said, *sorted(states - {"ok"})]))
