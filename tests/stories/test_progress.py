@@ -179,6 +179,21 @@ def test_an_admins_pause_and_the_guard_against_deadly_builds_hold_side_by_side(g
     gate.resume()
 
 
+def test_a_change_that_keeps_taking_the_same_machine_down_pauses_the_gate_too(begin):
+    """Every build needs both machines."""
+    gate = begin(workers=2, machines=2, shards=2)
+    gate.approve("K")
+    for _ in range(2 * DEADLY_LOSSES):
+        assert not gate.paused
+        seat = min(gate.run("K").seats, key=lambda seat: seat.machine)
+        gate.workers.restart(gate.workers.nodes[seat.worker])
+        gate.settle()
+        gate.wait(30)
+    paused = gate.paused or ""
+    gate.withdraw("K")
+    assert "keep taking workers down" in paused
+
+
 def test_a_deadly_change_that_is_resumed_gets_as_many_tries_again(gate):
     gate.approve("K")
     kill_machines(gate, bool)

@@ -91,7 +91,9 @@ def machines_to_prove(state: State) -> list[str]:
 def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) -> Paused | None:
     """The pause that is due, if too many machines have gone away under the candidate's builds."""
     deaths = _deaths(state, candidate)
-    if _rounds(deaths) < DEADLY_LOSSES or len({build.lost_machine for build in deaths}) < min(3, machines):
+    is_spread = len({build.lost_machine for build in deaths}) >= min(3, machines)
+    # In a small pool, the shard that kills may always get the same machine.
+    if _rounds(deaths) < (DEADLY_LOSSES if is_spread else 2 * DEADLY_LOSSES):
         return None
     # The changes behind a deadly one die with it, and theirs may be the only builds that are retried.
     while candidate is not state.root:
