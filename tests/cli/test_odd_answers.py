@@ -81,3 +81,10 @@ async def test_status_gives_the_reason_though_the_queue_cannot_be_listed(ask):
     result = await ask("status", answers)
     assert result.exit_code == 0
     assert "PAUSED: can't fetch from the origin" in result.stdout and "catching up" in result.stdout
+
+
+async def test_confirming_ends_no_pause_of_a_leader_that_cannot_confirm(ask):
+    status = [(200, {"paused": "a freeze"})]
+    answers = {"/v1/changes": [(200, {})], "/v1/status": status, "/v1/resume": [(200, {"paused": None})]}
+    result = await ask("resume --confirm 3", answers)
+    assert result.exit_code == 1 and "earlier release" in result.output

@@ -31,7 +31,9 @@ def test_the_units_run_a_gate_on_sqlite(tmp_path, project, security):
     hosts = [
         each for role in ("coordinators", "cells") for each in (f"--{role}", f"127.0.0.1:{reserve_ports()}")
     ]
-    tollgate("init", "--dir", tmp_path / "etc", "--repo", project.origin, "--job", "true", *hosts, security)
+    # The unit's own settings must not reach a job, whose Makefile may have such a name.
+    job = 'test -z "$COUNT$CELLS"'
+    tollgate("init", "--dir", tmp_path / "etc", "--repo", project.origin, "--job", job, *hosts, security)
     config = load_config(tmp_path / "etc/tollgate.toml")
     token = (tmp_path / "etc/tokens/admin").read_text().strip()
     api = Api(list(config.cluster.coordinators.values()), token, config.security.tls_ca)

@@ -7,6 +7,7 @@ from urllib.parse import quote
 
 import click
 
+from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, gate_command
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.core import id_lists
@@ -36,7 +37,12 @@ async def resume(gate: Gate, confirm: str) -> None:
     async with gate.client() as client:
         # Unlike the status, this is answered only by a leader that knows all of its pauses.
         await client.get("/v1/changes", limit=0)
-        body = {"pause": (await client.get("/v1/status")).get("pause_id"), "confirm": confirm}
+        status = await client.get("/v1/status")
+        if confirm and "pause_id" not in status:
+            raise TollgateError(
+                "the leader runs an earlier release, which has no --confirm: upgrade it first"
+            )
+        body = {"pause": status.get("pause_id"), "confirm": confirm}
         # An earlier release's leader may refuse a field.
         body = {name: value for name, value in body.items() if value}
         _print_merging(gate, await client.call("POST", "/v1/resume", body))
