@@ -33,6 +33,7 @@ LISTED = {
     ],
     ("git/merge/selection.py", "tests/git/test_selection.py"): [
         ("a neighbour comes from the fork", "StandIns(objects, fork)", "StandIns(objects, tested)"),
+        ("a file that differs keeps its status", " if start.entry(path) == tested.entry(path)", ""),
         ("the widest base keeps what is modified", ".write_edited(kept)", ".write_edited({})"),
     ],
     ("core/apply_debts.py", "tests/stories/test_selective_jobs.py"): [
@@ -56,6 +57,13 @@ LISTED = {
         ("a change that is left out stays owed", "if id not in held))", "if False))"),
         ("so does one that is overtaken", "state.queue if is_promoted else", "[] if is_promoted else"),
         ("what landed before a push is shown", "() if base_depth else state.landed_before_push", "()"),
+    ],
+    ("coordinator/merging/job_bases.py", "tests/cluster/test_selective_jobs.py"): [
+        (
+            "the last control of all files lacks what its suspect deletes",
+            "if subject and ALL_FILES in build.also:",
+            "if False:",
+        ),
     ],
     ("core/debts.py", BORROWED): [
         ("main passes every file first", " and _main_passes_all_files(state, candidate)", ""),

@@ -349,18 +349,10 @@ def test_a_failure_bars_a_pass_that_left_out_a_change_of_the_failed_build(gate, 
         land(gate, without)
 
 
-def test_a_build_shows_what_it_leaves_out_of_a_running_one_so_that_ones_failure_spoils_nothing(gate):
+def test_a_build_does_not_show_a_change_that_it_merely_leaves_out(gate):
+    """That change may be what mends its own files' tests."""
     start(gate, "AB")
-    without = passed(gate, "B")
-    gate.fails("AB")
-    gate.withdraw("A")
-    assert diff(gate, without) == {"A", "B"} and land(gate, without)
-
-
-def test_it_does_not_if_that_one_has_yet_to_merge(gate):
-    gate.planner.start(candidate(gate, "AB"), "chain", 0, "it may conflict")
-    assert not gate.planner.start(candidate(gate, "B"), "chain", 0, "its turn").also
-    gate.settle()
+    assert diff(gate, start(gate, "B")) == {"B"}
 
 
 def test_a_change_owes_nothing_to_one_that_it_has_not_failed_with(gate):
@@ -464,6 +456,19 @@ def test_a_failure_binds_a_slow_base_too(gate, slow):
     gate.fails("ABCD")
     land_slow(gate, slow)
     assert {start(gate, names).base for names in ("C", "CD")} == {first.base}
+
+
+@pytest.mark.parametrize("outcome", ["passes", "fails"])
+def test_a_suspect_is_tried_without_a_slow_landing_and_lands_only_with_it(gate, slow, outcome):
+    start(gate, "BC")
+    gate.fails("ABC")
+    land_slow(gate, slow)
+    assert [set(gate.world.diff(run)) for run in gate.workers.runs if gate.name(run.build) == "ABC"][-1] == {
+        "C"
+    }
+    getattr(gate, outcome)(gate.workers.runs[-1] if outcome == "passes" else "ABC")
+    shown = {name for run in gate.workers.runs for name in gate.world.diff(run)}
+    assert ("B" in shown) == (outcome == "passes")
 
 
 @pytest.mark.xfail(

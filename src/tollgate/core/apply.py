@@ -343,7 +343,7 @@ def _meet_needs(state: State, merged: set[int]) -> None:
 def _land(state: State, record: r.Landed) -> None:
     assert state.landing is not None
     for step, commit in zip(state.landing.steps, record.commits, strict=True):
-        old_root = state.root
+        old_root, onto = state.root, state.main
         new_root = _follow(state, step.changes, f"change {step.changes[-1]} landed, and was not in it")
         assert new_root is not None
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
@@ -353,7 +353,7 @@ def _land(state: State, record: r.Landed) -> None:
                 apply_doubt.tree_passed(state, passed, state.builds[step.build])
         apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
-        apply_bases.landed(state, state.builds[step.build])
+        apply_bases.landed(state, state.builds[step.build], onto)
         for id in step.changes:
             change = _end_change(state, id, "merged", record.at, has_landed=True)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)

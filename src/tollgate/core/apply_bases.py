@@ -71,7 +71,7 @@ def main_replaced(state: State, main: str) -> None:
     state.slow_landing = None
 
 
-def landed(state: State, passed: Build) -> None:
+def landed(state: State, passed: Build, onto: str) -> None:
     """Notes a slow landing.
 
     It is none if the last pass was slow too, since the suite has then grown. Nor is it one if a pass on top
@@ -82,4 +82,4 @@ def landed(state: State, passed: Build) -> None:
     if seconds > SLOW_FACTOR * usual:
         on_top = (build for each in state.subtree(state.root) for build in state.chain_builds(each))
         if not any(build.state == "passed" and build.seconds < seconds / 2 for build in on_top):
-            state.slow_landing = SlowLanding(Base(state.root.depth, state.main), seconds)
+            state.slow_landing = SlowLanding(Base(state.root.depth, state.main), seconds, onto)

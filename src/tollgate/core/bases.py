@@ -46,6 +46,13 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     return base
 
 
+def of_trial(state: State, suspect: Candidate, max_carry: int) -> Base:
+    """Leaves a slow landing out, unless the suspect passes without it. Only a landing must repay a debt."""
+    base, slow = of_chain_build(state, suspect, max_carry), state.slow_landing
+    passes = (each for each in state.chain_builds(suspect) if each.state == "passed")
+    return slow.base if slow and state.is_slow(base) and not any(passes) else base
+
+
 def _that_may_bind(state: State, candidate: Candidate, max_carry: int) -> Iterator[Base]:
     """The bases of builds, in any future, whose failure would bar a pass on a newer one."""
     for carried in carried_by(state, candidate, max_carry):

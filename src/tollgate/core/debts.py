@@ -81,23 +81,6 @@ def _with_all_files(spans: Sequence[Span]) -> tuple[Span, ...]:
     return (*(span for span in spans if span.new), ALL_FILES)
 
 
-def may_come_to_owe(state: State, candidate: Candidate) -> list[Span]:
-    """The changes that it leaves out, and that a running build of its change holds.
-
-    Unless it shows them too, that build's failure bars it, and the queue waits a run for another.
-    """
-    change, root = state.changes[candidate.change or 0], state.root
-    others = filter(None, map(state.candidates.get, change.candidates))
-    at_risk = [
-        each
-        for each in others
-        if each.tree and each.oldest_base and not (each.void or each.has_failed or each is candidate)
-    ]
-    ahead = {each.change or 0 for other in at_risk for each in state.lineage(other, root.depth)}
-    held = {each.change for each in state.lineage(candidate, root.depth)} if ahead else set()
-    return [Span(state.main, state.changes[id].commit) for id in sorted(ahead) if id not in held]
-
-
 def is_lent(state: State, change: Change) -> bool:
     """Whether the builds behind it show what it owes, so that they can carry it.
 
@@ -113,6 +96,10 @@ def to_blame(state: State, candidate: Candidate, base_depth: int) -> tuple[Span,
     spans = to_land(state, candidate, base_depth)
     if passes_by_itself(state, candidate):
         return _with_all_files(spans) if _needs_all_files(state, candidate) else spans
+    failed, slow = state.failed_bases.get(candidate.change or 0), state.slow_landing
+    if failed and slow and failed.depth < base_depth and slow.onto not in ("", failed.commit):
+        # The base leaves a slow landing out, and with it those before.
+        spans = merged(spans, [Span(failed.commit, slow.onto, of_main=True)])
     return tuple(span for span in spans if not span.is_borrowed)
 
 

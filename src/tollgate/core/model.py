@@ -228,6 +228,8 @@ class SlowLanding(Struct, frozen=True, gc=False):
     # The commit that it made. Any older base keeps its changes in the diff.
     base: Base
     seconds: float
+    # The commit of main on which it landed.
+    onto: str = ""
 
 
 class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -136,8 +136,7 @@ class Planner:
         planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
         also = tuple[Span, ...]()
         if kind == "chain":
-            # The search for a fix leaves out the whole queue, and must not show it.
-            more = debts.may_come_to_owe(state, candidate) if purpose == "queue" else []
+            more = list[Span]()
             for carried in bases.carried_by(state, candidate, self.max_carry):
                 if self.may_be_carried(state.changes[carried.change or 0]):
                     more += debts.owed(state, carried)
@@ -172,7 +171,7 @@ class Planner:
         for build in (*controls.of(state, candidate), *state.chain_builds(candidate)):
             if build.state == "waiting" and build.priority > priority:
                 self.prioritize(build, priority)
-        base = bases.of_chain_build(state, candidate, self.max_carry)
+        base = bases.of_trial(state, candidate, self.max_carry)
         in_a_hurry = self.controls.holds_up(candidate) > HURRY_FROM
         needs = Trial(state, candidate, failed, base, self.now).needs(in_a_hurry=in_a_hurry)
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None

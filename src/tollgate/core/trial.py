@@ -39,11 +39,12 @@ class Trial:
         self._state, self._suspect, self._base, self._now = state, suspect, base, now
         self._failed = proof.witnesses(state, suspect, failed)
         self._also = debts.to_blame(state, suspect, base.depth)
-        self._live = proof.witnesses(
-            state, suspect, [each for each in state.chain_builds(suspect) if each.live]
-        )
+        live = (each for each in state.chain_builds(suspect) if each.live and self._is_quick(each))
+        self._live = proof.witnesses(state, suspect, list(live))
         self._controls = [
-            each for each in controls.of(state, suspect) if not controls.is_long_shot(state, each)
+            each
+            for each in controls.of(state, suspect)
+            if not controls.is_long_shot(state, each) and (self._is_quick(each) or not each.live)
         ]
 
     def needs(self, *, in_a_hurry: bool) -> Needs:
@@ -88,9 +89,11 @@ class Trial:
 
     def _can_be_covered(self, build: Build) -> bool:
         """Whether a control that was planned now could show all that it did, on no needlessly slow base."""
+        return self._is_quick(build) and shows(self._also, build.also)
+
+    def _is_quick(self, build: Build) -> bool:
         base = Base.of(build)
-        is_quick = base >= self._base or not self._state.is_slow(base)
-        return is_quick and shows(self._also, build.also)
+        return base >= self._base or not self._state.is_slow(base)
 
     def _is_refuted(self, sign: Sign, control: Build) -> bool:
         """The suspect has since failed twice, but not so. Once may be a flake."""
