@@ -68,7 +68,7 @@ On `hard` with 202, a thaw, a crowded project and a storm of flakes come togethe
 `peak` keeps up: on all six seeds its p99 was 133 to 148 minutes, and its longest wait 151. The window now starts at 3.5 times the pool, since changes stay queued for longer.
 A backlog of 600 changes on 250 builds took 6.2 runs with the old window and 5.3 with this one. Its limit had been 3.5.
 
-On a running gate with 8 workers and half-second jobs, the selective trial of `verification/` broke `no_crawl` in three runs of three, on a heavily loaded machine. That is a regression which the proof caused, and it is open. With the losses above mended, two trials of four broke it, each by one or two changes.
+On a running gate with 8 workers and half-second jobs, the selective trial of `verification/` broke `no_crawl` in three runs of three, on a heavily loaded machine. That is a regression which the proof caused, and it is [open](bugs/new-proofs-slow-a-small-pool.md). With the losses above mended, two trials of four broke it, each by one or two changes.
 Its job names no tests, so breaks hide each other and their proofs follow in turn. The simulator, which has no overheads, breaks that measure on 3 of 20 such days.
 `test_a_small_pool_ends_a_change_for_every_run_though_nameless_breaks_hide_each_other` plays one as a strict expected failure. The live trial still checks the pace, and reports a breach of that check alone as expected.
 

@@ -11,7 +11,7 @@
 | A failed change has two tries, and then up to five on either base (fc7c02e, 75f171f) | The count pinned no promise, and a verdict's proof now needs more than two. The base was too loose, since any but the first would do. It must now be the first main or the landing of the change ahead. |
 | A pass on a newer base lands nothing that failed in a void build (6c6a9d5) | The fix of that bug restored it word for word. Its opposite is gone, and the check has its entry in `tests/mutations`. |
 | The flake rate after a failover (4d16162) | The successor is stricter. It allows 2% from an undisturbed leader at the same moment, where the old test allowed 20% from an earlier one. It once allowed 1%, which seed 3 now misses with 1.4%. |
-| [Ten assertions from before 8961444](../chaotic-tests.md#the-assertions-from-before-8961444) | All ten are back in `tests/policy/test_shortfalls.py`, and the policy still fails each. They are strict expected failures, with a known issue. The one that pins a wait has the allowance for a proof that the others got, and takes 6.9 runs against 5. |
+| [Ten assertions from before 8961444](../chaotic-tests.md#the-assertions-from-before-8961444) | All ten are back in `tests/policy/test_shortfalls.py`, and the policy failed each. One has since been fixed. The others are strict expected failures, which pin no promise. The one that pins a wait has the allowance for a proof that the others got, and takes 6.9 runs against 5. |
 
 ## Tests that passed by their seeds
 
@@ -26,7 +26,7 @@ The bounds are today's, which allow for a verdict's proof. Every day failed only
 | A hang | 5 of 5 | 111 to 114 minutes | 120 | Sound |
 | A hang, with the hour scaled | 5 of 5 | 2.1 to 2.4 runs | 2.5 | Sound, with little room |
 | A landed test that fails half the time | 36 of 36 | 1.9 to 4.4 runs, and nobody fails | 6 | Sound in its wait and verdicts. Its share of carried changes was not varied. |
-| The nameless day | 5 of 12 | 4.7 to 17.8 runs | 5.5 | **It passes by its seed.** Five of the other days are now a strict expected failure, with a known issue. |
+| The nameless day | 5 of 12 | 4.7 to 17.8 runs | 5.5 | **It passes by its seed.** That was a bug, which [is fixed](new-nameless-day-falls-behind.md). |
 
 ## The relaxed checker
 

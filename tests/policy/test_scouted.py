@@ -200,6 +200,15 @@ def test_a_small_pool_ends_a_change_for_every_run_though_nameless_breaks_hide_ea
     assert max(sixth - first for first, sixth in zip(ends, ends[6:], strict=False)) <= 6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+def test_a_change_that_breaks_a_flaky_test_holds_a_small_pool_for_six_runs_at_most():
+    traffic = changes(40, 1, {35: defect(0.99, test="flaky/1")})
+    play = Play(traffic, workers=4, shards=1, flake_rate=0.2, flaky_tests=1)
+    play.to_the_end()
+    endings = play.sim.endings
+    assert endings["c35"].at - max(endings["c34"].at, traffic[34].at) <= 6 * RUN
+
+
 def test_squashed_changes_are_built_twice_so_that_a_flake_holds_nobody_up():
     report = Play(changes(300, 100), squash=True, flake_rate=0.02, workers=2000).to_the_end()
     assert (report.largest_carry, report.failed) == (1, 0)
