@@ -11,3 +11,6 @@
 **Test.** `test_the_check_passes_a_host_that_wants_a_ticket_in_each_authors_commit`.
 
 **Cost.** None. Under `squash`, such a host is still refused while main's tip has no ticket itself.
+
+An independent, model-run tester of this fix found two such hosts that still failed: one that wants the ticket in merges too, and one whose main ends in a merge by hand.
+Every probe now has the title of the latest commit that is no merge (`test_the_check_passes_a_host_that_wants_a_ticket_in_merges_too`). That costs one more run of git for each check.

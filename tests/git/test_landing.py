@@ -291,6 +291,14 @@ async def test_the_check_passes_a_host_that_wants_a_ticket_in_each_authors_commi
     await (await leaders.next(merge_method=method)).origin.check()
 
 
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_the_check_passes_a_host_that_wants_a_ticket_in_merges_too(leaders, host, method):
+    work = host.commit(host.first, {"a": "a\n"}, "PROJ-1 Add a")
+    host.set_main(host.git("commit-tree", host.tree(work), "-p", host.first, "-p", work, "-m", "By hand"))
+    host.hook("update", '[ "$1" != refs/heads/main ] || ! git log --format=%s "$2..$3" | grep -qv PROJ-')
+    await (await leaders.next(merge_method=method)).origin.check()
+
+
 async def test_the_check_finds_a_host_that_hides_the_gates_refs(host, leader):
     before = host.git("for-each-ref")
     host.git("config", "uploadpack.hideRefs", "refs/tollgate")

@@ -313,13 +313,14 @@ class Origin:
         branch = self._mirror.branch
         for _ in range(CHECK_TRIES):
             main = await self.read_main()
-            # The host may have rules for authors' titles, which main's own has met.
-            message = f"{self._objects.title_of(main.commit)}\n\n{_PROBE}"
+            # The host may have rules for authors' titles, which the latest on main has met.
+            (latest,) = await self._mirror.ancestry.between([main.commit], [], "--no-merges", limit=1)
+            message = f"{self._objects.title_of(latest)}\n\n{_PROBE}"
             child = self._objects.write_commit(main.tree, [main.commit], message)
             if self._mirror.repo.merge_method == "merge":
                 # It may also require linear history. An old commit as second parent needs no message.
                 second = self._objects.parents_of(main.commit) or [child]
-                child = self._objects.write_commit(main.tree, [main.commit, second[0]], _PROBE)
+                child = self._objects.write_commit(main.tree, [main.commit, second[0]], message)
             refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
             if not refusal or refusal.states <= usual:
                 return
