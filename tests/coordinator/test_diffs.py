@@ -13,7 +13,7 @@ from tests.coordinator.rig import FakePool, until
 from tests.git.rig import run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging.job_bases import JobBases
-from tollgate.core.model import Build, Probe
+from tollgate.core.model import ALL_FILES, Build, Probe
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
 
@@ -79,6 +79,16 @@ async def test_a_change_that_undoes_one_ahead_shows_its_file(site, jobs):
     await site.approve(edit)
     undo = await site.approve(site.host.commit(edit, {"a/code": FILES["a/code"], "b/new": None}))
     assert jobs.diffs[(await jobs.of(undo)).id] == {"a/code", "b/new"}
+
+
+async def test_so_does_a_diff_of_every_file(site, jobs):
+    leader = (await site.elect()).leader
+    await site.approve(edit := site.host.commit(site.host.main, {"b/new": "new\n"}))
+    build = await jobs.of(await site.approve(site.host.commit(edit, {"b/new": None, "c/code": None})))
+    assembler, tree = leader._assembler, jobs.state.candidates[build.candidate].tree
+    base = await assembler._base_for_job(replace(build, also=(ALL_FILES,)), tree)
+    diff = run_git(assembler._mirror.git_dir, "diff", "--name-only", "--no-renames", base, tree)
+    assert set(diff.split()) == jobs.files[build.id] | {"b/new", "c/code"}
 
 
 async def test_so_does_one_that_undoes_a_landing_since_its_base(site, jobs):

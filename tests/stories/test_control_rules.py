@@ -195,8 +195,9 @@ def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
     assert next(count for count in range(1, 20) if hangs_again()) >= 4
 
 
-def test_so_do_flakes_that_strike_another_test_each_time(gate):
-    ends(gate, start(gate, "AB"), "failed", "first")
+@pytest.mark.parametrize("first", ["first", None])
+def test_so_do_flakes_that_strike_another_test_each_time(gate, first):
+    ends(gate, start(gate, "AB"), "failed", first)
     ends(gate, control(gate, "AB"))
     ends(gate, control(gate, "AB"), "failed", "second")
     assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) >= 5

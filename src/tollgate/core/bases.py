@@ -18,6 +18,8 @@ from tollgate.core.state import State
 # A shared base adds landed changes to the diff, and so tests to the run. That is worth it only with some
 # other changes in the chain, and only up to so many landed changes for each of them.
 SHARED_FROM_OTHERS, MOST_LANDED_PER_OTHER = 4, 4
+# Below this, one more build of a suspect costs as much as leaving a slow landing out saves.
+LEAST_SLOW_SECONDS = 10
 
 
 def of_main(state: State) -> Base:
@@ -50,7 +52,8 @@ def of_trial(state: State, suspect: Candidate, max_carry: int) -> Base:
     """Leaves a slow landing out, unless the suspect passes without it. Only a landing must repay a debt."""
     base, slow = of_chain_build(state, suspect, max_carry), state.slow_landing
     passes = (each for each in state.chain_builds(suspect) if each.state == "passed")
-    return slow.base if slow and state.is_slow(base) and not any(passes) else base
+    is_worth_it = state.is_slow(base) and not any(passes)
+    return slow.base if slow and slow.seconds >= LEAST_SLOW_SECONDS and is_worth_it else base
 
 
 def _that_may_bind(state: State, candidate: Candidate, max_carry: int) -> Iterator[Base]:

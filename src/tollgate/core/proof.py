@@ -124,7 +124,7 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
         return 0, 0
     test, own = deciding.failure.cause, controls.of(state, suspect)
     # Unless one test has failed twice, any flake could have done as much.
-    is_repeated = sum(_may_be_alike(each, test) for each in failed) >= LEAST_FAILURES
+    is_repeated = sum(test in _causes(each) for each in failed) >= LEAST_FAILURES
     cause = test if is_repeated or len(failed) < LEAST_FAILURES else ""
     passed = [each for each in own if each.state == "passed"]
     # A control that fails only on a narrower or wider diff says nothing of chance.
@@ -149,6 +149,10 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     needed = min(math.ceil(math.log(BY_CHANCE, share)), MOST_FAILURES)
     # What failed a control may as well have failed one of the suspect's builds.
     return max(0, needed + flakes - len(failed)), max(0, needed - len(passed))
+
+
+def _causes(build: Build) -> set[str]:
+    return failed_tests(build) | ({build.failure.cause} if build.failure else set())
 
 
 def _count_failures(runs: Sequence[str | None], cause: str) -> int:

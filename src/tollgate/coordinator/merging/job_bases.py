@@ -1,5 +1,6 @@
 """Gives each build the commit that its job compares its tree with. The core says what must show."""
 
+import functools
 from collections.abc import Awaitable, Callable, Hashable
 from typing import NamedTuple
 
@@ -40,7 +41,7 @@ class JobBases:
         """`main` is the state's main at the call."""
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
         base = selection.before_recent_landings(objects, build.base) if build.with_landed else build.base
-        made, is_widest = await self._showing(build, base, tree, await self._held(build, main), main)
+        made, widest_on = await self._showing(build, base, tree, await self._held(build, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
             made = self._made[build.id] = await selection.write_base(
@@ -51,11 +52,11 @@ class JobBases:
                 subject.commit,
                 fork,
                 at,
-                widely=build.purpose == "control" and not is_widest,
-                as_twins=build.with_landed or is_widest,
+                widely=build.purpose == "control" and not widest_on,
+                as_twins=build.with_landed or bool(widest_on),
             )
-        if is_widest:
-            made = await self._widened(build, base, made, tree)
+        if widest_on:
+            made = await self._widened(build, widest_on, made, tree)
         if subject and ALL_FILES in build.also:
             # The suspect's own build lacks these, and the job may want one, such as a news file.
             own = await selection.touched_between(objects, fork, subject.commit)
@@ -69,13 +70,13 @@ class JobBases:
             held += await self._beyond(commit, probe.onto, main)
         # An earlier main may lack the squash of a parent that it undoes.
         held += await self._beyond(change.commit, change.failed_on or probe.onto, main)
-        made, is_widest = await self._showing(build, build.base, tree, held, main)
-        return await self._widened(build, build.base, made, tree) if is_widest else made
+        made, widest_on = await self._showing(build, build.base, tree, held, main)
+        return await self._widened(build, widest_on, made, tree) if widest_on else made
 
     async def _showing(
         self, build: Build, base: str, tree: str, held: list[Touched], main: Main
-    ) -> tuple[str, bool]:
-        """Also says whether every other file must show too."""
+    ) -> tuple[str, str | None]:
+        """If every other file must show too, the second is a base that shows all but what is borrowed."""
         self._served += 1
         if self._served % REMEMBERED_FOR_BUILDS == 0:
             self._made = {id: each for id, each in self._made.items() if id in self._state.live_builds}
@@ -86,12 +87,11 @@ class JobBases:
             touched = await self._remembered(key, self._of_span, span, build.base, main)
             (landed if span.of_main or span.reached else borrowed).extend(touched or ())
             is_widest |= touched is None
-        made = await selection.write_showing(
-            self._mirror.objects, self.moves, base, tree, held + landed, borrowed, build.planned_at
-        )
+        write = functools.partial(selection.write_showing, self._mirror.objects, self.moves, base, tree)
+        made = await write(held + landed, borrowed, build.planned_at)
         if made != build.base:
             self._made[build.id] = made
-        return made, is_widest
+        return made, await write(held + landed, [], build.planned_at) if is_widest else None
 
     async def _widened(self, build: Build, base: str, made: str, tree: str) -> str:
         widest = await selection.write_widest(self._mirror.objects, base, made, tree, build.planned_at)

@@ -115,9 +115,12 @@ class Referee:
         self._bases: set[str] = set()
         # The chain builds in which a shard has failed, by their last change.
         self._failures: dict[int, list[Attempt]] = defaultdict(list)
-        # The changes whose tests have failed without them, and those with a pass of their own.
+        # The changes whose tests today's main has failed, and whether it has with every file too.
         self._red_for: set[int] = set()
+        self._widest_has_failed = False
+        # The changes with a pass of their own, and those whose paths a withdrawal has given up.
         self._have_passed: set[int] = set()
+        self._given_up: set[int] = set()
         self._main_has_failed = False
         self._records = 0
         # What the gate has landed since main last moved from outside.
@@ -150,13 +153,15 @@ class Referee:
         promise(2, landing not in self._pushed, f"landing {landing} was pushed twice")
         self._pushed[landing] = self._origin.fence.commits
 
-    def diff(self, id: int, tree: str) -> Content:
+    def diff(self, id: int, tree: str, *, widened: bool = True) -> Content:
         """The patches whose paths differ between a build's tree and the base that its job is given."""
         origin, build = self._origin, self.builds[id]
         base = origin.before_recent_landings(build.base) if build.with_landed else build.base
         diff = origin.trees[tree].minus(origin.content(base))
         for span in build.also:
             old, new = span["old"], span["new"]
+            if span.get("of_main") and not (old or widened):
+                continue
             if new and not old and span.get("of_main"):
                 old = origin.before_recent_landings(new)
             touched = origin.touched(old, new) if new else origin.patches
@@ -224,7 +229,20 @@ class Referee:
     def _on_withdrawn(self, record: Json) -> None:
         landing = [id for step in self._intent["steps"] for id in step["changes"]] if self._intent else []
         promise(2, record["change"] not in landing, "a change was withdrawn while it was being pushed")
-        self._end(record["change"], "withdrawn")
+        self._end(id := record["change"], "withdrawn")
+        if id in self._red_for and self._widest_has_failed:
+            ahead = {other for build in self._builds_with(id) for other in build.path}
+            red = ahead if id in self._have_passed else {id}
+            self._given_up |= {
+                each for each in red - self._have_passed if self.endings.get(each) == "withdrawn"
+            }
+
+    def _builds_with(self, change: int) -> list[Attempt]:
+        return [each for each in self.builds.values() if each.failed and change in each.path]
+
+    def _main_is_new(self) -> None:
+        self._red_for.clear()
+        self._main_has_failed = self._widest_has_failed = False
 
     def _on_arrived(self, record: Json) -> None:
         held = self._origin.content(record["merged_as"])
@@ -272,7 +290,8 @@ class Referee:
 
     def _on_configured(self, record: Json) -> None:
         self._landed = self._paths[record["root"]] = Path()
-        self._bases, self._main_has_failed = {self._main}, False
+        self._bases = {self._main}
+        self._main_is_new()
         self._reach.clear()
 
     def _on_extended(self, record: Json) -> None:
@@ -372,13 +391,14 @@ class Referee:
             build.failed = {None: self._records, result.get("test"): self._records} | build.failed
         if build.kind == "chain" and result["outcome"] != "passed":
             self._failures[build.path.last].append(build)
-        elif build.subject and result["outcome"] != "passed":
-            self._red_for.add(build.subject)
 
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live", f"build {build.id} ended twice")
         self._main_has_failed |= build.kind == "main" and record["state"] == "failed"
+        if build.subject and record["state"] == "failed" and build.path is self._landed:
+            self._red_for.add(build.subject)
+            self._widest_has_failed |= any(not span["new"] for span in build.also)
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
@@ -422,22 +442,16 @@ class Referee:
     def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
-            excuses = not lacking or self._given_up(failed).issuperset(lacking)
+            excuses = not lacking or self._excused_of(failed).issuperset(lacking)
             promise(4, excuses, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had")
             self.seen["landed on an older base"] += passed.base != self._main
 
-    def _given_up(self, failed: Attempt) -> set[str]:
-        """A withdrawn change that never passed, if it or a later one was withdrawn over a failed control."""
-        withdrawn = {id for id, ending in self.endings.items() if ending == "withdrawn"}
-        shown, unproven = self._diff_of(failed), withdrawn - self._have_passed
-        named = withdrawn & self._red_for
-        behind = [each for id in named & self._have_passed for each in self._failures.get(id, ())]
-        given_up = unproven & named.union(*(each.path for each in behind))
-        red = [commit for commit in map(self._commit, given_up) if commit in shown]
-        if red and any(span.get("of_main") and not span["old"] for span in failed.also):
-            # Nor does what only widened a diff with them.
-            return set(shown)
-        return {name for commit in red for name in self._origin.ancestry(commit)}
+    def _excused_of(self, failed: Attempt) -> set[str]:
+        """The paths of a change that was given up, and what only widened a diff with them."""
+        shown = self._diff_of(failed)
+        red = [commit for commit in map(self._commit, self._given_up) if commit in shown]
+        narrow = self.diff(failed.id, self._runs(failed)[0].tree, widened=False)
+        return {name for commit in red for name in (*self._origin.ancestry(commit), *shown.minus(narrow))}
 
     def _diff_of(self, build: Attempt) -> Content:
         return self.diff(build.id, self._runs(build)[0].tree)
@@ -456,7 +470,8 @@ class Referee:
             for id in step["changes"]:
                 self._end(id, "merged")
         self._bases.update(record["commits"])
-        self._main, self._intent, self._main_has_failed = record["commits"][-1], None, False
+        self._main, self._intent = record["commits"][-1], None
+        self._main_is_new()
 
     def _on_landing_cancelled(self, record: Json) -> None:
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
