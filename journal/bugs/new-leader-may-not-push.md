@@ -24,3 +24,5 @@ An independent, model-run tester of that fix had the hook refuse every push of t
 A trial now begins with a push of 4,000 random bytes that must succeed, to a ref that it then deletes. The first test has both cases.
 
 It costs four pushes a minute for each standby while the host refuses a landing, and at most 28 before a handover, all under `pushes_per_minute`. Putting the trial in the test of fitness was dropped unbuilt: that test runs five times a second.
+
+That ref first had a fixed name, and another such tester showed git aiming the push, and the deletion, at a user's branch of that name. The name is now random for each process (`test_the_trial_of_a_key_leaves_the_hosts_refs_as_they_were`).

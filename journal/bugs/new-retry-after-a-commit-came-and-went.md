@@ -18,3 +18,6 @@ Whatever holds a later one holds those too. The fence carries the list with the 
 **What it can't know.** A commit that comes and goes while no leader reads main is not on that list.
 
 **Dropped unbuilt.** Comparing the times of endings would have mended the sibling, but not the direct push.
+
+**Two more, from a second such tester.** The list had a margin of 20 commits, in case someone put the oldest back. Putting back more than that let the secret through. The list now has the old tip instead, from which a retry finds all that main still lacks
+(`test_nor_does_it_once_the_older_of_those_commits_are_back`). That costs a retry two walks for each forced push on the list. And the leader fetched every commit that a lost squash named, so a rewrite over 5,000 purged ones stopped the gate for 71 s. It now fetches only the old tip.

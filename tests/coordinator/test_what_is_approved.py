@@ -105,6 +105,35 @@ async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_e
     assert await retry(site, anew.id, key="again")
 
 
+async def test_nor_does_it_once_the_older_of_those_commits_are_back(site):
+    await site.elect()
+    host, older = site.host, [site.host.first]
+    for number in range(30):
+        older.append(host.change(f"Older {number}", older[-1]))
+    site.farm.held = True
+    secret = host.change("Secret", older[-1])
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
+    for tip in (host.change("Later", secret), host.first, older[-1]):
+        host.set_main(tip)
+        await until(lambda tip=tip: site.current.leader.engine.state.main == tip)
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
+
+
+async def test_a_leader_does_not_ask_for_the_commits_that_a_lost_landing_names(site, monkeypatch):
+    host, asked = site.host, []
+    host.set_main(
+        host.commit(host.first, {"a": "a"}, f"A\n\nTollgate-Change: 1 {'a' * 40} key\nTollgate-Build: 1\n")
+    )
+    leader = (await site.elect()).leader
+    await until(lambda: leader.engine.state.main)
+    monkeypatch.setattr(leader._mirror._fetcher, "_ask_for", asked.append)
+    host.set_main(host.first)
+    await until(lambda: asked or leader.engine.state.main == host.first)
+    assert not asked
+
+
 async def test_nor_does_it_after_a_restore_from_before_that(site):
     await site.elect()
     host, site.farm.held = site.host, True

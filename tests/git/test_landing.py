@@ -299,6 +299,13 @@ async def test_the_check_passes_a_host_that_wants_a_ticket_in_merges_too(leaders
     await (await leaders.next(merge_method=method)).origin.check()
 
 
+async def test_the_trial_of_a_key_leaves_the_hosts_refs_as_they_were(host, leader):
+    host.git("update-ref", "refs/heads/refs/tollgate/check/key", host.first)
+    before = host.git("for-each-ref")
+    await leader.origin.check_key()
+    assert host.git("for-each-ref") == before
+
+
 async def test_the_check_finds_a_host_that_hides_the_gates_refs(host, leader):
     before = host.git("for-each-ref")
     host.git("config", "uploadpack.hideRefs", "refs/tollgate")

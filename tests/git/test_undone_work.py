@@ -231,6 +231,15 @@ async def test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike(
     assert await parent.is_undone(*queued[1:] * is_queued) == is_back
 
 
+async def test_a_deleted_file_may_come_back_in_a_merge(parent, host):
+    parent.push({"a": LINES})
+    edit = host.commit(host.main, {"a": LINES + "more\n"})
+    await parent.land({}, {"a": None})
+    host.set_main(host.git("commit-tree", host.tree(edit), "-p", edit, "-p", host.main, "-m", "Keep it"))
+    parent.push({"a": None, "b": LINES + "more\n"})
+    assert await parent.is_undone()
+
+
 async def test_the_parents_own_move_does_not_bring_a_file_back(parent, host):
     await parent.land({"old/init": ""}, {"old/init": None, "new/init": ""})
     parent.commit = host.commit(parent.commit, {"new/init": LINES})

@@ -55,9 +55,9 @@ class Retry:
         state: State,
         archive: Archive,
         history: HistoryQueries,
-        confirm_main: Callable[[], Awaitable[None]],
+        forced_off: Callable[[], Awaitable[Mapping[str, int]]],
     ) -> None:
-        self._confirm_main = confirm_main
+        self._forced_off = forced_off
         self._request, self._state, self._archive, self._history = request, state, archive, history
         # By commit: what is to be approved again, and the changes that this made.
         self._chosen: dict[str, Change] = {}
@@ -95,7 +95,7 @@ class Retry:
         """
         wave: dict[str, Renewal] = {}
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
-        await self._confirm_main()
+        lost = await self._forced_off()
         for change in await self._parents_first():
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
@@ -103,7 +103,7 @@ class Retry:
                 await self._send(wave, approve)
             try:
                 request = await self._approval(change, *parents)
-                within = _still_approved(change, landed, self._state.forced_off)
+                within = _still_approved(change, landed, lost)
                 needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
                 asked_at = (
                     None if change.id in self._request.changes else change.asked_at or change.approved_at

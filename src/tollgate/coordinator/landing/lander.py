@@ -20,7 +20,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Change, Landing, Pause
-from tollgate.git.mirror.lost import first_lost
+from tollgate.git.mirror.lost import ends_of_lost, lost_from
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.packs.publish.added_content import AddedContent
@@ -176,6 +176,15 @@ class Lander:
         except TimeoutError:
             raise Unavailable("main has moved, and is being read: try again") from None
 
+    async def forced_off(self) -> dict[str, int]:
+        """By commit that main has lost: the id of the first change that was approved after that."""
+        await self.confirm_main()
+        main, known, found = self._assembler.require_main(), self._state.forced_off, dict[str, int]()
+        for id in sorted(set(known.values())):
+            ends = [commit for commit in known if known[commit] == id]
+            found |= dict.fromkeys([*ends, *await lost_from(self._mirror, ends, main, fetching=False)], id)
+        return found
+
     async def _read(self) -> None:
         self._reads += 1
         main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
@@ -191,7 +200,7 @@ class Lander:
             covered = set[str]().union(*(change.covers for change in known if change.commit in outside))
             if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
-                if lost := await first_lost(self._mirror, self._state.main, main):
+                if lost := await ends_of_lost(self._mirror, self._state.main, main):
                     self._engine.submit(Gate.forced_off, lost[:MOST_FORCED_OFF])
             await self._report_in_turns(main, arrived)
             self._report(main, arrived, reached := sorted(covered.difference(outside)))

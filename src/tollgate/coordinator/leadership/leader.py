@@ -188,7 +188,7 @@ class Leader:
             Reverts(
                 engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
             ),
-            lambda request: Retry(request, engine.state, archive, history, self._lander.confirm_main),
+            lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
         )
         commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool)
         return GateService(approvals, commands, queries)

@@ -26,6 +26,8 @@ from tollgate.runtime.turns import Turns
 MOST_FILES = 2000
 MOST_STEPS = 200
 REMEMBERED = 100
+# Even the longest then fit on a command line.
+PATHS_A_COMMAND = 400
 
 # By path.
 Files = dict[bytes, Versions]
@@ -130,12 +132,15 @@ class UndoneWork:
             return set()
         between = self._mirror.ancestry.between
         commits = [*await between([main.commit], [since]), *await between(onto.heads, [main.history])]
-        options = "--stdin", "-r", "-z", "--name-only", "--no-commit-id", "--diff-filter=A"
-        # A command line holds only so many.
-        names = [f":(literal){os.fsdecode(path)}" for path in paths] if len(paths) <= MOST_STEPS else []
+        options = "--stdin", "-r", "-m", "-z", "--name-only", "--no-commit-id", "--diff-filter=A"
         asked = "".join(f"{commit}\n" for commit in commits).encode()
-        added = await self._mirror.git("diff-tree", *options, "--", *names, stdin=asked)
-        return set(added.split(b"\0")).intersection(paths)
+        names, added = [f":(literal){os.fsdecode(path)}" for path in paths], set[bytes]()
+        for first in range(0, len(names), PATHS_A_COMMAND):
+            some = names[first : first + PATHS_A_COMMAND]
+            added.update(
+                (await self._mirror.git("diff-tree", *options, "--", *some, stdin=asked)).split(b"\0")
+            )
+        return added.intersection(paths)
 
     async def _settled_by_git(
         self, files: Files, shown_from: str, merged_from: str, onto: Merged

@@ -8,21 +8,16 @@ from tollgate.git.mirror.mirror import Main, Mirror
 
 # A branch that holds more of a rewritten main is too long to be approved.
 MOST_LOST = 50_000
-# Someone may put the very first ones back.
-OLDEST_KEPT = 20
 
 
 async def lost_from(
-    mirror: Mirror, tips: Sequence[str], main: Main, *, insists: bool = True
+    mirror: Mirror, tips: Sequence[str], main: Main, *, fetching: bool = True
 ) -> dict[str, list[str]]:
-    """What earlier `tips` of main had, and then what their squashes stood for. Children first, with parents.
-
-    Unless it `insists`, it goes without the commits that the origin fails to send.
-    """
+    """What earlier `tips` of main had, and then what their squashes stood for. Each with its parents."""
 
     async def outside_main(commits: Sequence[str]) -> dict[str, list[str]]:
-        for problem in (await mirror.fetch(commits)).values():
-            if insists and isinstance(problem, Unavailable):
+        for problem in (await mirror.fetch(commits)).values() if fetching else ():
+            if isinstance(problem, Unavailable):
                 raise problem
         known = [*filter(mirror.has, commits)]
         return await mirror.ancestry.between(known, [main.history], limit=MOST_LOST) if known else {}
@@ -33,8 +28,13 @@ async def lost_from(
     return lost | await outside_main(named)
 
 
-async def first_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
-    """Whatever holds a commit that main has lost since `tip` holds one of these."""
-    lost = await lost_from(mirror, [tip], main, insists=False)
+async def ends_of_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
+    """`tip`, if main has lost it, and the commits with which the lost history begins.
+
+    Whatever holds a lost commit holds one of the latter, until they are put back. `tip` leads to the rest.
+    """
+    # Main must be read even if the host no longer gives it.
+    await mirror.fetch([tip])
+    lost = await lost_from(mirror, [tip], main, fetching=False)
     roots = [commit for commit in reversed(lost) if lost.keys().isdisjoint(lost[commit])]
-    return [*dict.fromkeys([*roots, *list(lost)[-OLDEST_KEPT:]])]
+    return [*dict.fromkeys([tip, *roots])] if lost else []

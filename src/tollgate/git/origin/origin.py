@@ -44,7 +44,8 @@ CHECK_TRIES = 3
 # A squash history that was deleted is made again from this many landings.
 MOST_RELINKED = 2000
 _PROBE = "Tollgate's check of the host\n"
-_KEY_CHECK_REF = "refs/tollgate/check/key"
+# One for each process, so that no more can stay behind, and no branch has its name.
+_KEY_CHECK_REF = f"refs/tollgate/check/{secrets.token_hex(8)}"
 
 Vouch = Callable[[list[Landed]], Awaitable[list[Landed]]]
 
@@ -268,10 +269,7 @@ class Origin:
         await self.check_landing()
 
     async def check_key(self) -> None:
-        """Raises unless the host takes a push of several packets from this machine, and would take a landing.
-
-        Its ref has one name, so that no more than one can stay behind.
-        """
+        """Raises unless the host takes a push of several packets from here, and would take a landing."""
         if not self._mirror.repo.dry_run:
             probe = self._objects.write_commit(None, [], f"{_PROBE}\n{secrets.token_hex(4000)}\n")
             await push(self._mirror, [f"+{probe}:{_KEY_CHECK_REF}"])
