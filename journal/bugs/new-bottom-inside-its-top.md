@@ -13,3 +13,5 @@ Found by an independent, model-run tester of the forges.
 **Cost.** One git call for each look at a pull request that was asked for and has no change that is queued or merged. Not timed.
 
 Its status is not green. The gate shuts a green status again after a revert only for a commit with a change of its own.
+
+The first version wanted a request that still stood, so a bottom whose `/cancel` came during the push was told "Cancelled". The next tester found that, and `test_a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled` shows it.

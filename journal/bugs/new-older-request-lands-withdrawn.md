@@ -7,11 +7,13 @@ A queued top also landed a bottom that an admin had squashed by hand and then fo
 
 **Cause.** A request was compared with the endings of its own head alone, and any merge cleared a bottom for good.
 
-**Fix.** It is now compared with the last ending of each commit that it holds, with each `/cancel` on the pull requests beneath it, and with the time at which main lost their merges. A later request still queues it.
+**Fix.** It is now compared with the last ending of each commit that it holds, with each close or change of target of the pull requests beneath it, and with the time at which main lost their merges. A dismissed review no longer counts as an approval for that. A later request still queues it.
 
 **Test.** In `tests/forge/test_stacks.py`: `test_a_withdrawn_commit_does_not_land_inside_one_that_was_approved_before`, `test_a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request`,
 `test_a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch` and `test_a_squash_by_hand_that_is_forced_off_main_clears_nothing`.
 
-**Cost.** A query of the history for each approval, and for each pull request beneath it. Not timed.
+**Cost.** A query of the history for each approval. Not timed.
 
 Counting every commit that an ended change covered was rejected, since a top that fails would then void the requests on its bottom. Letting a `/cancel` count for good would stop each later merge of the release branch into main.
+
+The first repair looked for a `/cancel`, and the next tester got past it with a dismissed review and a removed label. A bottom releases its top only by being closed or moved, so the gate now looks for that, whatever came before.

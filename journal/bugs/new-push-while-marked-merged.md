@@ -11,3 +11,5 @@ Found by an independent, model-run tester of the forges.
 **Test.** `test_a_push_that_comes_as_a_squash_is_marked_as_merged_is_not_cleared` in `tests/forge/test_newer_gitea.py`.
 
 **Cost.** None.
+
+The next tester showed that comment after the later commit had landed too (`test_a_later_push_that_has_landed_too_is_not_said_to_be_left_out`).

@@ -21,3 +21,5 @@ The project's own test then failed on a loaded machine. A leader was killed just
 A third tester showed that the log was read only once a term, so a commit that came and went while the same leader could not reach the forge was missed. A restart also dated an old forced push anew, and refused a later request.
 The log is now read before each pull request is queued, which costs one call, and a loss is dated by its push. `test_nor_does_one_bring_back_what_came_and_went_while_the_forge_was_out_of_reach` shows it.
 That test failed the first repair, since Gitea logs a push a moment late. A commit that the last logged push put on main now counts too.
+
+A forced push while the gate was down was still dated at the restart, as a fourth tester showed. The log's time now replaces the time at which the gate noticed.

@@ -14,7 +14,6 @@ Found by an independent, model-run tester of the forges.
 
 A second tester showed that the first version was too strict in two ways. A closed duplicate's earlier heads held up the other, and a corrected part waited for a whole that had been rebased onto it. Both are repaired, and are in the tests of a closed duplicate and of a part that goes first.
 
-That tester also showed a queued part being withdrawn once the whole was rebased to drop it. It now lands (`test_a_queued_part_lands_though_the_whole_then_drops_it`). A part that was not yet queued must be rebased, since the commits alone don't tell it from the top of an amended bottom.
-
-A third tester showed that this exception also let a queued top land a bottom that had gone back to its own half and been corrected. It now covers only commits that the other pull request no longer holds
-(`test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part`). If the other drops them all, the queued one lands with them, as its own review showed them.
+That tester also showed a queued part being withdrawn once the whole was rebased to drop it, and an exception let it land. Two later testers showed that this also let a queued top land a bottom that had gone back to
+its own half and been corrected, first by a further commit and then by an amend. The commits alone don't tell the two stories apart, so the exception is gone, and such a part is withdrawn with the advice to rebase
+(`test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part`).

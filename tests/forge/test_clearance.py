@@ -231,6 +231,25 @@ def test_a_cancel_while_the_push_is_on_its_way_stops_it(github_team, tmp_path):
     assert team.api.endings(pull.id) == ["withdrawn"]
 
 
+def test_a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled(github_team, tmp_path):
+    team = github_team
+    team.start(method="squash", connected=True)
+    team.gate.cli("pause")
+    commit = team.project.branch("bottom")
+    (top := team.open("top", on=commit)).review()
+    change = top.queued()
+    (bottom := team.propose("bottom", commit)).review()
+    bottom.shows(f"change {change['id']}")
+    team.lose_webhooks()
+    with push_on_its_way(team, tmp_path / "arrived"):
+        team.server.holds_readings = True
+        bottom.say("/cancel")
+    assert team.api.endings(change["id"]) == ["merged"]
+    team.server.holds_readings = False
+    bottom.shows("Merged inside")
+    assert [bottom.is_told("**Not stopped.**")] == bottom.comments()
+
+
 def test_whoever_came_too_late_to_stop_a_landing_is_told_so(github_team, tmp_path):
     team = github_team
     *late, heckled = passed_in_a_pause(team, "cancelled", "refused", "closed", "heckled")

@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from tests.cluster.harness import until
+from tests.forge.team import seconds_pass
 
 
 class Proxy(BaseHTTPRequestHandler):
@@ -116,3 +117,23 @@ def test_a_push_that_comes_as_a_squash_is_marked_as_merged_is_not_cleared(gitea_
     top = team.open("on-overtaken", on=pushed[0])
     assert f"it is built on #{pull.number}" in top.approve_by_token()[1].get("error", "")
     pull.is_told("has **not** landed")
+
+
+def test_a_later_push_that_has_landed_too_is_not_said_to_be_left_out(gitea_team, newer):
+    team, newer.version, pushed = gitea_team, "1.25.5", []
+    team.start(method="squash", connected=True)
+    pull = team.open("twice")
+
+    def push_and_fail(path):
+        if path.endswith("/merge") and not pushed:
+            pushed.append(pull.push({"late": "1"}, on=pull.commit))
+            raise ConnectionResetError
+
+    newer.before = push_and_fail
+    pull.review()
+    pull.review(commit_id=until(lambda: pushed)[0])
+    pull.merged(pushed[0])
+    seconds_pass(2)
+    pull.say("/merge")
+    pull.is_told("the pull request is merged")
+    assert not any("**not** landed" in each for each in pull.comments())

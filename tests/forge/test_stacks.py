@@ -282,31 +282,30 @@ def test_a_part_goes_first_though_it_holds_an_earlier_head_of_the_whole(team):
     until(lambda: [each["state"] for each in part.changes()] == ["withdrawn", "queued"])
 
 
+@pytest.mark.parametrize("fate", ["pushed", "amended"])
 @on_one_forge
-def test_a_queued_part_lands_though_the_whole_then_drops_it(team):
-    whole = team.open("shrinking")
-    second = whole.push({"shrinking-2": "1"}, on=whole.commit)
-    whole.push({"shrinking-3": "1"}, on=second)
-    team.catch_up()
-    part = team.open_at("dropped-part", second)
-    part.review()
-    change = part.queued()
-    whole.push({"shrinking-3": "1"})
-    team.gate.release()
-    assert team.api.endings(change["id"]) == ["merged"]
-
-
-@on_one_forge
-def test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part(team):
-    bottom = team.open("halved")
+def test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part(team, fate):
+    bottom = team.open(f"halved-{fate}")
     second = bottom.push({"halved-2": "1"}, on=bottom.commit)
     team.catch_up()
-    top = team.open_at("other-half", second)
+    top = team.open_at(f"other-half-{fate}", second)
     top.review()
     change = top.queued()
-    bottom.push({"halved": "corrected"}, on=bottom.commit)
+    FATES[fate](bottom)
     team.gate.release()
     assert f"it is built on #{bottom.number}" in team.api.verdict(change["id"])["note"]
+
+
+def test_a_push_just_before_the_opening_gives_a_top_no_claim_on_its_bottom(team):
+    bottom = team.open("unclaimed")
+    team.project.git("push", "origin", f"{bottom.commit}:refs/heads/hasty")
+    seconds_pass()
+    team.open("hasty", on=bottom.commit)
+    seconds_pass(2)
+    team.catch_up()
+    bottom.review(commit_id=(head := bottom.push({"fix": "1"}, on=bottom.commit)))
+    until(lambda: bottom.changes() or "built on" in bottom.status(head)["description"])
+    assert bottom.changes()
 
 
 def test_a_duplicate_that_was_closed_does_not_hold_up_a_later_push(team):
@@ -398,11 +397,26 @@ def test_a_closed_bottom_is_not_cleared_by_what_later_lands_from_its_branch(team
     waits(top, bottom)
 
 
+def test_a_closed_pull_request_has_no_claim_on_what_is_later_pushed_to_its_branch(team):
+    old = team.open("recycled")
+    old.edit(state="closed")
+    pull = team.open("recycled", {"next": "1"})
+    old.say("Thanks all the same.")
+    team.catch_up()
+    pull.review(commit_id=(head := pull.push({"next": "2"}, on=pull.commit)))
+    until(lambda: pull.changes() or "built on" in pull.status(head)["description"])
+    assert pull.changes()
+
+
 def test_a_bottom_is_not_cleared_by_being_merged_into_another_branch(team):
     bottom = team.open("moved-away")
-    top = team.open("on-moved-away", on=bottom.commit)
+    bottom.edit(draft=True)
+    bottom.dismiss(bottom.review())
     bottom.edit(base="release")
+    bottom.edit(draft=False)
+    top = team.open("on-moved-away", on=bottom.commit)
     bottom.merge_by_hand()
+    seconds_pass()
     top.review()
     waits(top, bottom)
 
@@ -416,7 +430,7 @@ def test_a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch(team):
     bottom.edit(base="release")
     bottom.review()
     bottom.merge_by_hand()
-    until(lambda: top.changes() or "was cancelled or has ended" in top.status()["description"])
+    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
     assert top.changes() == []
     seconds_pass()
     top.say("/merge")
@@ -457,7 +471,7 @@ def test_a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request(t
         bottom.say("/cancel")
     bottom.edit(state="closed")
     top.edit(draft=False)
-    until(lambda: top.changes() or "was cancelled or has ended" in top.status()["description"])
+    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
     assert top.changes() == []
 
 
@@ -618,14 +632,14 @@ def test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines(team):
 def test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed(team):
     pull = team.open("edited-after")
     pull.review()
-    pull.queued()
-    pull.merge_by_hand(squash=True)
-    pull.say("/merge")
-    pull.is_told("the pull request is merged")
-    team.main()
-    squash = team.project.git("rev-parse", "FETCH_HEAD")
-    team.force_main(team.project.branch("edit", {"edited-after": "more"}, on=squash, push=False))
-    team.gate.release()
+    change = pull.queued()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        pull.merge_by_hand(squash=True)
+        team.main()
+        squash = team.project.git("rev-parse", "FETCH_HEAD")
+        team.force_main(team.project.branch("edit", {"edited-after": "more"}, on=squash, push=False))
+        assert team.api.verdict(change["id"])["reason"] == "conflict"
     assert pull.shows("Merged by hand, as " + squash[:10])["status"] == "pending"
     pull.is_told("nothing left to land")
     assert not any("**Failed" in each for each in pull.texts())

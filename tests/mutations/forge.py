@@ -332,8 +332,8 @@ LISTED = (
     (
         "forge/claims.py",
         "git tells what an unreadable pull request holds",
-        "await self._add({}, {number: await self._commits.covers(head)})",
-        "pass",
+        "await self._commits.covers(head) if head else ()",
+        "()",
         f"{STACKS}a_top_waits_for_a_bottom_that_has_never_been_readable[github]",
     ),
     (
@@ -493,16 +493,9 @@ LISTED = (
     (
         "forge/stacks.py",
         "a cancel outlasts a merge elsewhere",
-        "if cancel.at + 1 > since and",
+        "if other.has_gone and",
         "if False and",
         f"{STACKS}a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch[github]",
-    ),
-    (
-        "forge/stacks.py",
-        "a queued part takes only what the whole has dropped",
-        "other.has_queued_part and commit not in other.commits",
-        "other.has_queued_part",
-        f"{STACKS}a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part[github]",
     ),
     (
         "forge/stacks.py",
@@ -510,13 +503,6 @@ LISTED = (
         " or is_the_gates_word)",
         ")",
         f"{NEWER}::test_a_push_that_comes_as_a_squash_is_marked_as_merged_is_not_cleared",
-    ),
-    (
-        "forge/stacks.py",
-        "an ending takes back a middle commit",
-        "for change in ended for commit",
-        "for change in () for commit",
-        f"{STACKS}a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request[github-True]",
     ),
     (
         "forge/clearance.py",

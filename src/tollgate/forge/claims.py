@@ -150,7 +150,7 @@ class Claims:
         new = [
             number
             for number, head in heads.items()
-            if head and (number not in known[head].heads or number in anew)
+            if number in anew or (head and number not in known[head].heads)
         ]
         for first in range(0, len(new), AT_ONCE):
             batch = new[first : first + AT_ONCE]
@@ -160,7 +160,7 @@ class Claims:
         # What is built on their commits must wait until they can be read.
         for number, head in unread.items():
             with contextlib.suppress(TollgateError):
-                await self._add({}, {number: await self._commits.covers(head)})
+                await self._add({}, {number: await self._commits.covers(head) if head else ()})
         return unread
 
     async def _add(self, heads: Mapping[int, Iterable[str]], holdings: Mapping[int, Iterable[str]]) -> None:
@@ -180,6 +180,10 @@ class Claims:
 
 def _replaced(pull: Pull, pushes: Sequence[Push]) -> set[str]:
     """The branch of one that is closed may have gone on to other work."""
+    listed = [each for each in pull.events if each.kind in ("push", "retarget")]
+    if listed and all(each.kind == "push" and not each.before for each in listed):
+        # Nothing has erased the timeline's own list. The log is late, and may have a push from before.
+        return set()
     own = [each for each in pushes if each.at >= pull.opened_at]
     while pull.state != "open" and own and own[-1].after != pull.head:
         own.pop()

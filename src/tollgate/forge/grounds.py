@@ -72,10 +72,6 @@ class Grounds:
         left_at = max((each.at for each in pushes if each.before == pull.head), default=0)
         return [replace(each, twin=other.number) for each in cancels if each.at <= left_at]
 
-    async def cancels_on(self, pull: Pull) -> list[Event]:
-        """With those that have since been erased."""
-        return [*filter(is_cancel, (await self._spent.with_objections(pull)).events)]
-
     async def ruling_if_asked_for(self, number: int) -> Ruling | None:
         (judged,) = await self.judge([number])
         return judged.ruling if self._is_asked_for(judged) else None

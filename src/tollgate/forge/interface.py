@@ -142,7 +142,7 @@ class History(NamedTuple):
 class Listing(NamedTuple):
     # The pull requests that are worth a look, latest last.
     news: list[int]
-    # Of all that are listed, open or not.
+    # Of all that are listed, open or not. Empty where the list does not tell.
     heads: dict[int, str]
     # For the next listing.
     since: float

@@ -95,10 +95,10 @@ class Messages:
         )
         return CommitStatus("pending", f"Merged by hand, as {merged_as[:10]}", self._link(change), detail)
 
-    def comment(self, story: Story, head: str) -> str:
-        """For a suspect, or a change that has ended. `head` is the pull request's."""
+    def comment(self, story: Story, *, leaves_out: bool = False) -> str:
+        """For a suspect, or a change that has ended. A landing `leaves_out` what was pushed after it."""
         change, parts = story.change, self._account(story)
-        if change.state == "merged" and head != change.commit:
+        if leaves_out:
             parts.append(f"{NOT_LANDED} It needs a new approval, on a pull request that is open.")
         return "\n\n".join([marker(change), *parts])
 

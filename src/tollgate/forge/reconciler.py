@@ -75,7 +75,7 @@ class Reconciler:
             is_again = await self._is_proposed_again(pull, latest, changes)
             signals = self._signals(judged, latest, changes, joins=not beneath.obstacle)
             changes |= {change.id: change for change in signals.values() if change}
-            if carrier := await self._carrier(judged, latest, beneath):
+            if carrier := await self._carrier(judged, latest):
                 signals |= {each: carrier for each in signals if self._has_landed(each, carrier)}
             outcome = Outcome(
                 pull=judged.pull,
@@ -171,9 +171,8 @@ class Reconciler:
         """Whether its head was squashed and has been undone, so that its green status no longer holds."""
         if not (latest and latest.state == "merged" and self._terms.is_in_play(pull)):
             return False
-        landed_at = int(self._forge.clock.earliest(latest.ended_at or 0))
-        is_reopened = any(each.kind == "close" and each.at >= landed_at for each in pull.events)
-        return (is_reopened or latest.id not in own) and await self._commits.is_undone(pull.head)
+        is_new = self._is_reopened(pull, latest) or latest.id not in own
+        return is_new and await self._commits.is_undone(pull.head)
 
     async def _enqueue(self, judged: Judged, latest: ChangeView | None) -> tuple[Beneath, ChangeView | None]:
         """Sends one approval, however many signals stand. Gives what is in the way, or the change."""
@@ -210,24 +209,25 @@ class Reconciler:
         self._watched.add(change.id, pull.number)
         return beneath, change
 
-    async def _carrier(
-        self, judged: Judged, latest: ChangeView | None, beneath: Beneath
-    ) -> ChangeView | None:
+    async def _carrier(self, judged: Judged, latest: ChangeView | None) -> ChangeView | None:
         """The change that landed its head after it was asked for. It was opened too late to have its own."""
-        pull, is_open = judged.pull, judged.pull.state == "open"
+        pull = judged.pull
         if pull.target != self._terms.branch or (latest and latest.state in ("queued", "merged")):
             return None
-        signals = self._spent.current_signals(judged)
-        asked = [each for each in signals if not (each.void if is_open else each.event.ended)]
-        if not asked or (is_open and not beneath.obstacle):
-            return None
-        for id in await self._commits.first_landed_with(pull.head):
+        asked = [each for each in self._spent.current_signals(judged) if not each.event.ended]
+        for id in await self._commits.first_landed_with(pull.head) if asked else ():
             # The trailers may be another gate's.
             with contextlib.suppress(NotFound):
                 change = await self._service.change(id)
                 if pull.head in change.covers and any(self._has_landed(each, change) for each in asked):
-                    return change
+                    return None if self._is_reopened(pull, change) else change
         return None
+
+    def _is_reopened(self, pull: Pull, landed: ChangeView) -> bool:
+        landed_at = int(self._forge.clock.earliest(landed.ended_at or 0))
+        return pull.state == "open" and any(
+            each.kind == "close" and each.at >= landed_at for each in pull.events
+        )
 
     def _has_landed(self, signal: Signal, latest: ChangeView | None) -> bool:
         if not latest or latest.state != "merged":

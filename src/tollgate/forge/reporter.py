@@ -62,13 +62,15 @@ class Reporter:
 
     async def _tell(self, outcome: Outcome, change: ChangeView) -> None:
         pull, queued = outcome.pull, change.state == "queued"
+        has_landed = outcome.carrier or (outcome.latest and outcome.latest.state == "merged")
+        leaves_out = change.state == "merged" and change.commit != pull.head and not has_landed
         if self._forge.terse:
-            due = change.state == "failed" or (change.state == "merged" and change.commit != pull.head)
+            due = change.state == "failed" or leaves_out
         else:
             # At the front, the verdict is too near for a warning to be of use.
             due = not queued or (change.suspect and change.position != 1)
         said = self._said(pull, marker(change))
-        if said and change.state == "merged" and change.commit != pull.head and pull.state == "merged":
+        if said and leaves_out and pull.merged_by == self._forge.standing.account:
             # A push may have come between the reading and the call that marked it as merged.
             told = (each for each in self._own_comments(pull) if each.text.startswith(marker(change)))
             said = next((each for each in told if NOT_LANDED in each.text), None)
@@ -79,7 +81,7 @@ class Reporter:
             await self._forge.comment(pull.number, f"{marker(change)}\n\n{overtaken.detail}")
         elif due and (not said or change.reason == "tests"):
             story = await self._service.story(change.id)
-            text = self._messages.comment(story, pull.head)
+            text = self._messages.comment(story, leaves_out=leaves_out)
             if not said:
                 await self._forge.comment(pull.number, text)
             # The partner that it fails with may be found, or ruled out, after the verdict.
@@ -115,7 +117,7 @@ class Reporter:
     async def _confirm_cancel(self, outcome: Outcome) -> None:
         """For requests that were still waiting, so that no ending speaks of them."""
         pull, latest, cancelled_at = outcome.pull, outcome.latest, outcome.pull.cancelled_at
-        if outcome.elsewhere or time.time() - cancelled_at > ANSWER_SECONDS:
+        if outcome.elsewhere or outcome.carrier or time.time() - cancelled_at > ANSWER_SECONDS:
             return
         if latest and (not latest.ended_at or self._forge.clock.latest(latest.ended_at) >= cancelled_at):
             return
@@ -146,7 +148,10 @@ class Reporter:
 
     async def _admit_lateness(self, outcome: Outcome) -> None:
         """The forge's last answer and the push share no transaction."""
-        pull, change = outcome.pull, outcome.latest or next(reversed(outcome.changes), None)
+        pull, change = (
+            outcome.pull,
+            outcome.carrier or outcome.latest or next(reversed(outcome.changes), None),
+        )
         if not (change and change.state == "merged" and change.build and change.ended_at):
             return
         if time.time() - change.ended_at > ANSWER_SECONDS:

@@ -20,6 +20,7 @@ class _Main(Struct, frozen=True):
 class _Lost(Struct, frozen=True):
     # By the forge's clock: when that happened, or else when the gate noticed.
     at: int = 0
+    is_as_noticed: bool = False
 
 
 class Rewinds:
@@ -36,7 +37,7 @@ class Rewinds:
                 (self._main,) = (await self._memory.recall("progress", ["main"], _Main)).values()
             if (main := self._commits.main()) != (earlier := self._main.commit):
                 if earlier:
-                    await self._note_lost(earlier, self._now())
+                    await self._note_lost(earlier, _Lost(self._now(), is_as_noticed=True))
                 await self._keep(_Main(main, self._main.at or self._now() - FIRST_LOG_SECONDS))
             return main
 
@@ -72,13 +73,14 @@ class Rewinds:
                 # The log may be ahead of the gate.
                 await self._commits.confirm_main()
                 for tip in tips.keys() & lost:
-                    await self._note_lost(tip, tips[tip])
+                    await self._note_lost(tip, _Lost(tips[tip]))
             await self._keep(_Main(self._main.commit, now))
             self._log_read_at = began
 
-    async def _note_lost(self, tip: str, at: int) -> None:
+    async def _note_lost(self, tip: str, loss: _Lost) -> None:
         known = await self._memory.recall("lost", await self._commits.lost_from([tip]), _Lost)
-        await self._memory.keep("lost", {commit: _Lost(at) for commit in known if known[commit].at < at})
+        outdated = (commit for commit, each in known.items() if each.at < loss.at or each.is_as_noticed)
+        await self._memory.keep("lost", dict.fromkeys(outdated, loss))
 
     async def _keep(self, main: _Main) -> None:
         await self._memory.keep("progress", {"main": main})

@@ -5,12 +5,11 @@ Until then it belongs to each pull request that has had it as its head, whatever
 """
 
 import time
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tollgate.api.schemas import ChangeView
 from tollgate.forge.claims import AT_ONCE, Claim, Claims
 from tollgate.forge.grounds import Grounds
 from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Event, Forge, GateService, History, Pull
@@ -39,12 +38,10 @@ class _Other(Struct, frozen=True):
     commits: frozenset[str]
     has_landed: bool
     refusals: list[Event]
-    # Its commits that were cancelled, or whose change has ended, since this one was asked for.
-    taken_back: Set[str]
+    # It was closed or retargeted since this one was asked for. That must not release what was taken back.
+    has_gone: bool
     # It is a twin of this one, or this one was split off it and is still a part of it.
     is_above: bool
-    # This one was split off it, and is queued.
-    has_queued_part: bool
     # Its last head has been this one's too.
     was_a_twin: bool
     # It may land, but can't be queued first: it waits for this one in turn, or this one is queued.
@@ -91,7 +88,8 @@ class Stacks:
         ]
         bringers = await self._service.bringers([each.commit for each in changes], None) if changes else {}
         for change in changes:
-            if self._has_ended(change, asked_at) and change.commit not in bringers:
+            is_later = self._forge.clock.latest(change.ended_at or 0) >= asked_at
+            if is_later and change.state in ("failed", "withdrawn") and change.commit not in bringers:
                 return Beneath(
                     obstacle=f"it holds the commit of change {change.id}, which has ended as {change.state}"
                     " since it was asked for: rebase it, or ask again if that commit is to land"
@@ -130,8 +128,8 @@ class Stacks:
                     continue
                 if not is_merged and (obstacle := await self._obstacle(pull, commit, claims[commit], other)):
                     return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending_partner)
-                if commit in other.taken_back and (is_merged or not (was_head or other.is_ready_partner)):
-                    why = f"it is built on #{number}, which was cancelled or has ended since it was asked for"
+                if other.has_gone and (is_merged or not (was_head or other.is_ready_partner)):
+                    why = f"it is built on #{number}, which was closed or moved since it was asked for"
                     return Beneath(obstacle=f"{why}: rebase it, or ask again if that work is to land")
         merges = tuple(filter(None, (each.pull.merged_as for each in merged_here)))
         return Beneath(tuple(sorted(set(bringers.values()))), covers=tuple(covers), merges=merges)
@@ -166,8 +164,6 @@ class Stacks:
             return False
         if is_open and theirs.head == commit:
             return True
-        if other.has_queued_part and commit not in other.commits:
-            return False
         is_shared = other.was_a_twin and commit in other.commits
         return not (other.is_above or (is_shared and await self._was_a_duplicate(theirs, pull)))
 
@@ -200,9 +196,8 @@ class Stacks:
             commits=commits,
             has_landed=await self._has_landed(theirs, refusals),
             refusals=refusals,
-            taken_back=await self._taken_back(theirs, commits, asked_at),
+            has_gone=self._has_gone(theirs, asked_at),
             is_above=pull.head == theirs.head or (pull.head in commits and was_theirs),
-            has_queued_part=is_queued and was_theirs,
             was_a_twin=theirs.head in claims and pull.number in claims[theirs.head].heads,
             is_ready_partner=bool(ruling and not ruling.blocker),
             is_pending_partner=bool(ruling and ruling.pending and not ruling.refusal),
@@ -227,22 +222,14 @@ class Stacks:
             return pull.state == "merged"
         # Another branch may have no rules, so being moved there and merged is no way round this one's.
         approvals = [each for each in pull.events if each.kind == "approval" and each.commit == pull.head]
-        is_approved = any([await self._forge.may_write(each.by) for each in approvals])
+        is_approved = any([await self._forge.may_write(each.by) for each in approvals if not each.dismissed])
         return not refusals and (is_approved or not self._has_left(pull))
 
-    async def _taken_back(self, pull: Pull, commits: Set[str], since: float) -> Set[str]:
-        if pull.target != self._branch and not self._has_left(pull):
-            return set()
-        for cancel in await self._grounds.cancels_on(pull):
-            if cancel.at + 1 > since and (cancel.by == pull.author or await self._forge.may_write(cancel.by)):
-                return commits
-        changes = await self._service.latest_of([*{*commits, *pull.past_heads} - {""}])
-        ended = (each for each in changes if each.pull == pull.number and self._has_ended(each, since))
-        return {commit for change in ended for commit in change.covers}
-
-    def _has_ended(self, change: ChangeView, since: float) -> bool:
-        is_unmerged = change.state in ("failed", "withdrawn")
-        return is_unmerged and self._forge.clock.latest(change.ended_at or 0) >= since
+    def _has_gone(self, pull: Pull, since: float) -> bool:
+        was_here = pull.target == self._branch or self._has_left(pull)
+        return was_here and any(
+            each.kind in ("close", "retarget") and each.at + 1 > since for each in pull.events
+        )
 
     def _has_left(self, pull: Pull) -> bool:
         return any(each.left == self._branch for each in pull.events)

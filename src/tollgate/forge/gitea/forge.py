@@ -110,12 +110,15 @@ class GiteaForge:
         # Pages are cut by offset, so one that leaves the list of open pull requests hides another.
         while since is None and (again := await self._list(since, most)).keys() - found.keys():
             found |= again
+        since = self.clock.earliest(began) - OVERLAP_SECONDS
+        dates = {number: pull.updated_at.timestamp() for number, pull in found.items()}
         return Listing(
             news=sorted(found, key=lambda number: (found[number].updated_at, number)),
-            heads={number: pull.head.sha for number, pull in found.items()},
-            since=self.clock.earliest(began) - OVERLAP_SECONDS,
-            # The list does not say what has changed.
-            detours=dict.fromkeys(found, began),
+            # For one that is closed, the list gives its branch's present head.
+            heads={number: pull.head.sha if pull.state == "open" else "" for number, pull in found.items()},
+            since=since,
+            # Any change may be one. More can come under the same date, so its last listing counts too.
+            detours={number: (at, at < since) for number, at in dates.items()},
         )
 
     async def _list(self, since: float | None, most: int | None) -> dict[int, wire.PullRequest]:

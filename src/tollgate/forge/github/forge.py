@@ -202,7 +202,11 @@ class GitHubForge:
         return found
 
     async def pushes(self, pulls: Sequence[Pull], since: float) -> list[list[Push]]:
-        return await all_of(last_pushes(self._api, each.reading, MOST_PUSHES) for each in pulls)
+        logs = await all_of(last_pushes(self._api, each.reading, MOST_PUSHES) for each in pulls)
+        # One in the second of the opening may have come first. If it did not, a webhook tells of it.
+        return [
+            [each for each in log if each.at > pull.opened_at] for pull, log in zip(pulls, logs, strict=True)
+        ]
 
     async def pushes_to_main(self, since: float) -> list[Push]:
         found = await pushes_to(self._api, self._settings.repo, self._repo.branch, MOST_PUSHES)
