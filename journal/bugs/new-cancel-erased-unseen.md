@@ -26,3 +26,5 @@ one that of an edited one, and none that of a deleted one. So a deleted `/cancel
 | Voiding them for any comment that was edited unseen | Not built. Typos and bots' comments would withdraw, and the log gives the exact text. |
 | GitHub's `CommentDeletedEvent` | Read in the schema, and not built. It has no text, so tidying away any comment of a reviewer would withdraw the pull request. |
 | Gitea's log as it is | It shows a comment on a line of the diff like any other, so the gate also looks for it in the timeline. |
+
+That look at the timeline at first let one unreadable pull request pause all landings, as a tester showed. Its `/cancel` now just counts (`test_a_cancel_on_one_that_cannot_be_read_stops_no_other`).

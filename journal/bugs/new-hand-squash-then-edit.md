@@ -20,3 +20,5 @@ The pull request used to be told that it "did not land". It is now told that it 
 **Test.** `test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed`, `test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines`, which is expected to fail, and `test_a_revert_of_a_squash_by_hand_says_which_commit_to_revert` in `tests/forge/test_stacks.py`.
 
 **Cost.** None.
+
+A tester then saw that message on a real conflict that had been resolved and landed later. It is now given only if the merge came before the verdict. That repair was checked by the tester's script, and has no test of its own.

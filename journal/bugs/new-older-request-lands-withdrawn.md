@@ -17,3 +17,6 @@ A queued top also landed a bottom that an admin had squashed by hand and then fo
 Counting every commit that an ended change covered was rejected, since a top that fails would then void the requests on its bottom. Letting a `/cancel` count for good would stop each later merge of the release branch into main.
 
 The first repair looked for a `/cancel`, and the next tester got past it with a dismissed review and a removed label. A bottom releases its top only by being closed or moved, so the gate now looks for that, whatever came before.
+
+A third tester showed a bottom that dropped the commit and then landed, so a merge now counts as a close on Gitea too (`test_nor_does_one_that_its_bottom_dropped_before_it_landed`).
+That tester also saw a top withdrawn for a squash that main had got back (`test_a_squash_by_hand_that_is_put_back_on_main_still_clears_its_commits`).

@@ -61,3 +61,11 @@ async def test_a_failed_reading_is_made_up_for_from_where_it_began(failing, fail
     forge.failing, claims = "", second if fails_over else first
     await claims.catch_up()
     assert (await claims.of(["old"]))["old"].heads == {1}
+
+
+async def test_a_head_from_a_webhook_is_held_but_not_as_the_first():
+    claims = Claims(Forge(), SimpleNamespace(covers=nothing), Memory(Rows(), "gitea"), list)
+    await claims.note_heads({2: "new"})
+    await claims.read([1])
+    head, beneath = (await claims.of(["new", "beneath"])).values()
+    assert (head.holders, head.first, beneath.first) == ({1, 2}, 1, 1)

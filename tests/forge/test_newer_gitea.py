@@ -137,3 +137,19 @@ def test_a_later_push_that_has_landed_too_is_not_said_to_be_left_out(gitea_team,
     pull.say("/merge")
     pull.is_told("the pull request is merged")
     assert not any("**not** landed" in each for each in pull.comments())
+
+
+def test_a_cancel_on_one_that_cannot_be_read_stops_no_other(gitea_team, newer):
+    team, newer.version = gitea_team, "1.25.5"
+    team.start(connected=True)
+    broken, pull = team.open("broken"), team.open("sound")
+    team.catch_up()
+
+    def fail(path):
+        if f"/issues/{broken.number}/timeline" in path:
+            raise ConnectionResetError
+
+    newer.before = fail
+    broken.say("/cancel")
+    pull.review()
+    pull.merged()

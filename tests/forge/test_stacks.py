@@ -475,6 +475,35 @@ def test_a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request(t
     assert top.changes() == []
 
 
+def test_nor_does_one_that_its_bottom_dropped_before_it_landed(team):
+    middle = team.project.branch("dropping", push=False)
+    bottom = team.open("dropping", {"dropping-rest": "1"}, on=middle)
+    team.catch_up()
+    top = team.open("on-dropping", on=middle)
+    top.review()
+    top.shows("it is built on")
+    bottom.review(commit_id=bottom.push({"dropping-rest": "2"}))
+    team.gate.release()
+    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
+    assert top.changes() == []
+
+
+@on_one_forge
+def test_a_squash_by_hand_that_is_put_back_on_main_still_clears_its_commits(team):
+    bottom = team.open("put-back")
+    top = team.open("on-put-back", on=bottom.commit)
+    top.review()
+    bottom.merge_by_hand(squash=True)
+    change = top.queued()
+    team.main()
+    for commit in team.project.git("rev-parse", "FETCH_HEAD^", "FETCH_HEAD").split():
+        team.force_main(commit)
+        until(lambda: team.api.status()["main"] == commit)  # noqa: B023
+        seconds_pass(2)
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["merged"]
+
+
 def test_a_squash_by_hand_that_is_forced_off_main_clears_nothing(new_team):
     team = new_team
     team.start(connected=True)

@@ -388,8 +388,8 @@ LISTED = (
     (
         "forge/rewinds.py",
         "an older request brings back nothing that main lost",
-        "if lost.at >= asked_at:",
-        "if False:",
+        "if lost.at >= asked_at and",
+        "if False and",
         f"{SPENT}a_request_from_before_a_forced_push_does_not_bring_back_what_that_removed[github-squash]",
     ),
     (

@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Set
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError
 from tollgate.forge.batches import read_each
@@ -76,7 +77,7 @@ class Claims:
         for number, head in self._progress.unread.items():
             if head in found:
                 found[head] = found[head].joined({number}, {number})
-        return found
+        return {commit: replace(each, holders=each.holders | each.heads) for commit, each in found.items()}
 
     async def catch_up(self) -> None:
         """Returns once every head that the forge had at the call is known. Callers share a listing."""
@@ -95,8 +96,12 @@ class Claims:
             self._since, self._detours, self._listed_at = listing.since, listing.detours, began
 
     async def note_heads(self, heads: Mapping[int, str]) -> None:
-        if heads:
-            await self._add({number: [head] for number, head in heads.items()}, {})
+        """From webhooks. Only readings tell who held a commit first, as they show those beneath it too."""
+        for number, head in heads.items():
+            async with self._writing:
+                (old,) = (await self._memory.recall("commit", [head], Claim)).values()
+                if number not in old.heads:
+                    await self._memory.keep("commit", {head: old.joined({number}, set())})
 
     async def read(self, numbers: Sequence[int]) -> list[int]:
         """Learns their heads, past and present. Returns those that can't be read."""

@@ -1,5 +1,6 @@
 """Tells a pull request what has become of it, once. A marker in each comment shows what has been said."""
 
+import math
 import time
 from collections.abc import Awaitable, Set
 
@@ -93,7 +94,9 @@ class Reporter:
         if (change.reason, change.commit, pull.state) != ("conflict", pull.head, "merged"):
             return None
         is_here = outcome.answers_commands and pull.target in self._forge.standing.gated
-        return self._messages.overtaken(change, pull.merged_as) if is_here else None
+        merged_at = max((each.at for each in pull.events if each.kind == "close"), default=math.inf)
+        came_first = merged_at <= self._forge.clock.latest(change.ended_at or 0)
+        return self._messages.overtaken(change, pull.merged_as) if is_here and came_first else None
 
     async def _is_latest(self, change: ChangeView) -> bool:
         """A status belongs to the commit, which may have been queued again for another pull request."""

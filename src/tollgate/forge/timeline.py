@@ -142,7 +142,7 @@ class Timeline:
     def last_attempts_to_stop(self) -> list[Event]:
         """Those on this pull request since the last request, whoever made them. Latest first."""
         since = itertools.takewhile(lambda each: not self._asks(each), reversed(self._pull.events))
-        # GitHub lists a merge as a close too.
+        # A merge is a close too.
         ignored = ("hidden", "close") if self._pull.state == "merged" else ("hidden",)
         return [
             each

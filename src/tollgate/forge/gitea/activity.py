@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.gitea.timeline import Entries
-from tollgate.forge.interface import ForgeRefused, Hint, Push
+from tollgate.forge.interface import ForgeError, ForgeRefused, Hint, Push
 from tollgate.forge.webhooks import cancels_in
 
 _REMARKS = ("comment_pull", "approve_pull_request", "reject_pull_request")
@@ -43,9 +43,9 @@ async def _is_in_timeline(api: GiteaApi, number: str, comment: int) -> bool:
     """One on a line of the diff is not, and is no command."""
     try:
         entries = await api.filtered(f"{api.repo}/issues/{number}/timeline", Entries)
-    except ForgeRefused as error:
-        await api.confirm(error, 404)
-        return False
+    except ForgeError:
+        # One pull request that can't be read must not stop the others, and a doubt must not land it.
+        return True
     return any(each and each.id == comment for each in entries)
 
 

@@ -118,5 +118,5 @@ def _events(entry: wire.Event, reviews: Mapping[int, wire.Review], replaced: Set
             yield event(kind="push", commit=commits[-1], before=commits[0] if push.is_force_push else "")
         case "change_target_branch":
             yield event(kind="retarget", text=entry.new_ref, left=entry.old_ref)
-        case "close":
+        case "close" | "merge_pull":
             yield event(kind="close")
