@@ -69,6 +69,7 @@ def on_gitea(folder: Path, count: int) -> dict[str, object]:
         contextlib.closing(GiteaTeam(server, folder)) as team,
     ):
         vars(proxy).update(upstream=team.url.removeprefix("http://"), version="1.25.5", fields={})
+        vars(proxy).update(before=lambda path: None)
         team.url = f"http://127.0.0.1:{proxy.server_port}"
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         return play(team, count, lambda: {"calls": len(paths)})
