@@ -16,7 +16,7 @@ A second tester got three locks past it: `~/android.lock`, which was taken for a
 A lock of any other name, such as `mkdir ~/busy`, looks like any new folder while it is held. But it is given back, and an installer's record is not. So at a job's end, anything small that it made, kept for two looks and deleted counts too.
 The bound on size spares a download and a work folder. The watch also holds the job's mount namespace now: the last look had missed every folder of a home that is built entry by entry.
 
-A third tester left a stale lock in the real home, which each job broke and took again. Only names that the real home lacked had counted. Now all that a job writes does, and so does a token that it deletes and puts back.
+A third tester left a stale lock in the real home, which each job broke and took again. Only names that the real home lacked had counted. Now all that a job writes does, and so does a token that it deletes and puts back. A fourth found that such a token could have only 128 bytes, and that a `flock` in `~/.ssh` had stopped counting. Both are mended.
 
 **Test.** `test_a_job_that_locks_its_own_copy_of_the_home_needs_the_machine` and `test_a_lock_of_any_name_is_known_by_being_given_back`, with each kind of lock in each kind of home.
 

@@ -246,6 +246,7 @@ LOCKS = {
     "record lock": record_lock("~/db"),
     "record lock in a hidden folder": record_lock("~/.app/db"),
     "flock with a tool's name": "flock ~/android.lock true",
+    "flock in a folder that is emptied": "flock ~/.ssh/board true",
     "flock behind a link": "flock ~/.config/db true",
     "flock of a linked file": "flock ~/.linked true",
     "record lock on a linked file": record_lock("~/.linked"),
@@ -339,6 +340,7 @@ GIVEN_BACK = {
     "stale one that is broken": f"rmdir ~/.app/stale; mkdir ~/.app/stale; {HOLD}; rmdir ~/.app/stale",
     "stale file that is written anew": f"echo $$ > ~/.app/db; {HOLD}; rm ~/.app/db",
     "token that is deleted": f"rm ~/db; {HOLD}; touch ~/db",
+    "token that is taken away": f"mv ~/device.json .; {HOLD}; mv device.json ~",
     "by a job that fails": f"mkdir ~/busy; {HOLD}; rmdir ~/busy; false",
 }
 
@@ -348,6 +350,7 @@ GIVEN_BACK = {
 async def test_a_lock_of_any_name_is_known_by_being_given_back(tmp_path, home, command, has_store):
     if has_store:
         use_a_store(home)
+    (home / "device.json").write_text("x" * 1000)
     async with neighbour(tmp_path, "", 0):
         with pytest.raises(Disturbed, match="keeps no other job out"):
             await start(tmp_path / "job", command)[0]

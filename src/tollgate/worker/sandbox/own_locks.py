@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 # A lock in one of these folders guards files that are as much the job's own. A missing name costs only time.
 TOOLS = frozenset(
-    {"git", "gnupg", "ssh", "gh", "glab-cli", "tea", "pki", "chromium", "google-chrome", "mozilla", "cypress"}
+    {"git", "gnupg", "pki", "chromium", "google-chrome", "mozilla", "cypress"}
     | {
         "uv",
         "pipx",
@@ -52,6 +52,8 @@ _CLOCK_OF_FILES, _LONGEST_TICK_MS = 5, 20
 _DESCRIPTORS = Path("/proc/self/fd")
 _TOOLS_FOLDER = re.compile(r"\.(?:config/|local/(?:share/|state/)?)?([^/]+)")
 _ALSO_A_TOOLS = re.compile(r"(^go|^\.git(config|-credentials)\.lock|(^|/)(\.git|node_modules))(/|$)")
+# A job finds these empty, though it has deleted nothing.
+_EMPTIED = re.compile(r"(\.ssh|\.config/(gh|glab-cli|tea))(/|$)")
 _NAMED_A_LOCK = re.compile(r"(?i)(?<![a-z])(locks?|lck|lockfile|lockdir|mutex|pid)(?![a-z])")
 
 
@@ -168,7 +170,7 @@ class OwnLocks:
                 for entry in entries:
                     yield from self._locks_at(own / entry, name / entry, machines / entry)
                 for entry in set(os.listdir(machines)).difference(entries):  # noqa: PTH208
-                    if not _is_a_tools(name / entry):
+                    if not (_is_a_tools(name / entry) or _EMPTIED.match(str(name))):
                         was_held = own / entry in self._deleted
                         self._deleted[own / entry] = _Change(machines / entry, 0, was_held)
 
@@ -183,7 +185,7 @@ def _is_token(path: Path) -> bool:
     with contextlib.suppress(OSError):
         if stat.S_ISDIR((facts := path.lstat()).st_mode):
             return not any(path.iterdir())
-        return facts.st_size <= LARGEST_LOCK_BYTES
+        return facts.st_size <= MOST_BYTES_GIVEN_BACK
     return False
 
 
