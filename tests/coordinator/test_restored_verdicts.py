@@ -9,7 +9,9 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_diffs import Jobs
 from tests.coordinator.test_identity import until_refused
 from tests.git.rig import PINS
+from tollgate.coordinator.landing.lost_diffs import with_failure
 from tollgate.core.gate import Gate
+from tollgate.core.model import Build, Change, Ending, ShardResult, Span
 
 
 @pytest.fixture
@@ -196,7 +198,57 @@ async def test_and_one_that_another_gate_takes_over(site, monkeypatch, before):
     await until(lambda: site.current.task.done() or jobs.state.queue)
     if site.current.task.done():
         await elect_again(site)
-    assert ("a/test" in jobs.diffs[(await jobs.of(second)).id]) == may_matter
+    diff = jobs.diffs[(await jobs.of(second)).id]
+    # Main may not pass with every file.
+    assert ("a/test" in diff, "c/test" in diff) == (may_matter, False)
+
+
+@pytest.mark.parametrize("then", ["it is withdrawn and approved again", "part of the first is pushed"])
+async def test_whatever_else_has_become_of_them(site, monkeypatch, then):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    file = await take_backup(site)
+    test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+    first, second = await site.approve(host.change("A", test)), await site.approve(code)
+    await jobs.end(failed := await jobs.of(second), passes=False)
+    if then == "part of the first is pushed":
+        await jobs.push(test)
+        await lead_until_caught_up(site)
+    else:
+        await jobs.end(await jobs.of(first), passes=True)
+        await site.verdict(first.id)
+    await catch_up_from(site, file)
+    if then != "part of the first is pushed":
+        await site.ask(lambda service: service.withdraw(second.id))
+        second = await site.approve(code, "again")
+    assert "a/test" in jobs.diffs[(await jobs.of(second, after=failed.id + 1000)).id]
+
+
+async def test_what_a_fix_owed_is_shown_by_those_behind_it(site, monkeypatch):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    test, code, more = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code", "c/code"))
+    first, second = await site.approve(test), await site.approve(code)
+    await jobs.end(await jobs.of(second), passes=False)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    await site.ask(lambda service: service.withdraw(second.id))
+    file = await take_backup(site)
+    fix, behind = await site.approve(host.change("Fix", code)), await site.approve(more)
+    await jobs.end(failed := await jobs.of(behind), passes=False)
+    await jobs.end(await jobs.of(fix), passes=True)
+    await site.verdict(fix.id)
+    await catch_up_from(site, file)
+    assert "a/test" in jobs.diffs[failed.id] & jobs.diffs[(await jobs.of(behind, after=failed.id + 1000)).id]
+
+
+def test_an_earlier_releases_ending_says_by_its_build_what_it_failed_with():
+    change = Change(id=2, commit="b", key="b", approved_at=0, place=2, state="failed", failed_on="new")
+    build = Build(
+        id=1, kind="chain", candidate=1, change=2, base="old", base_depth=0, job="", shards=1, planned_at=0
+    )
+    build.results.append(ShardResult(shard=0, worker="w", tree="t", outcome="failed", seconds=1))
+    assert with_failure(Ending(change, build)).failed_with == (Span("old", "new", of_main=True),)
 
 
 async def test_too_old_a_backup_and_then_the_right_one_leave_a_new_approval_whole(site, backup):

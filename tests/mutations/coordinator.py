@@ -106,6 +106,12 @@ LISTED = {
             "if ids := []:",
         ),
     ],
+    "coordinator/landing/lost_diffs.py": [
+        ("a restore recalls the backup's bases", "[state.main, *self._bases]", "[state.main]"),
+        ("a take-over finds an old main", "self._mains_before(first, endings)\n", "()\n"),
+        ("a restore recalls who left the queue", "on_main, left, ", "on_main, "),
+        ("a restore recalls what was lent", ", *lent)", ")"),
+    ],
     "coordinator/landing/restore_notes.py": [
         ("a withdrawal is kept for its own gate", " if note.gate == gate", ""),
     ],
@@ -202,9 +208,6 @@ LISTED = {
         ),
         ("a restore skips used build ids", " + BUILD_ID_GAP", ""),
         ("without a fence, it skips ids of changes", 'trace.refs == "current" and', "True and"),
-        ("a restore recalls the backup's builds", "merged(shown, ", "merged("),
-        ("a take-over trusts no base", "(state.took_over or not state.main) and (", "False and ("),
-        ("a restore recalls who left the queue", "Span(main, each.commit) for each in left", ""),
         ("and those that an earlier restore gave", "self._notes.skips(self._identity.owner.gate)", "[]"),
         ("a backup's change shrinks to its pin", "self._shrink_to(trace.pins)", "pass"),
         ("and those of a dry run", " and not mark.dry_run", ""),

@@ -115,7 +115,9 @@ def _remember_failures(state: State, change: Change) -> None:
     has_failed = any(
         each.has_failed or any(build.binds for build in state.chain_builds(each)) for each in tried
     )
-    if has_failed and (base := state.failed_bases.get(change.id)):
+    # One that was queued at a restore may have failed in the lost records.
+    may_have_failed = any(change.id < end for _, end in state.lost_ids)
+    if (has_failed or may_have_failed) and (base := state.failed_bases.get(change.id)):
         spans = [Span(base.commit, state.main, of_main=True)] * (base.commit != state.main)
         spans += () if base.depth else state.landed_before_push
         spans += debts.all_owed(state, change, state.queue) if change.id in state.debts else ()

@@ -1,7 +1,6 @@
 """Puts back on record what a restored store lacks, from the origin's endings, trailers and pins."""
 
 import asyncio
-import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
@@ -12,14 +11,14 @@ from tollgate.base.errors import Conflict
 from tollgate.coordinator.landing import orders
 from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lineage import is_cherry_picked, next_change_of
+from tollgate.coordinator.landing.lost_diffs import LostDiffs, first_later_id, with_failure
 from tollgate.coordinator.landing.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
-from tollgate.core.debts import merged
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed
-from tollgate.core.model import EVERYTHING, Approval, Base, Change, Ending, Span
+from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
@@ -91,7 +90,7 @@ class Recovery:
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
         # Before the changes end, and take their builds along.
-        shown = self._shown_at_backup()
+        diffs = LostDiffs(state)
         await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
         pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
@@ -120,8 +119,9 @@ class Recovery:
         known.update(ending.change.id for ending in withdrawals)
         unknown = sorted(unknown + [id for id in lost_ids if id not in known and id not in state.changes])
         landed = trace.landings[-1].commit if trace.landings else None
-        main = state.main or landed or (await self._mirror.refresh(pins=False)).commit
-        left = merged(shown, self._left_beside_queue([*trace.endings, *withdrawals], trace, main))
+        main_now = (await self._mirror.refresh(pins=False)).commit
+        main = state.main or landed or main_now
+        left = diffs.spans([*trace.endings, *withdrawals], trace.landings, main, main_now)
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
         told = trace.fence.orders
@@ -146,28 +146,6 @@ class Recovery:
         commits = sorted(reached)
         for first in range(0, len(commits), REACHED_AT_ONCE):
             self._write(r.Reached(self._now(), tuple(commits[first : first + REACHED_AT_ONCE])))
-
-    def _shown_at_backup(self) -> tuple[Span, ...]:
-        """Builds that were then live may have failed since, and later ones took their bases and spans."""
-        state = self._state
-        first_new = state.skipped_events[-1][0] if state.skipped_events else 0
-        chain = (each for each in state.builds.values() if each.kind == "chain")
-        live = [each for each in chain if each.live or each.ended_index >= first_new]
-        bases = dict.fromkeys(each.commit for each in (*map(Base.of, live), *state.failed_bases.values()))
-        landed = (Span(base, state.main, of_main=True) for base in bases if base not in ("", state.main))
-        return merged(landed, *(each.also for each in live))
-
-    def _left_beside_queue(self, endings: Sequence[Ending], trace: Trace, main: str) -> tuple[Span, ...]:
-        """The changes that ended without a landing, and may have been built with one that is still queued."""
-        state, landed = self._state, {each.commit for each in trace.landings}
-        first = min(state.queue, default=math.inf)
-        beside = [each.change for each in endings if first < _first_later_id(each.change)]
-        merges = {each.change.merged_as for each in endings} - {None}
-        # A new store knows no main from before, and so no base that the builds of those days had.
-        if (state.took_over or not state.main) and ((beside and merges) or landed - merges):
-            return (EVERYTHING,)
-        left = (each for each in beside if each.merged_as not in landed)
-        return tuple(Span(main, each.commit) for each in left)
 
     async def _withdraw(self, ids: Sequence[int]) -> list[int]:
         """All but those that someone has pushed to main, which end when that is read."""
@@ -202,7 +180,7 @@ class Recovery:
             await self._store.put(self._term, await self._deciders(batch))
             for ending in batch:
                 if (change := self._state.changes.get(ending.change.id)) is None or change.state == "queued":
-                    self._engine.submit(Gate.recover, ending)
+                    self._engine.submit(Gate.recover, with_failure(ending))
             await self._engine.stored()
 
     async def _still_open(self, endings: Sequence[Ending]) -> list[Ending]:
@@ -227,10 +205,10 @@ class Recovery:
     async def approve(self, pins: Sequence[Pin], endings: Sequence[Ending] = ()) -> None:
         """Queues those whose id and key are new here, and whose commit is not queued."""
         merges = sorted(
-            (each.change for each in endings if each.change.state == "merged"), key=_first_later_id
+            (each.change for each in endings if each.change.state == "merged"), key=first_later_id
         )
         # By commit, the first id that is known to have been given after it last landed.
-        landed_before = {commit: _first_later_id(each) for each in merges for commit in each.covers}
+        landed_before = {commit: first_later_id(each) for each in merges for commit in each.covers}
         # A pin whose push got no answer was not acknowledged, and a later one has its key or its id.
         in_order = sorted(pins, key=lambda pin: (pin.epoch, pin.approval.id, -len(pin.approval.covers)))
         by_id = {pin.approval.id: pin.approval for pin in in_order}
@@ -278,10 +256,6 @@ def _as_of_now(pinned: Approval, known: Mapping[int, Change], landed_before: Map
         needs=tuple(id for id in pinned.needs if id not in merged),
         covers=tuple(commit for commit in pinned.covers if commit == pinned.commit or commit not in landed),
     )
-
-
-def _first_later_id(ended: Change) -> float:
-    return ended.next_change or math.inf
 
 
 def _epoch(pin: Pin) -> int:

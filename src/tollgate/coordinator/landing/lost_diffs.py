@@ -1,0 +1,71 @@
+"""Bounds what the diffs of lost builds showed, since any change that is still queued may have failed one.
+
+Every file would be a simpler bound. But many a main can't pass that, and the gate would pause for good.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from tollgate.core.debts import merged
+from tollgate.core.model import Base, Change, Ending, Span
+from tollgate.core.state import State
+from tollgate.git.commits import Landed
+
+
+class LostDiffs:
+    """Make it before any change ends, and takes its builds and debts along."""
+
+    def __init__(self, state: State) -> None:
+        self._state, self._failed_with = state, dict(state.failed_with)
+        first_new = state.skipped_events[-1][0] if state.skipped_events else 0
+        chain = (each for each in state.builds.values() if each.kind == "chain")
+        # These may have failed since, and later builds took their bases and spans.
+        live = [each for each in chain if each.live or each.ended_index >= first_new]
+        self._bases = [each.commit for each in (*map(Base.of, live), *state.failed_bases.values())]
+        self._shown = merged(*(each.also for each in live), *(each.spans for each in state.debts.values()))
+
+    def spans(
+        self, endings: Sequence[Ending], landings: Sequence[Landed], main: str, main_now: str
+    ) -> tuple[Span, ...]:
+        """Once the queue is whole again. `main` is a commit from which to tell what a change touches."""
+        state, landed = self._state, {each.commit for each in landings}
+        if not state.queue:
+            return ()
+        first = min(state.queue)
+        beside = [each for each in endings if first < first_later_id(each.change)]
+        knows_main = state.main and not state.took_over
+        bases = [state.main, *self._bases] if knows_main else self._mains_before(first, endings)
+        on_main = (Span(base, main_now, of_main=True) for base in bases if base not in ("", main_now))
+        left = (Span(main, each.change.commit) for each in beside if each.change.merged_as not in landed)
+        # The builds behind a retry or a fix show what it owes.
+        failed_with = self._failed_with | {
+            each.change.commit: each.failed_with for each in endings if each.failed_with
+        }
+        changes = (*(each.change for each in beside), *map(state.changes.__getitem__, state.queue))
+        lent = (failed_with.get(commit, ()) for change in changes for commit in change.covers)
+        return merged(self._shown, on_main, left, *lent)
+
+    def _mains_before(self, first: int, endings: Sequence[Ending]) -> Iterator[str]:
+        """For a new store: main before the change `first` was approved, and the bases that were in use."""
+        earlier = [
+            each.change for each in endings if each.change.merged_as and first_later_id(each.change) <= first
+        ]
+        last = max(earlier, key=lambda change: (change.next_change, change.ended_at or 0), default=None)
+        yield (last and last.merged_as) or self._state.changes[first].commit
+        later = [each for each in endings if first < each.change.next_change]
+        newer = {each.change.merged_as for each in later}
+        yield from (each.build.base for each in later if each.build and each.build.base not in newer)
+
+
+def with_failure(ending: Ending) -> Ending:
+    """An earlier release's ending says only by its build what the change failed with."""
+    build, main = ending.build, ending.change.failed_on
+    if ending.failed_with or not (build and build.binds and main and build.base != main):
+        return ending
+    return replace(ending, failed_with=(Span(build.base, main, of_main=True),))
+
+
+def first_later_id(ended: Change) -> float:
+    return ended.next_change or math.inf
