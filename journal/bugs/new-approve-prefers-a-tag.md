@@ -11,3 +11,5 @@
 **Test.** `test_a_name_of_both_a_branch_and_a_tag_is_refused`.
 
 **Cost.** A script that approves by such a name must add `heads/` or `tags/`.
+
+An independent, model-run tester of this fix saw it refuse a branch that was only named like a short id, of which git warns in the same words. That is taken again (`test_a_branch_may_be_named_like_a_short_id`).

@@ -26,3 +26,4 @@ A trial now begins with a push of 4,000 random bytes that must succeed, to a ref
 It costs four pushes a minute for each standby while the host refuses a landing, and at most 28 before a handover, all under `pushes_per_minute`. Putting the trial in the test of fitness was dropped unbuilt: that test runs five times a second.
 
 That ref first had a fixed name, and another such tester showed git aiming the push, and the deletion, at a user's branch of that name. The name is now random for each process (`test_the_trial_of_a_key_leaves_the_hosts_refs_as_they_were`).
+That tester also counted 33 or 34 pushes a minute where 30 were allowed, since the leader went on pushing beside its peer. It now holds its turn meanwhile, so under `pushes_per_minute` an approval may wait for a peer's trial.

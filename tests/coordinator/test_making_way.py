@@ -48,6 +48,7 @@ async def pair(tmp_path, monkeypatch):
         return json_response({})
 
     async def trial(_):
+        pair.held_turn.append(pair.mirror.pace._line.locked())
         return json_response({}, 200 if pair.may_land else 503)
 
     async def health(request):
@@ -73,6 +74,7 @@ async def pair(tmp_path, monkeypatch):
             disk=SimpleNamespace(problem=None),
             asked=0,
             may_land=True,
+            held_turn=[],
             said={"role": "standby"},
             cell={},
         )
@@ -153,8 +155,10 @@ async def hold_trials(pair, outcomes):
 
 
 async def test_a_leader_makes_way_for_a_peer_that_the_host_would_let_land(pair):
+    pair.mirror.pace = PushRateLimit(60_000)
     with pytest.raises(Stranded, match="but would from b"):
         await hold_trials(pair, [False])
+    assert pair.held_turn == [True] * push_trial.PEERS_PASSES, "the two pushed side by side"
 
 
 @pytest.mark.parametrize(

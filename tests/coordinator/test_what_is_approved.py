@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.backups import catch_up_from, take_backup
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_revert import land_first
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
@@ -147,6 +147,23 @@ async def test_nor_does_it_after_a_restore_from_before_that(site):
 
     with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
         await retry(site, change.id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fence does not say what main held")
+async def test_nor_does_it_if_main_lost_the_commit_while_no_leader_ran(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, change := await site.approve(host.change("B", secret := host.change("Secret"))))
+    backup = await take_backup(site)
+    host.set_main(secret)
+    await until(lambda: site.current.leader.engine.state.main == secret)
+    await until(lambda: site.current.leader._outbox.is_empty)
+    await restore_into(site, backup)
+    host.set_main(host.first)
+    await lead_until_caught_up(site)
+
+    [answer] = await asyncio.gather(retry(site, change.id), return_exceptions=True)
+    assert isinstance(answer, Conflict)
 
 
 async def test_a_retry_does_not_bring_back_a_parent_that_landed_and_was_forced_off_main(held):

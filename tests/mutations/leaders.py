@@ -39,7 +39,7 @@ LISTED = {
     ),
     "coordinator/leadership/push_trial.py": (
         ("one lucky push moves no leader", "range(PEERS_PASSES)", "range(1)", MAKING_WAY),
-        ("a leader stays if all are refused", "if not await peer_passes(", "if False and (", MAKING_WAY),
+        ("a leader stays if all are refused", "if not await _peer_may_push(", "if False and (", MAKING_WAY),
     ),
     "cell/relay.py": (("a cell's probe is large", " headers=PADDING,", "", "tests/cell/test_relay.py"),),
     "protocol/cell_status.py": (

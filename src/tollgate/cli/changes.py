@@ -150,9 +150,11 @@ def resolve(rev: str) -> tuple[str, str | None]:
         why = found.stderr.partition("\n")[0].removeprefix("fatal: ")
         why = "this clone has no such commit" if why == "Needed a single revision" else why
         raise TollgateError(f"can't resolve {rev}: {why}. Fetch it, or give the full commit id")
-    if "' is ambiguous" in found.stderr:
+    ref = parse("--symbolic-full-name", "--end-of-options", rev).stdout.strip() or None
+    # Git also warns of one ref that is named like a short id.
+    if not ref and "' is ambiguous" in found.stderr:
         raise TollgateError(f"more than one ref of this clone goes by {rev}: put heads/ or tags/ before it")
-    return found.stdout.strip(), parse("--symbolic-full-name", "--end-of-options", rev).stdout.strip() or None
+    return found.stdout.strip(), ref
 
 
 async def _send(client: Client, approval: dict[str, Any]) -> Any:

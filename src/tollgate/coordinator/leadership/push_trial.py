@@ -39,14 +39,22 @@ async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Le
 
 
 async def _does_better(context: CoordinatorContext, url: str, leader: Leader) -> bool:
-    waits_seconds = PUSHES_A_TRIAL * context.mirror.pace.gap_seconds
     for _ in range(PEERS_PASSES):
         if await works(leader.origin.check_key()):
             return False
-        if not await peer_passes(context, url + TRIAL_PATH, "POST", waits_seconds=waits_seconds):
+        if not await _peer_may_push(context, url):
             return False
-        context.mirror.pace.note_other_pusher()
     return not await works(leader.origin.check_key())
+
+
+async def _peer_may_push(context: CoordinatorContext, url: str) -> bool:
+    """The host counts the pushes of both together, so the leader makes none meanwhile."""
+    pace = context.mirror.pace
+    async with pace.turn():
+        waits_seconds = PUSHES_A_TRIAL * pace.gap_seconds
+        passed = await peer_passes(context, url + TRIAL_PATH, "POST", waits_seconds=waits_seconds)
+        pace.note_other_pusher()
+    return passed
 
 
 async def try_as_standby(mirror: Mirror) -> None:
