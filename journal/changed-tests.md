@@ -84,3 +84,24 @@ Three older mutations had gone unnoticed. None of the checks is redundant, and a
 | A refusal needs a whole main | The test's hole was just below the tip, where git's exact walk now fails by itself. Git 2.39 and 2.56 both pass over a deeper one that the commit graph lacks. |
 | A key that was just added is taken | Admission itself no longer adds a key in mid-batch. A leader that puts its fence back does, from its pins. |
 | An older fence is noticed | The repair of endings had hidden it. Without it a landing would build on the older fence. |
+
+## The changes after 53d508d
+
+The third checker, who wrote none of these, read the changed tests that their authors had listed, and the assertions that were deleted elsewhere in `tests/`. It ran the old stories of selective jobs and of diffs on the new code.
+It did not run the authors' mutations. It wrote the changes to `verification/` itself, so this review does not cover those.
+
+| Change | Judgment |
+| --- | --- |
+| Debts replaced companions, and `test_borrowed_files.py` replaced `test_hindrance.py` | Stricter. It tries flakes again, and outages under every policy. The old stories that now fail pinned files that a build borrowed in advance, or were known issues. |
+| The referee's excuse | The old one is gone. Its successor at first excused a failed build's whole diff after any one failed control. It now needs a failed widest control on today's main, and covers only the files that were given up and what widened them. |
+| The one exception to promise 4 | It lets a broken change land if the change ahead is withdrawn during an outage's pause. The review showed that in a story, and it is now a known issue. |
+| The referee no longer counts a merged commit as covered | It follows the rule that an approval never brings back what main has lost. |
+| The random test of diffs | Stricter: it excuses no stand-in. The test of a probe now asks only for a superset, which is looser, and follows the fix. |
+| A failover is compared with the calm day over the same time | Looser, in a check of wasted builds only. Its check of verdicts is the same. |
+| A thin chain may cost 1.05 runs a change, and one story takes 14 runs for 12 | They pin savings that a fix removed. |
+| A backport's status must not be green, and need not be empty | As safe. The test no longer restarts the gate, which is stricter. |
+| The forges' expected failures, and that of a lock in the home | Each became a passing test, or a narrower expected failure beside one. |
+| The adapted script for bug 36 | It differs in one line, which also reads the status `tollgate/BRANCH`. It was read and not run. |
+
+Each known issue in the README has a strict expected failure, and each of those failed by its own assertion when run without its mark. The reverse holds too, with `test_shortfalls.py` named as a whole.
+Some lines name more triggers than their test plays: a private fork, a renamed branch, a lock in a tool's folder, and a lint of changed files.
