@@ -76,7 +76,11 @@ LISTED = {
     ],
     ("core/proof.py", "tests/stories/test_control_rules.py"): [
         ("so do flakes of many tests", "if is_repeated or len(failed) < LEAST_FAILURES else", "if True else"),
-        ("a test that hangs at times needs more runs", 'return build.reason == "timeout"', "return False"),
+        (
+            "a test that hangs at times needs more runs",
+            "    if not deciding.failure:",
+            '    if deciding.reason != "tests":',
+        ),
     ],
     ("core/partner_search.py", DIFFS): [
         ("a probe shows what the failed build did", "also=verdict.also,", ""),

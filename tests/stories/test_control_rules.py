@@ -203,6 +203,11 @@ def test_so_do_flakes_that_strike_another_test_each_time(gate, first):
     assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) >= 5
 
 
+def test_they_do_though_no_control_has_flaked_yet(gate):
+    ends(gate, start(gate, "AB"), "failed", "first")
+    assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) == 3
+
+
 def test_a_flake_of_another_test_does_not(gate):
     ends(gate, start(gate, "AB"), "failed", "own")
     ends(gate, control(gate, "AB"), "failed", "coin")

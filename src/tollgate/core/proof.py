@@ -143,6 +143,9 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     ]
     # Most of those runs may not have selected the test, so each of its known flakes counts by itself too.
     shares.append(min(SHARE_OF_A_FLAKE * state.flaky_tests.get(test, 0), 0.5))
+    if cause != test and sum(bool(failed_tests(each)) for each in failed) > 1:
+        # A break would have failed the same test again.
+        shares.append(UNSTEADY_SHARE)
     if (share := max(shares)) < UNSTEADY_SHARE and not flakes:
         # A scout may have failed for want of a change ahead.
         return max(0, LEAST_FAILURES - len(failed)), 0
