@@ -3,8 +3,6 @@
 import sys
 from pathlib import Path
 
-import pytest
-
 from tests.cluster.harness import ROOT, run
 from verification import stories
 
@@ -30,12 +28,6 @@ def breaches(report: str) -> set[str]:
     return {line.partition(":")[0] for line in report.splitlines() if line.endswith("breaches")}
 
 
-def check_pace(report: str) -> None:
-    """Only some trials meet it. `tests/policy/test_scouted.py` has the strict expected failure."""
-    if breaches(report):
-        pytest.xfail("in a small pool, the proof of a verdict can take longer than `no_crawl` allows")
-
-
 def wrapper(folder: Path, before: str = "") -> Path:
     path = folder / "tollgate"
     path.write_text(f'#!/bin/sh\n{before}\nexec "{sys.executable}" -m tollgate "$@"\n')
@@ -50,13 +42,11 @@ def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_pat
 
 
 def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_path):
+    """Its pace and its pauses vary by chance. `test_scouted` and `test_selective_jobs` pin those issues."""
     left_out = "refusal", "freeze", "missing_lfs", "missing_submodule", *LONG_STORIES
     load = "--coordinators", 1, "--rate", 2, "--duration", 10, "--selective", "--without", *left_out
     report = sound_trial(tmp_path, *load, "--withdraw-on-pause", "--faults", "service_down", "service_flaps")
     assert "'outage': " in report and "'fail': " in report
-    check_pace(report)
-    if withdrawn := report.count("to end a pause"):
-        pytest.xfail(f"a break that landed unseen paused the gate, until {withdrawn} withdrawals")
 
 
 def test_retries_reverts_and_undoings_under_squash_bring_only_what_was_asked_for(tmp_path):
