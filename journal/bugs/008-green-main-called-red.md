@@ -24,7 +24,7 @@ The fix stays, since a wrong verdict is worse than a pause. The project's own se
 
 For a red neighbour, an earlier main could. That was designed, and not built or measured. The stand-ins must pass there, between two failures on today's main. Today's main must pass the suspect's other paths.
 And the suspect must fail on the earlier main too, or a good package that uses the broken one would be blamed. That is three new kinds of build and a search for the earlier main, for the core, the simulator and the audit.
-It would still pause if the package had been red for long. The pause is true, names the change, and ends with the withdrawal of a change that is broken anyway.
+It would still pause if the package had been red from the start, when every build that the gate can make gives what it gives in an outage of that package's tests. The pause is true, names the change, and ends with the withdrawal of a change that is broken anyway.
 
 **Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail.
 

@@ -1,14 +1,16 @@
 # The queue waits for a slow change's tests after it has landed
 
-**Found by** the project's own trials. It is open.
+**Found by** the project's own trials. Half of it is fixed, and the rest can't be.
 
 **How it shows.** A job tests only what changed, and a build that holds a slow change fails. The changes in it then wait for the slow tests again.
 
 **Cause.** A pass may land them only if its diff shows all that the failed build's did, and that includes the slow change.
 
-**Attempts.** Release 0.3.0 repeated the failure without the slow change, and freed the changes ahead if it failed again. That was one of the ways to forget a failure, and is gone.
-Proving the culprit on a narrower diff would be sound, and would save its two slow runs. But the good changes in the failed build still need one, which is more than the promise of progress allows. So it was not built.
+**Fix.** Only a landing must repay that debt. So a suspect's builds and controls leave the slow landing out, and keep the landings before it. If it passes there, it is tried with the slow tests.
 
-**Test.** `test_once_a_slow_change_has_landed_nobody_waits_for_its_tests_again` is expected to fail.
+**What is left.** Each good change of the failed build needs one pass with the slow tests. If the job reports its failure only at its end, that run can't start before the slow change's own has ended.
+Any of those changes may have broken the slow tests, and nothing else can show that it has not. Release 0.3.0 freed them without that run, which was one of the ways to forget a failure.
 
-**Cost.** Nothing was changed for it. In its case, with slow tests of 30 s, nothing ended for 68 s after the slow change had landed: a control and a deciding build, each with those tests.
+**Tests.** `test_a_suspect_is_tried_without_a_slow_landing_and_lands_only_with_it`. `test_once_a_slow_change_has_landed_nobody_waits_for_its_tests_again` is expected to fail.
+
+**Cost.** A suspect that is good, or breaks only the slow tests, takes one more quick run. In the bug's case, with slow tests of 30 s, nothing ended for 31 to 34 s in three runs, where it had been 68. The case allows 18.

@@ -208,7 +208,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-slow-or-undelivering-server](new-slow-or-undelivering-server.md): Two more kinds of server held the queue for ever
 - [new-stale-request-after-freeze](new-stale-request-after-freeze.md): A coordinator that woke from a freeze served requests whose senders had given up
 - [new-stale-state-and-name](new-stale-state-and-name.md): A reopening during a reading voided a `/merge`, and a renamed gate repeated its comments
-- [new-stand-in-forgotten](new-stand-in-forgotten.md): A failure of a stand-in's test can be forgotten
+- [new-stand-in-forgotten](new-stand-in-forgotten.md): A failure of a stand-in's test could be forgotten
 - [new-stray-with-reused-id](new-stray-with-reused-id.md): A stray process could outlive the search for it
 - [new-tree-fits-nowhere](new-tree-fits-nowhere.md): A change that fitted on no disk held the queue
 - [new-twin-objections](new-twin-objections.md): A `/cancel` on a closed twin, or a dismissed request for changes on a twin, did not count
@@ -218,4 +218,4 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node
 - [new-up-cannot-mend](new-up-cannot-mend.md): `up` could not mend a gate that had no leader
 - [new-verdict-starves-in-long-queue](new-verdict-starves-in-long-queue.md): In a queue of thousands, the first change was never failed
-- [new-widest-control-by-status](new-widest-control-by-status.md): One outage fails a good change if the job selects only modified files
+- [new-widest-control-by-status](new-widest-control-by-status.md): One outage failed a good change if the job selects only modified files

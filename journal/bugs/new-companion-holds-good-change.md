@@ -1,5 +1,7 @@
 # A withdrawn change left a broken package in the diffs behind it
 
+Companions have since been replaced by [debts](../what-a-diff-shows.md), which ended the checks and the dropping below, and the tests of those. `tests/stories/test_borrowed_files.py` covers the same jobs.
+
 **Found by** two independent, model-run testers of this release's fixes. No release has it.
 
 **How it showed.** X touched a package that was broken on main, failed with the good G behind it, and was withdrawn. G's diff kept X's paths, so G could not pass.

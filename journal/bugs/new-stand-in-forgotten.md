@@ -1,22 +1,18 @@
-# A failure of a stand-in's test can be forgotten
+# A failure of a stand-in's test could be forgotten
 
-**This is open.**
+**Found by** the seeded test of diffs. An independent, model-run tester of the fix found three more ways.
 
-**Found by** the seeded test of diffs. It has not been shown on separate processes.
+**How it showed.** A build left out a suspect that adds a file, so a neighbour showed in that file's place. The build's own change broke the neighbour's test. The suspect then landed, and later diffs showed the new file and not the neighbour.
 
-**How it shows.** A build leaves out a suspect that adds a file, so a neighbour shows in that file's place. The build's own change breaks the neighbour's test, and fails. The suspect then turns out good and lands.
-Later builds show the new file itself, and not the neighbour, so a job that selects by file skips that test. No change of the queue touches the neighbour, so the job would have missed that break under any other gate too.
+**Cause.** The neighbour was chosen anew for each tree, and only while the file was missing.
 
-**Cause.** The core keeps the companions of a failed build, and the leader chooses their stand-ins anew for each tree.
+**Fix.** What a failed build borrowed [stays owed](../what-a-diff-shows.md), even once that change is back. A borrowed new file always brings its neighbour, which is chosen in the change's own fork.
 
-**Options.** None was built.
+**Failed attempt.** That first took one file. It found none in a folder of folders, took one from a nested package, or chose one that had since been deleted, and the broken change landed.
+Now the nearest file at or above the folder counts too, and today's tree gives a neighbour if the fork's is gone.
 
-| Option | Against it |
-| --- | --- |
-| Keep showing the neighbour once a build with it has failed | The passes that the change already has on top of the suspect lack it, and would be barred. A flake behind an innocent suspect would then cost the queue a run, with any job. [A like rule](../what-a-diff-shows.md#options) made the longest waits three to five times as long. |
-| Show a neighbour for every added file, always | Ordinary diffs would hold files that nobody touched. |
-| Show the missing file as deleted, and no neighbour | A job that selects by folder and leaves out deletions would forget more than it does now. |
+**Tests.** `test_a_neighbour_that_stood_in_for_a_new_file_stays_in_the_diff_once_that_is_back`, and the two tests of a borrowed new file in `tests/git/test_selection.py`. The seeded test no longer allows any loss.
 
-**Test.** `test_a_neighbour_that_stood_in_for_a_new_file_stays_in_the_diff_once_that_is_back` is expected to fail. The seeded test allows the loss of that one file in each such folder, and of no other.
+**Cost.** A pass on top of the suspect is barred if a build without it fails. It was not measured by itself.
 
-**Cost.** None, since nothing was changed.
+**What is left.** A neighbour from today's tree may differ in the next tree. That takes the deletion of the first neighbour, and then another change to that folder.
