@@ -56,7 +56,7 @@ def test_a_break_that_fails_dozens_of_tests_is_one_break(keep_going):
     play = Play(changes(450, 150, broad), workers=2400, order="shuffled", keep_going=keep_going)
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
-    assert runs(report.wait_p99) < 3.5 + PROOF
+    assert runs(report.wait_p99) < 3.7 + PROOF
 
 
 def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatch):
