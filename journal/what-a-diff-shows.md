@@ -14,9 +14,7 @@ And the queue moves: the change passes a wide diff and lands, or fails the wides
 
 The leader makes a base that shows all this (`git/merge/selection.py`). An outside review's trial had rule 1 and the older base.
 
-### The one exception
-
-Withdrawing the change that a pause names gives up the paths of the withdrawn changes that the pause was over, if those never passed. [That can land a broken change](bugs/new-withdrawal-in-outage.md), and the entry says why it stays.
+There is no exception. [A withdrawal used to make one](bugs/new-withdrawal-in-outage.md).
 
 ## Designs that lost
 

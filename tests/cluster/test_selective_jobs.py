@@ -134,10 +134,10 @@ def test_a_new_package_waits_while_one_that_stands_in_for_it_fails(gate, project
     project.git("push", "origin", "red:main")
     api = gate.up()
     new = api.approve(project.branch("new", {"new/test.sh": "false\n"}))
-    good = api.approve(project.branch("good", {"b/more": ""}))
     assert f"change {new} selects, with neighbours" in until(
         lambda: api.status()["main_health"] == "red" and api.status()["paused"]
     )
+    good = api.approve(project.branch("good", {"b/more": ""}))
     gate.cli("withdraw", new)
     assert api.endings(new, good) == ["withdrawn", "merged"]
     gate.check_promises()

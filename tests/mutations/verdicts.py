@@ -41,13 +41,7 @@ LISTED = {
         ("a retry shows those that were queued ahead", "change, state.queue) if", "change, ()) if"),
         ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
         ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
-        ("a withdrawn change stays owed", "elif not has_landed and any(", "elif False and any("),
-        ("only a pause gives a change up", " and state.doubt.is_red and", " and"),
-        (
-            "and only one that never passed",
-            " and not has_passed",
-            "",
-        ),
+        ("a withdrawn change stays owed", "if not has_landed and any(", "if False and any("),
     ],
     ("core/apply_debts.py", DIFFS): [
         ("a pushed part of a change stays owed", "if state.debts and state.main:", "if False:"),

@@ -98,7 +98,6 @@ def test_one_outage_of_the_borrowed_tests_changes_no_ending(gate, first, rounds,
     assert gate.change("C").state == ending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
 def test_a_withdrawal_that_ends_the_pause_of_an_outage_forgets_no_failure(begin):
     gate = begin("classic", selective=True, workers=40)
     gate.approve(*"WG")

@@ -131,10 +131,10 @@ def test_tests_that_fail_without_a_change_pause_the_gate_until_it_is_withdrawn(b
         gate.approve("B")
         gate.play()
     gate.approve("A", touches="X")
-    if others == "queued":
-        gate.approve("B")
     gate.play(rounds=10)
     assert f"the tests that change {gate.ids['A']} selects" in gate.paused
+    if others == "queued":
+        gate.approve("B")
     gate.withdraw("A")
     gate.play()
     gate.expect(merged="B", withdrawn="A")

@@ -93,13 +93,14 @@ def test_a_good_change_lands_though_a_withdrawn_one_ahead_touched_a_red_package(
     assert state == "merged"
 
 
-def test_a_withdrawn_changes_red_package_pauses_the_gate_until_one_more_is_withdrawn(begin, policy):
+@pytest.mark.parametrize("remedy", ["a fix", "withdrawals"])
+def test_a_withdrawn_changes_red_package_pauses_the_gate_until_someone_acts(begin, policy, remedy):
     """An outage of that package's tests looks the same, and G may have broken them."""
     gate = begin(policy, selective=True)
     gate.pushes_to_main("X", effect="breaks")
     gate.pause()
     gate.approve("W", touches="X")
-    gate.approve(*"GH")
+    gate.approve("G")
     gate.fails("WG")
     gate.withdraw("W")
     gate.resume()
@@ -107,38 +108,15 @@ def test_a_withdrawn_changes_red_package_pauses_the_gate_until_one_more_is_withd
         gate.wait(RETRY_SECONDS)
         gate.play(rounds=1)
     assert "change 2 selects" in gate.paused
-    gate.withdraw("G")
+    gate.approve("H")
+    if remedy == "a fix":
+        gate.approve("F", repairs="X", touches="X")
+        gate.promote("F")
+    else:
+        gate.withdraw("G")
     gate.play()
-    gate.expect(merged="H", withdrawn="WG")
-
-
-@pytest.mark.parametrize("first_build", ["passes", "fails"])
-def test_a_withdrawal_that_ends_a_pause_frees_those_behind_if_that_change_never_passed(begin, first_build):
-    gate = begin(Idle, selective=True)
-    gate.approve(*"FWG")
-    start(gate, "FW")
-    getattr(gate, first_build)("FW")
-    start(gate, "FWG")
-    gate.fails("FWG")
-    gate.withdraw("F")
-    start(gate, "W")
-    gate.fails("W")
-    while not gate.paused:
-        gate.wait(RETRY_SECONDS)
-        gate.fails(gate.running[0])
-    gate.withdraw("W")
-    assert ("W" in diff(gate, start(gate, "G"))) == (first_build == "passes")
-    withdraw_the_rest(gate)
-
-
-def test_one_failed_control_is_no_such_pause(begin):
-    gate = begin(Idle, selective=True)
-    gate.approve(*"WG")
-    start(gate, "W"), start(gate, "WG")
-    gate.fails("WG", "W", "-W")
-    gate.withdraw("W")
-    assert "W" in diff(gate, start(gate, "G"))
-    withdraw_the_rest(gate)
+    merged, withdrawn = ("GHF", "W") if remedy == "a fix" else ("H", "WG")
+    gate.expect(merged=merged, withdrawn=withdrawn)
 
 
 @pytest.fixture

@@ -63,24 +63,14 @@ def approved(state: State, change: Change) -> None:
 
 
 def change_left(state: State, change: Change, *, has_landed: bool) -> None:
-    """Call it before the doubt and the bases forget the change. An older base shows one that `has_landed`."""
-    has_passed = any(each.kind == "chain" and each.state == "passed" for each in state.builds_of(change))
-    is_unproven = change.state == "withdrawn" and not has_passed
-    ends_a_pause = change.state == "withdrawn" and state.doubt.is_red and change.id in state.doubt.failing
-    if ends_a_pause and not is_unproven and (debt := state.debts.get(change.id)):
-        for id in list(filter(debt.is_to, state.unproven)):
-            state.unproven.remove(id)
-            _give_up(state, id, {span.new for span in state.departed.pop(id)})
+    """Call it before the bases forget the change. An older base shows one that `has_landed`."""
     if change.state == "merged":
         state.failed_with.pop(change.commit, None)
     else:
         _remember_failures(state, change)
     state.debts.pop(change.id, None)
-    if ends_a_pause and is_unproven:
-        _give_up(state, change.id, {change.commit})
-    elif not has_landed and any(debt.is_to(change.id) for debt in state.debts.values()):
+    if not has_landed and any(debt.is_to(change.id) for debt in state.debts.values()):
         _depart(state, change.id, [Span(state.main, change.commit)])
-        state.unproven.update([change.id] * is_unproven)
     if not state.debts:
         forget_departed(state)
 
@@ -96,18 +86,6 @@ def reached(state: State, change: Change) -> None:
 
 def _depart(state: State, id: int, spans: Sequence[Span]) -> None:
     state.departed[id] = debts.merged(state.departed.get(id, ()), spans)
-
-
-def _give_up(state: State, change: int, commits: set[str]) -> None:
-    """The one way in which a debt ends unpaid: a withdrawal ends a pause over this withdrawn change's tests.
-
-    They never passed with it, so no failure on top of it was news, and its paths would keep up the pause.
-    """
-    for id, debt in state.debts.items():
-        if debt.is_to(change) or any(span.new in commits for span in debt.spans):
-            kept = (span for span in debt.spans if span.new not in commits or not span.is_borrowed)
-            debt.spans = tuple(span for span in kept if not span.widens)
-            _refresh(state, id)
 
 
 def _remember_failures(state: State, change: Change) -> None:
@@ -140,7 +118,6 @@ def forget_departed(state: State) -> None:
     """Those that nobody owes any more."""
     first = min((debt.ahead[0][0] for debt in state.debts.values() if debt.ahead), default=state.next_change)
     state.departed = {id: spans for id, spans in state.departed.items() if id >= first}
-    state.unproven.intersection_update(state.departed)
 
 
 def caught_up(state: State, left: Sequence[Span]) -> None:
@@ -149,7 +126,6 @@ def caught_up(state: State, left: Sequence[Span]) -> None:
         return
     if left:
         _depart(state, LEFT_IN_LOST_RECORDS, left)
-        state.unproven.add(LEFT_IN_LOST_RECORDS)
     first, promoted = min(state.queue), [(LEFT_IN_LOST_RECORDS, LEFT_IN_LOST_RECORDS)] * bool(left)
     for id in state.queue:
         debt = state.debts.setdefault(id, Debt())

@@ -177,12 +177,7 @@ class Span(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_last_landings(self) -> bool:
-        return self.widens and bool(self.new)
-
-    @property
-    def widens(self) -> bool:
-        """It shows more than anything called for: the last few landings, or every file."""
-        return self.of_main and not self.old
+        return self.of_main and not self.old and bool(self.new)
 
     @property
     def is_borrowed(self) -> bool:

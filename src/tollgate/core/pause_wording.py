@@ -33,7 +33,7 @@ MUST_BE_NAMED = "(A resume must name this pause, as commands from 0.4.0 on do.)"
 RED_FOR_A_CHANGE = (
     ". They are the tests that change {change} selects, with neighbours for any file that it adds,"
     " and every file if it passes by itself but not with the files of a change that was ahead of it."
-    " If other changes don't need them, withdrawing that change also ends the pause"
+    " Withdrawing that change also ends the pause, unless others need those tests or have failed behind it"
 )
 
 

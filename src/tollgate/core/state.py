@@ -95,8 +95,6 @@ class State(Struct, kw_only=True):
     debts: dict[int, Debt] = field(default_factory=dict)
     # By id, the changes in those debts that have left the queue other than by a landing, whole or in part.
     departed: dict[int, tuple[Span, ...]] = field(default_factory=dict)
-    # Those of them that were withdrawn, and had never passed.
-    unproven: set[int] = field(default_factory=set)
     # For the last commits that left the queue after a failure: what their builds showed besides themselves.
     failed_with: dict[str, tuple[Span, ...]] = field(default_factory=dict)
     # How long the pass took that landed last, and the last such pass that was slow.

@@ -51,7 +51,6 @@ class _Companion(Struct):
     spans: tuple[Span, ...]
     # Only the changes behind this place owed its paths. None: all did.
     place: int | None
-    withdrawn: bool = False
 
 
 class _OldDebts(Struct):
@@ -70,7 +69,6 @@ def _adopt_debts(state: State, companions: dict[int, _Companion]) -> None:
         state.debts[id] = Debt(runs, companions[-id].spans if -id in companions else ())
     queued = set(state.queue)
     state.departed |= {id: each.spans for id, each in companions.items() if id >= 0 and id not in queued}
-    state.unproven |= {id for id, each in companions.items() if each.withdrawn and id in state.departed}
     for build in state.builds.values():
         if build.kind == "chain" and not state.candidates[build.candidate].void:
             apply_debts.planned(state, build)

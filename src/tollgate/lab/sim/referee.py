@@ -115,12 +115,6 @@ class Referee:
         self._bases: set[str] = set()
         # The chain builds in which a shard has failed, by their last change.
         self._failures: dict[int, list[Attempt]] = defaultdict(list)
-        # The changes whose tests today's main has failed, and whether it has with every file too.
-        self._red_for: set[int] = set()
-        self._widest_has_failed = False
-        # The changes with a pass of their own, and those whose paths a withdrawal has given up.
-        self._have_passed: set[int] = set()
-        self._given_up: set[int] = set()
         self._main_has_failed = False
         self._records = 0
         # What the gate has landed since main last moved from outside.
@@ -153,15 +147,13 @@ class Referee:
         promise(2, landing not in self._pushed, f"landing {landing} was pushed twice")
         self._pushed[landing] = self._origin.fence.commits
 
-    def diff(self, id: int, tree: str, *, widened: bool = True) -> Content:
+    def diff(self, id: int, tree: str) -> Content:
         """The patches whose paths differ between a build's tree and the base that its job is given."""
         origin, build = self._origin, self.builds[id]
         base = origin.before_recent_landings(build.base) if build.with_landed else build.base
         diff = origin.trees[tree].minus(origin.content(base))
         for span in build.also:
             old, new = span["old"], span["new"]
-            if span.get("of_main") and not (old or widened):
-                continue
             if new and not old and span.get("of_main"):
                 old = origin.before_recent_landings(new)
             touched = origin.touched(old, new) if new else origin.patches
@@ -229,20 +221,7 @@ class Referee:
     def _on_withdrawn(self, record: Json) -> None:
         landing = [id for step in self._intent["steps"] for id in step["changes"]] if self._intent else []
         promise(2, record["change"] not in landing, "a change was withdrawn while it was being pushed")
-        self._end(id := record["change"], "withdrawn")
-        if id in self._red_for and self._widest_has_failed:
-            ahead = {other for build in self._builds_with(id) for other in build.path}
-            red = ahead if id in self._have_passed else {id}
-            self._given_up |= {
-                each for each in red - self._have_passed if self.endings.get(each) == "withdrawn"
-            }
-
-    def _builds_with(self, change: int) -> list[Attempt]:
-        return [each for each in self.builds.values() if each.failed and change in each.path]
-
-    def _main_is_new(self) -> None:
-        self._red_for.clear()
-        self._main_has_failed = self._widest_has_failed = False
+        self._end(record["change"], "withdrawn")
 
     def _on_arrived(self, record: Json) -> None:
         held = self._origin.content(record["merged_as"])
@@ -290,8 +269,7 @@ class Referee:
 
     def _on_configured(self, record: Json) -> None:
         self._landed = self._paths[record["root"]] = Path()
-        self._bases = {self._main}
-        self._main_is_new()
+        self._bases, self._main_has_failed = {self._main}, False
         self._reach.clear()
 
     def _on_extended(self, record: Json) -> None:
@@ -396,14 +374,10 @@ class Referee:
         build = self.builds[record["build"]]
         promise(4, build.state == "live", f"build {build.id} ended twice")
         self._main_has_failed |= build.kind == "main" and record["state"] == "failed"
-        if build.subject and record["state"] == "failed" and build.path is self._landed:
-            self._red_for.add(build.subject)
-            self._widest_has_failed |= any(not span["new"] for span in build.also)
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
-            self._have_passed.update([build.path.last] * (build.kind == "chain"))
 
     # Verdicts.
 
@@ -442,16 +416,10 @@ class Referee:
     def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
-            excuses = not lacking or self._excused_of(failed).issuperset(lacking)
-            promise(4, excuses, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had")
+            promise(
+                4, not lacking, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had"
+            )
             self.seen["landed on an older base"] += passed.base != self._main
-
-    def _excused_of(self, failed: Attempt) -> set[str]:
-        """The paths of a change that was given up, and what only widened a diff with them."""
-        shown = self._diff_of(failed)
-        red = [commit for commit in map(self._commit, self._given_up) if commit in shown]
-        narrow = self.diff(failed.id, self._runs(failed)[0].tree, widened=False)
-        return {name for commit in red for name in (*self._origin.ancestry(commit), *shown.minus(narrow))}
 
     def _diff_of(self, build: Attempt) -> Content:
         return self.diff(build.id, self._runs(build)[0].tree)
@@ -470,8 +438,7 @@ class Referee:
             for id in step["changes"]:
                 self._end(id, "merged")
         self._bases.update(record["commits"])
-        self._main, self._intent = record["commits"][-1], None
-        self._main_is_new()
+        self._main, self._intent, self._main_has_failed = record["commits"][-1], None, False
 
     def _on_landing_cancelled(self, record: Json) -> None:
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
