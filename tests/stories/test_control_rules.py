@@ -7,6 +7,7 @@ from tollgate.core import bases, controls, proof, rules
 from tollgate.core.control_planner import EARLY_ROUNDS, RETRY_SECONDS
 from tollgate.core.model import Base
 from tollgate.core.policy import Idle
+from tollgate.core.records import MAIN
 
 
 @pytest.fixture
@@ -246,3 +247,51 @@ def test_only_rounds_without_a_pass_keep_a_suspect_from_more_controls_until_it_i
         ends(gate, other, outcome)
     is_allowed = gate.planner.controls.next_round_at(candidate(gate, "AB")) is not None
     assert is_allowed == (outcome == "passed")
+
+
+@pytest.mark.parametrize("named", ["own", "other"])
+def test_a_scout_of_another_test_is_no_first_failure_though_the_change_then_fails_alike_twice(gate, named):
+    for _ in range(2):
+        ends(gate, start(gate, "B", "scout"), "failed", named)
+    ends(gate, control(gate, "AB"))
+    for build in [start(gate, "AB") for _ in range(2)]:
+        ends(gate, build, "failed", "own")
+    ends(gate, control(gate, "AB"))
+    assert bool(verdict(gate, "AB")) == (named == "own")
+
+
+def test_a_pass_of_other_tests_on_main_ends_no_doubt(gate):
+    fail(gate, start(gate, "A"))
+    make_red(gate)
+    gate.planner.controls.test_main(gate.change("B"), "it has other tests")
+    gate.settle()
+    gate.passes("-B")
+    assert gate.paused
+
+
+def test_main_is_not_red_while_a_narrower_control_of_that_round_may_yet_pass(gate):
+    fail(gate, start(gate, "A"))
+    gate.fails("-A")
+    gate.wait(RETRY_SECONDS)
+    narrow, *wider = (each for each in gate.builds("-A") if each.live)
+    for build in wider:
+        fail(gate, build)
+    assert not gate.paused
+    fail(gate, narrow)
+    assert gate.paused
+
+
+def test_a_pass_of_bare_main_does_not_clear_the_tests_of_its_landings(gate):
+    state, first = gate.world.state, start(gate, "A")
+    gate.passes("A")
+    gate.planner.land([first])
+    gate.settle()
+    fail(gate, start(gate, "B"))
+    gate.fails("-B")
+    gate.planner.controls.test_main(None, "its own tests")
+    gate.settle()
+    fail(gate, next(each for each in state.live() if each.kind == "main" and not each.subject))
+    bare = gate.planner.start(state.root, "main", 0, "its diff is empty")
+    gate.settle()
+    ends(gate, bare)
+    assert MAIN in state.doubt.failing

@@ -195,6 +195,12 @@ def test_a_change_runs_every_test_that_a_build_on_top_of_it_does(gate):
     assert start(gate, "B").base == on_top.base
 
 
+def test_so_does_one_that_is_further_below(gate):
+    on_top = start(gate, "ABCD")
+    land_a(gate)
+    assert start(gate, "B").base == on_top.base
+
+
 def test_a_promotion_voids_a_failed_build_but_its_change_keeps_that_base(gate):
     first = start(gate, "AB")
     gate.fails("AB")
