@@ -376,6 +376,7 @@ async def test_a_change_that_the_origin_has_no_trace_of_lands_only_once_it_is_co
         await catch_up_from(site, backup)
         await site.ask(lambda service: service.resume())
         assert "may have been withdrawn: 1-2." in (await resume(site)).paused
+        assert not site.host.pins()
     with pytest.raises(Conflict, match=r"confirm them too: 1$"):
         await resume(site, confirm="2, 5-9")
     await site.ask(lambda service: service.withdraw(regretted.id))
@@ -383,6 +384,16 @@ async def test_a_change_that_the_origin_has_no_trace_of_lands_only_once_it_is_co
     assert not (await resume(site, confirm="2")).paused
     await site.verdict(wanted.id)
     assert site.titles() == ["B"]
+
+
+async def test_a_pin_from_before_an_earlier_releases_restore_is_no_new_restore(site):
+    """Such a restore skipped no indexes, so its pins may count more records than the store has."""
+    first = await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    leader = (await lead_until_caught_up(site)).leader
+    await leader.origin.pin(first.term.epoch, 10**6, [leader.engine.state.changes[change.id]])
+    assert not (await lead_until_caught_up(site)).leader.engine.state.lost_ids
 
 
 async def test_a_backup_that_was_catching_up_gets_new_ids_like_any_other(site):
