@@ -58,7 +58,7 @@ The checks of companions, which came last, took back most of the gain on the med
 
 An outside review argued that the rule need add only the time to one more failure. That holds where a scout of the change alone fails early. The slowest verdicts are those of tests that fail at the end of a run,
 whose first build in place began half an hour after the approval. They take that half hour and three whole runs, which is the p99 that is left.
-On `hard` with 202, a thaw, a crowded project and a storm of flakes come together. In its first hours, verdicts at the front came up to an hour apart, as withdrawals ahead voided their controls. It was not traced further.
+On `hard` with 202, a thaw, a crowded project and a storm of flakes come together. In its first hours, verdicts at the front came up to an hour apart, as withdrawals ahead voided their controls. It was [traced and mended](bugs/new-flaky-controls-put-proofs-in-turn.md) later.
 
 | Also tried | Result |
 | --- | --- |

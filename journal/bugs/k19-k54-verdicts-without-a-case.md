@@ -11,7 +11,7 @@
 | Blame moves among good neighbours | It does, and costs only builds. On a day of `field`, 53% of chain builds were cancelled, and 82% if jobs name no tests. No good change failed on any day that was played. |
 | The queue crawls with a job that names failures only sometimes | Not shown. Three simulated days had a job that names one failure of several, and a policy that trusted it to name all. Their p99s were 3.5, 7.1 and 6.0 runs, against 3.8, 9.6 and 5.4 without that trust. Never trusting would cost jobs that do name all up to 1.6 runs. |
 | An unbuildable change makes a backlog crawl | Not shown. With 300 changes on 100 builds, the queue was empty after 2, 4 and 6 runs under `scouted`, `wide` and `classic`. They lost 25, 385 and 34 builds. |
-| The queue falls behind without test names, or when tests move | Two days of `field-opaque` kept up, with p99s of 219 and 231 minutes, and one of `real-shuffled` with 139. One `hard` day [fell ten hours behind](../proof-of-a-verdict.md#where-the-time-went). Ten times the traffic was not tried, and stays a stated limit. |
+| The queue falls behind without test names, or when tests move | Two days of `field-opaque` kept up, with p99s of 219 and 231 minutes, and one of `real-shuffled` with 139. One `hard` day [fell ten hours behind](new-flaky-controls-put-proofs-in-turn.md), and [nameless days](new-nameless-day-falls-behind.md) with moving tests fell behind too. Both are fixed. Ten times the traffic was not tried, and stays a stated limit. |
 | A change that kills machines takes its first wave down | It can: at the front of a backlog it was in all 67 first builds under `scouted`. That is the price of speculation, since nothing is known of it before one of them ends. Lost builds blame nobody, and the pause names the change. |
 | Expected times miss nine verdicts in ten | Shown, and worse with proofs: first ranges held 85% on `field` and `quiet`, and 87% with uneven runs. The late margins now start up to twice as wide, and aim at 97%. They hold 98%, 99% and 94%, on the same days. |
 
