@@ -44,7 +44,7 @@ Each of the three rules came in commits of its own, so its cost is the step from
 | Rule 2: the proof, with the wider window | a5b2f49 | 109, 157, 2.10; 105, 136, 2.00; 98, 142, 2.05 | 40, 98, 1.87; 40, 101, 1.79; 35, 100, 1.82 | 137, 165, 1.70; 129, 200, 2.23; 333, 371, 1.57 |
 | Its builds start sooner, and companions are checked | 53d508d | 108, 142, 2.09; 109, 168, 2.10; 103, 139, 2.07 | 40, 98, 1.87; 40, 101, 1.79; 35, 100, 1.82 | 142, 204, 1.70; 162, 244, 2.22; 370, 429, 1.66 |
 | Debts replace companions | c278572 | 109, 155, 2.05; 124, 272, 1.88; 100, 137, 2.05 | 40, 98, 1.88; 40, 101, 1.79; 41, 100, 1.92 | 158, 189, 1.70; 208, 336, 2.32; 348, 435, 1.68 |
-| Carriers show debts, and the other stalls are mended | fdd2a57 | 108, 155, 1.98; 112, 174, 2.00; 98, 158, 2.11 | 40, 98, 1.92; 40, 101, 1.84; 37, 100, 1.88 | 131, 164, 1.72; 142, 210, 2.41; 335, 374, 1.66 |
+| The stalls that the simulator showed are mended | fdd2a57 | 108, 155, 1.98; 112, 174, 2.00; 98, 158, 2.11 | 40, 98, 1.92; 40, 101, 1.84; 37, 100, 1.88 | 131, 164, 1.72; 142, 210, 2.41; 335, 374, 1.66 |
 
 Rules 1 and 3 cost at most two minutes on these days. Their jobs run every test, so this says nothing of the tests that a wider diff adds to a selective job. On other seeds, rule 3 [cost up to 43 minutes](proof-of-a-verdict.md#cost) on `hard`.
 Rule 2 costs nearly all the rest: 58 to 78 minutes of p99 on `field`, 35 on `quiet`, and 38 to 126 on `hard`. Any change to the code also changes which builds flake, so a step of 20 minutes on one busy day can be chance.

@@ -4,13 +4,13 @@
 
 **How it showed.** Seven changes had been in a failed build with a broken one, and had no build of their own. Each then waited a whole run at the front. The build that should have carried them passed, and was started again and again.
 
-**Cause.** There were two. A build showed what its own change owed, and not what the changes that it carries owe, so it could never land them. And the policies looked only at a tree's first pass, though a later one had shown enough.
+**Cause.** A build shows what its own change owes. The change behind them owed nothing, so its builds could never land them, and `scouted` did not know that.
 
-**Fix.** `Planner.start` adds the debts of the changes that the build may carry, as it already took their bases. `land_front` takes any pass that can land them all.
-A change that has failed with borrowed files lends nothing, and `scouted` gives it a build of its own at once.
+**Fix.** A change that owes more than the one behind it gets its own build at once, as one that stands ahead of a suspect does (`policy/scouted/planning/allocate.py`).
 
-**Failed attempts.** When every debt was lent, a carrier that flaked came to owe it too, and a storm of flakes ended 236 changes in five runs. Lending less with no build of its own ended 175. It is now 354.
+**Failed attempt.** The first fix had a carrier show the debts of those that it carries. A carrier that then failed came to owe them itself, and so did its retry.
+An independent, model-run tester of that fix showed one broken package pausing the gate for one good change after another, none of which had ever been queued with it. That fix is gone.
 
-**Tests.** `test_a_build_shows_what_the_changes_that_it_carries_owe` and `test_a_later_pass_carries_a_change_for_which_an_earlier_one_showed_too_little`.
+**Tests.** `test_the_queue_keeps_up_with_nameless_failures_that_move_on_any_day` with seed 8, and `test_a_build_does_not_show_what_only_a_change_ahead_owes`. The tester's script holds on a running gate.
 
-**Cost.** A carrier's diff can be wider. That day's longest wait fell from 11.8 runs to 5.2. The first fix alone did not shorten it.
+**Cost.** A few more builds behind a broken change. That day's longest wait fell from 11.8 runs to 5.2.

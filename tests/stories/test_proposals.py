@@ -8,7 +8,6 @@ from tollgate.core.lost_builds import DEADLY_LOSSES
 from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
-from tollgate.policy.landing import land_front
 
 
 @pytest.fixture
@@ -331,32 +330,9 @@ def test_symptoms_are_kept_once_and_within_a_bound_and_decide_nothing(gate):
     assert kept.state == "passed"
 
 
-def test_a_build_shows_what_the_changes_that_it_carries_owe(gate):
-    """Otherwise they could land only one in each run, by builds of their own."""
+def test_a_build_does_not_show_what_only_a_change_ahead_owes(gate):
+    """If it failed, its own change would owe that too, and pass it on."""
     start(gate, "AB")
     gate.fails("AB")
     gate.withdraw("A")
-    carrier = start(gate, "BC")
-    gate.passes("BC")
-    assert gate.planner.land([carrier])
-
-
-def test_a_change_that_has_failed_with_borrowed_files_lends_them_to_no_carrier(gate):
-    start(gate, "AB")
-    gate.fails("AB")
-    gate.withdraw("A")
-    start(gate, "B")
-    gate.fails("B")
-    assert not gate.planner.may_be_carried(gate.change("B"))
     assert not start(gate, "BC").also
-
-
-def test_a_later_pass_carries_a_change_for_which_an_earlier_one_showed_too_little(gate):
-    passed(gate, "BC")
-    start(gate, "AB")
-    gate.fails("AB")
-    gate.withdraw("A")
-    passed(gate, "BC")
-    land_front(gate.planner)
-    gate.settle()
-    gate.expect(merged="BC", withdrawn="A")

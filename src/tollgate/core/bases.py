@@ -32,7 +32,7 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     That includes the nearest one that is still running. Main moves every few seconds in a busy queue, so
     otherwise the next build could hardly ever carry a flake.
     """
-    carried = carried_by(state, candidate, max_carry)
+    carried = _carried(state, candidate, max_carry)
     may_bind = (each for each in {*_that_may_bind(state, candidate, max_carry)} if not state.is_slow(each))
     base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base, *may_bind]))
     nearest = next((build for each in carried for build in state.chain_builds(each) if build.live), None)
@@ -58,7 +58,7 @@ def of_trial(state: State, suspect: Candidate, max_carry: int) -> Base:
 
 def _that_may_bind(state: State, candidate: Candidate, max_carry: int) -> Iterator[Base]:
     """The bases of builds, in any future, whose failure would bar a pass on a newer one."""
-    for carried in carried_by(state, candidate, max_carry):
+    for carried in _carried(state, candidate, max_carry):
         for each in filter(None, map(state.candidates.get, state.changes[carried.change or 0].candidates)):
             if each.oldest_base and not each.void and each is not carried:
                 yield each.oldest_base
@@ -73,7 +73,7 @@ def required(state: State, candidate: Candidate, max_carry: int) -> Base:
     Nor is it newer than that of a build on top: that one might fail a test which this one skips, and the
     wrong change would be blamed.
     """
-    failed = (state.failed_bases.get(each.change or 0) for each in carried_by(state, candidate, max_carry))
+    failed = (state.failed_bases.get(each.change or 0) for each in _carried(state, candidate, max_carry))
     return min([of_main(state), *filter(None, failed), *state.bases_on_top(candidate)])
 
 
@@ -84,7 +84,7 @@ def selects_all_of(build: Build, other: Build) -> bool:
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:
     """This one or one just ahead, if all the builds that would carry its failure showed too little."""
-    carried = carried_by(state, failed, max_carry)
+    carried = _carried(state, failed, max_carry)
     have_failed = (each for each in carried if any(build.failure for build in state.chain_builds(each)))
     return next((each for each in have_failed if _is_stranded(state, each, max_carry)), None)
 
@@ -104,7 +104,7 @@ def _is_stranded(state: State, candidate: Candidate, max_carry: int) -> bool:
     return has_carriers and not any(state.can_land(build, candidate) for build in hopeful)
 
 
-def carried_by(state: State, candidate: Candidate, max_carry: int) -> Iterator[Candidate]:
+def _carried(state: State, candidate: Candidate, max_carry: int) -> Iterator[Candidate]:
     """The candidate, and those just ahead that could land on its pass."""
     yield candidate
     position = state.position(state.changes[candidate.change or 0])

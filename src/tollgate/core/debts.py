@@ -49,15 +49,13 @@ def merged(*groups: Iterable[Span]) -> tuple[Span, ...]:
     return (EVERYTHING,) if len(spans) > MOST_SPANS else tuple(spans.values())
 
 
-def to_land(
-    state: State, candidate: Candidate, base_depth: int, more: Iterable[Span] = ()
-) -> tuple[Span, ...]:
+def to_land(state: State, candidate: Candidate, base_depth: int) -> tuple[Span, ...]:
     """For a build that is meant to land it.
 
     If it fails only with borrowed files, a wider diff may have what the job wants beside them. A failure
     would make it owe every file too, so it gets them only once main has passed them.
     """
-    spans = merged(owed(state, candidate), () if base_depth else state.landed_before_push, more)
+    spans = merged(owed(state, candidate), () if base_depth else state.landed_before_push)
     if shows_all(spans) or (_needs_all_files(state, candidate) and _main_passes_all_files(state, candidate)):
         return _with_all_files(spans)
     is_stuck = len(_failed_borrowing(state, candidate)) >= TRIES_BEFORE_WIDENING
@@ -79,16 +77,6 @@ def _main_passes_all_files(state: State, candidate: Candidate) -> bool:
 
 def _with_all_files(spans: Sequence[Span]) -> tuple[Span, ...]:
     return (*(span for span in spans if span.new), ALL_FILES)
-
-
-def is_lent(state: State, change: Change) -> bool:
-    """Whether the builds behind it show what it owes, so that they can carry it.
-
-    That ends once it has failed with more than its own diff. Otherwise files that fail a job would go from
-    each failed carrier to the next.
-    """
-    builds = state.builds_of(change) if change.id in state.debts else ()
-    return not any(each.kind == "chain" and each.failure and each.also for each in builds)
 
 
 def to_blame(state: State, candidate: Candidate, base_depth: int) -> tuple[Span, ...]:

@@ -11,7 +11,7 @@ from tollgate.core.control_planner import ControlPlanner
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Landing, Purpose, Span
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Landing, Purpose
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
 from tollgate.core.trial import Needs, Trial
@@ -85,10 +85,6 @@ class Planner:
         """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
         return rules.verdict(self._state, candidate, self._pauses.machines) is not None
 
-    def may_be_carried(self, change: Change) -> bool:
-        """If not, it needs a pass of its own."""
-        return self.max_carry > 1 and debts.is_lent(self._state, change)
-
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
 
@@ -134,13 +130,7 @@ class Planner:
             else bases.of_main(state)
         )
         planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
-        also = tuple[Span, ...]()
-        if kind == "chain":
-            more = list[Span]()
-            for carried in bases.carried_by(state, candidate, self.max_carry):
-                if self.may_be_carried(state.changes[carried.change or 0]):
-                    more += debts.owed(state, carried)
-            also = debts.to_land(state, candidate, base.depth, more)
+        also = debts.to_land(state, candidate, base.depth) if kind == "chain" else ()
         planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
         return self._ledger.begin(planned)
 

@@ -22,11 +22,8 @@ def land_front(planner: Planner, straggling: float = math.inf) -> None:
         candidate = state.child(tip, id)
         if candidate is None or len(carried) >= planner.max_carry or len(passes) >= MAX_STEPS_PER_PUSH:
             break
-        # An earlier pass of the same tree may have shown too little for those that it would carry.
-        tip = candidate
-        own_passes = (build for build in state.chain_builds(tip) if build.state == "passed")
-        fit = (build for build in own_passes if all(state.can_land(build, each) for each in (tip, *carried)))
-        if passed := next(fit, None):
+        passed = state.passed(tip := candidate)
+        if passed and all(state.can_land(passed, each) for each in carried):
             own = (build for each in carried for build in state.chain_builds(each))
             if any(_about_to_end(build, passed, planner.now, straggling) for build in own):
                 break

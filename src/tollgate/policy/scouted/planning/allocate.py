@@ -4,10 +4,16 @@ import math
 from bisect import bisect_right
 from operator import itemgetter
 
-from tollgate.core.model import FIRST, Build
+from tollgate.core.model import FIRST, Build, shows
 from tollgate.policy.scouted.planning import verdicts
 from tollgate.policy.scouted.planning.futures import PlannedChange
 from tollgate.policy.scouted.planning.round import Round
+
+
+def _may_carry(behind: PlannedChange, link: PlannedChange) -> bool:
+    """A build shows only what its own change owes, which is known once one is planned on top of it."""
+    shown, owed = (each.candidate.owes if each.candidate else None for each in (behind, link))
+    return not behind.out and (shown is None or shows(shown, owed or ()))
 
 
 class Allocator:
@@ -115,7 +121,7 @@ class Allocator:
                     self._try_suspect(link)
             elif any(build.state == "passed" for build in builds):
                 pass
-            elif not planner.may_be_carried(link.change) or (n + 1 < len(links) and links[n + 1].out):
+            elif planner.max_carry == 1 or (n + 1 < len(links) and not _may_carry(links[n + 1], link)):
                 why = "A second run, in case the first one flakes" if builds else "Nothing can carry it"
                 self._start(link, self._copies(link) - len(builds), why)
             elif link.position == 0 or link.chance > tuning.doubted_above:
