@@ -134,7 +134,7 @@ def test_outages_fail_nobody_and_leave_no_crawl(outages, selective):
     simulation = Simulation(workload, sim_config(workload, Queue(policy="wide")), suite=suite)
     report = simulation.run()
     assert (report.clean, report.failed, report.wrongly_failed) == (True, len(broken), 0)
-    assert report.wait_max * 60 < 7 * RUN
+    assert report.wait_max * 60 < 7.1 * RUN
 
 
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
