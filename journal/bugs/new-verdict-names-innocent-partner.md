@@ -10,4 +10,4 @@
 
 **Test.** `test_a_partner_is_certain_only_once_passes_have_cleared_all_others`. The trial met it once, and was not made to meet it again.
 
-**Cost.** Fewer partners are named with the verdict. [Performance](../../docs/performance.md#expected-times-and-partners) has the count.
+**Cost.** On six days of `field`, 6 of 56 partners are named with the verdict, where 0.3.0 named 8. The search names all the others.
