@@ -28,10 +28,10 @@ what was kept failed good changes, and what was dropped landed broken ones. Wide
 | Only what its change owes | 9.7 | 10.3, 19.4, 6.4 |
 | Also what it leaves out of a running build of its change | 3.9 | 6.0, 11.3, 5.6 |
 | The same, but only suspects | 3.9 | 6.0, 18.3, 5.6 |
-| What its change owes, and what those that it may carry owe (chosen) | 3.9 | 4.7, 4.7, 4.7 |
+| What its change owes, and what those that it may carry owe | 3.9 | 4.7, 4.7, 4.7 |
 | That, and the suspects of the third row | 3.9 | 4.7, 4.7, 4.7 |
 
-So the long waits that had called for companions came from carriers that could land nothing. The second row also paused a real gate: a hedge borrowed a file that only the other change mends, failed, and owed it for good.
+So the long waits that had called for companions came from carriers that could land nothing. The fourth row passed debts from one failed carrier to the next, so today's code is the first, with a policy that [gives such a change its own build](bugs/new-carrier-shows-too-little.md). The second row also paused a real gate: a hedge borrowed a file that only the other change mends, failed, and owed it for good.
 
 Sharing a base for the sake of a possible failure must not apply to a slow base. One storm cancelled such a build as needlessly slow, and started it again, without end.
 

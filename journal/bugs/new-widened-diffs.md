@@ -11,3 +11,14 @@
 **Tests.** `test_an_outage_of_them_leaves_it_no_debt_to_a_package_that_main_fails`, `test_nor_do_they_fail_one_that_deletes_the_last_news_file` and `test_so_does_a_diff_of_every_file`.
 
 **Cost.** One more run before the widest build. The release must be withdrawn and rebased.
+
+## What the next tester found
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A good change renamed a package, and one outage failed it. | Its control hid the old files as deleted, and ran none of their tests. | A file that the change moves is not hidden. |
+| Under a job that selects modified files, one outage failed an edit of a file that had just been added. | The middle control began eight landings back, where that file is new. | It begins as the narrow one does, and adds those landings last. |
+
+**Tests.** `test_a_file_that_the_change_deletes_is_hidden_and_one_that_it_moves_is_not`, and the case `b/recent` of the test of modified files.
+
+**Cost.** None was measured. A package that is rewritten as it moves still counts as deleted.

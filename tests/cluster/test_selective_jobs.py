@@ -261,11 +261,15 @@ def test_a_cached_pass_of_main_does_not_hide_an_outage(gate, project, tmp_path, 
     assert api.change(good)["state"] == "queued"
 
 
-def test_an_outage_fails_no_change_under_a_job_that_selects_only_modified_files(gate, project, tmp_path):
+@pytest.mark.parametrize("path", ["b/old", "b/recent"])
+def test_an_outage_fails_no_change_under_a_job_that_selects_only_modified_files(
+    gate, project, tmp_path, path
+):
     gate.job = f"! {CHANGED} --diff-filter=M | grep -q ^b/ || test ! -e {tmp_path}/down"
     api = gate.up()
-    assert api.endings(api.approve(project.branch("warm"))) == ["merged"]
+    warm = project.branch("warm", {"b/recent": ""})
+    assert api.endings(api.approve(warm)) == ["merged"]
     (tmp_path / "down").touch()
-    good = api.approve(project.branch("good", {"b/old": "new\n"}))
+    good = api.approve(project.branch("good", {path: "new\n"}, on=warm))
     until(lambda: api.status()["main_health"] == "red" or api.change(good)["state"] != "queued")
     assert api.change(good)["state"] == "queued"

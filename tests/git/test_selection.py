@@ -284,6 +284,17 @@ async def test_the_widest_base_keeps_what_is_modified_and_takes_no_line_away(lea
     ]
 
 
+async def test_a_file_that_the_change_deletes_is_hidden_and_one_that_it_moves_is_not(leader, host):
+    change = host.commit(host.first, {"README": None, "src/lines.txt": None, "lib/lines.txt": LINES})
+    objects, main = leader.mirror.objects, await leader.origin.read_main()
+    await leader.mirror.require([change])
+    widest = await write_widest(objects, main.commit, main.commit, main.tree, 10**9)
+    made = await selection.write_hiding_deletions(
+        objects, Moves(leader.mirror), widest, main.tree, change, main.commit, 10**9
+    )
+    assert shown(leader, made, main.tree) == ["A src/lines.txt"]
+
+
 async def test_a_file_that_one_tree_has_lost_is_still_followed_in_another(host, leader):
     source = host.commit(host.main, {"a/old": "the text\n"})
     edited = host.commit(source, {"a/old": "an edit\n"})

@@ -40,7 +40,8 @@ class JobBases:
     async def base_of(self, build: Build, tree: str, main: Main) -> str:
         """`main` is the state's main at the call."""
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
-        base = selection.before_recent_landings(objects, build.base) if build.with_landed else build.base
+        before = selection.before_recent_landings(objects, build.base) if build.with_landed else build.base
+        base = build.base if subject else before
         made, widest_on = await self._showing(build, base, tree, await self._held(build, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
@@ -59,8 +60,15 @@ class JobBases:
             made = await self._widened(build, widest_on, made, tree)
         if subject and ALL_FILES in build.also:
             # The suspect's own build lacks these, and the job may want one, such as a news file.
-            own = await selection.touched_between(objects, fork, subject.commit)
-            made = self._made[build.id] = await selection.write_hiding_deletions(objects, made, tree, own, at)
+            made = self._made[build.id] = await selection.write_hiding_deletions(
+                objects, self.moves, made, tree, subject.commit, fork, at
+            )
+        if subject and build.with_landed:
+            # Last, so that each file keeps the status which the suspect's own diff gives it.
+            landed = await self._landed_between(before, build.base, main)
+            made = self._made[build.id] = await selection.write_showing(
+                objects, self.moves, made, tree, landed, [], at
+            )
         return made
 
     async def base_of_probe(self, build: Build, probe: Probe, tree: str, main: Main) -> str:

@@ -203,11 +203,16 @@ async def write_base(
     return await write_widest(objects, base, made, tree, at, folders) if folders else made
 
 
-async def write_hiding_deletions(objects: Objects, base: str, tree: str, change: Touched, at: float) -> str:
-    """A child of `base` that does not show the files which the change deletes and the tree still has."""
-    tested = Folders(objects, bytes.fromhex(tree))
-    deleted = (path for path, edit in change.files.items() if not edit.new.id)
-    edits = {path: entry for path in deleted if (entry := _file(tested.entry(path))).id}
+async def write_hiding_deletions(
+    objects: Objects, moves: Moves, base: str, tree: str, change: str, fork: str, at: float
+) -> str:
+    """A child of `base` that does not show the files which the commit `change` deletes and does not move."""
+    tested, own = (Folders(objects, bytes.fromhex(each)) for each in (tree, objects.tree_of(change)))
+    edits = dict[bytes, Entry]()
+    async for edit in _changed_files(objects, fork, change):
+        if not edit.new.id and (entry := _file(tested.entry(edit.path))).id:
+            moved = await moves.follow(edit._replace(new=edit.old), fork, own)
+            edits |= {edit.path: entry} if moved.path == edit.path else {}
     return await _write_child(objects, base, edits, "all that a change leaves", at) if edits else base
 
 
