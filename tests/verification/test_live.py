@@ -1,8 +1,9 @@
 """The independent check passes on a small gate with real jobs, and catches one that is set up wrongly."""
 
 import sys
-import warnings
 from pathlib import Path
+
+import pytest
 
 from tests.cluster.harness import ROOT, run
 from verification import stories
@@ -49,11 +50,9 @@ def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_
     report = sound_trial(tmp_path, *load, "--withdraw-on-pause", "--faults", "service_down", "service_flaps")
     assert "'outage': " in report and "'fail': " in report
     if breaches(report):
-        warnings.warn("the proof of a verdict took longer than `no_crawl` allows", stacklevel=1)
+        pytest.xfail("in a small pool, the proof of a verdict can take longer than `no_crawl` allows")
     if withdrawn := report.count("to end a pause"):
-        warnings.warn(
-            f"a break that landed unseen paused the gate, until {withdrawn} withdrawals", stacklevel=1
-        )
+        pytest.xfail(f"a break that landed unseen paused the gate, until {withdrawn} withdrawals")
 
 
 def test_retries_reverts_and_undoings_under_squash_bring_only_what_was_asked_for(tmp_path):
