@@ -25,3 +25,15 @@ Heads are now also taken from webhooks, and from those that GitHub failed to del
 No fix is possible for the rest. In `experiments/gitea_traces.py`, none of the 102 routes that answered the gate named a hidden author's dropped head. The log did for a visible author, and for a site admin.
 So a top on that head looks like any pull request with two commits of its own, and a safe rule would hold all of those for good. The same tester showed that the log is lost with a branch's old name, if that is renamed while the gate is down.
 Guessing the old name from the commits was rejected: a top's branch can start at the same commit, and the bottom would then own the top's work.
+
+These repairs were measured together with those for erased cancels, forced pushes and a second gate, by `python -m benchmarks.pull_requests --count 6`, in three alternating runs on 32 idle cores.
+
+| For each pull request | 53d508d | c11ef82 |
+| --- | --- | --- |
+| Gitea, calls | 91.3, 91.0, 94.3 | 114.3, 113.5, 114.8 |
+| Gitea, median seconds from review to merged | 2.87, 3.24, 3.30 | 3.66, 3.27, 3.26 |
+| GitHub's stand-in, queries | 8.3 in each | 9.3 in each |
+| GitHub's stand-in, REST calls | 9.5, 9.3, 9.5 | 12.5, 12.0, 12.2 |
+| GitHub's stand-in, median seconds | 3.35, 3.42, 3.50 | 3.93, 3.93, 3.91 |
+
+A tester counted 2,600 to 3,200 calls for 30 approvals at once on Gitea, against 1,300 before. Each change of a pull request is now read twice at most, and that burst was not counted again.
