@@ -79,7 +79,6 @@ def test_a_head_that_came_and_went_while_the_gate_was_down_is_found_in_the_log_o
         waits(top, bottom)
 
 
-@on_one_forge
 def test_a_head_is_found_though_the_bottom_went_back_to_one_that_was_known(team):
     bottom = team.open("returning")
     team.catch_up()

@@ -446,7 +446,7 @@ LISTED = (
         "one that came back to a known head is read too",
         "mark != self._detours.get(number)",
         "False",
-        f"{STACKS}a_head_is_found_though_the_bottom_went_back_to_one_that_was_known[github]",
+        f"{STACKS}a_head_is_found_though_the_bottom_went_back_to_one_that_was_known[gitea]",
     ),
     (
         "forge/claims.py",
