@@ -93,12 +93,15 @@ It did not run the authors' mutations. It wrote the changes to `verification/` i
 | Change | Judgment |
 | --- | --- |
 | Debts replaced companions, and `test_borrowed_files.py` replaced `test_hindrance.py` | Stricter. It tries flakes again, and outages under every policy. The old stories that now fail pinned files that a build borrowed in advance, or were known issues. |
-| The referee's excuse | The old one is gone. Its successor at first excused a failed build's whole diff after any one failed control. It now needs a failed widest control on today's main, and covers only the files that were given up and what widened them. |
-| The one exception to promise 4 | It lets a broken change land if the change ahead is withdrawn during an outage's pause. The review showed that in a story, and it is now a known issue. |
+| The referee's excuse | The old one is gone. Its successor at first excused a failed build's whole diff after any one failed control. That was narrowed, and then deleted with the exception that it served, so the referee has no excuse left. |
+| The one exception to promise 4 | It let a broken change land if the change ahead was withdrawn during an outage's pause. The review showed that in a story. The exception is gone, and that story passes. |
+| Three stories of a pause now queue their good change only once it has begun | Looser: a change that failed behind the withdrawn one no longer lands by itself. That is the price of the row above, and a known issue with a strict expected failure. The stories of the exception itself went with it. |
+| Three stories of carriers that borrow are gone | So is that mechanism. The story in which a carrier that shows too little lands nothing remains. |
+| The selective live trial | It keeps its two expected failures that are not strict, for a crawl and for a forced withdrawal. |
 | The referee no longer counts a merged commit as covered | It follows the rule that an approval never brings back what main has lost. |
 | The random test of diffs | Stricter: it excuses no stand-in. The test of a probe now asks only for a superset, which is looser, and follows the fix. |
 | A failover is compared with the calm day over the same time | Looser, in a check of wasted builds only. Its check of verdicts is the same. |
-| A thin chain may cost 1.05 runs a change, and one story takes 14 runs for 12 | They pin savings that a fix removed. |
+| A thin chain may cost 1.05 runs a change, one story takes 14 runs for 12, and two simulated waits may be longer | They pin savings that fixes removed. |
 | A backport's status must not be green, and need not be empty | As safe. The test no longer restarts the gate, which is stricter. |
 | The forges' expected failures, and that of a lock in the home | Each became a passing test, or a narrower expected failure beside one. |
 | The adapted script for bug 36 | It differs in one line, which also reads the status `tollgate/BRANCH`. It was read and not run. |
