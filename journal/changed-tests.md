@@ -108,3 +108,6 @@ It did not run the authors' mutations. It wrote the changes to `verification/` i
 
 Each known issue in the README has a strict expected failure, and each of those failed by its own assertion when run without its mark. The reverse holds too, with `test_shortfalls.py` named as a whole.
 Some lines name more triggers than their test plays: a private fork, a renamed branch, a lock in a tool's folder, and a lint of changed files.
+
+Someone who wrote none of `verification/` read the changes to its existing checks, and ran only the suite's trials. Most are widened only for a story that is new: an undoing, a commit that main lost, a switch of merge method, a hold, or the gate's own revert.
+Two are wider than their stories need. `answers` no longer judges a 409 to any approval that has an `after`. `job_base` does not judge the base of any build that began between a backup and its restore, and that nobody read. `drains` is stricter, and five checks are new.
