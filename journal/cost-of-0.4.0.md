@@ -51,4 +51,4 @@ Rule 2 costs nearly all the rest: 58 to 78 minutes of p99 on `field`, 35 on `qui
 
 The simulator itself has become slower: a day of `hard` takes it three to five times as long as in 0.3.0, on a loaded machine.
 
-`hard` with seed 202, which [had stalled](bugs/new-flaky-controls-put-proofs-in-turn.md), had a p99 of 139 minutes in 0.3.0, 711 at 53d508d, and 197 at fdd2a57.
+`hard` with seed 202, which [had stalled](bugs/new-flaky-controls-put-proofs-in-turn.md), had a p99 of 139 minutes in 0.3.0, 711 at 53d508d, 197 at fdd2a57, and 214 at 376eba0.

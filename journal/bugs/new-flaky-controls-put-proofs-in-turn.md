@@ -11,4 +11,4 @@ In a storm most rounds do, so those suspects got no more controls until they wer
 
 **Test.** `test_only_rounds_without_a_pass_keep_a_suspect_from_more_controls_until_it_is_first`.
 
-**Cost.** None is known. That day's p99 is now 197 minutes, with both causes gone. They were not measured one by one.
+**Cost.** None is known. That day's p99 is now 214 minutes, with both causes gone. They were not measured one by one.
