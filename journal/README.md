@@ -108,6 +108,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [audit](audit.md): An audit that can disagree with the gate
 - [independent-check](independent-check.md): Checking the promises from outside
 - [one-simulator](one-simulator.md): One simulator for workloads and faults
+- [seeded-storms](seeded-storms.md): What the seeded simulation found on new seeds
 - [pool-teeth](pool-teeth.md): Whether tests notice a missing check in the pool
 - [real-suite](real-suite.md): What a real test suite showed
 
