@@ -139,12 +139,19 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-after-forced-off-main](new-after-forced-off-main.md): A change landed though the one in its `after` had been forced off main
 - [new-approval-outlives-withdrawal](new-approval-outlives-withdrawal.md): An approval from before a withdrawal queued the commit again
 - [new-approval-races-landing](new-approval-races-landing.md): An approval went on covering a parent that landed while it was inspected
+- [new-approve-prefers-a-tag](new-approve-prefers-a-tag.md): `approve` took a tag for the branch of the same name
+- [new-audit-forgotten-rewind](new-audit-forgotten-rewind.md): After a restore, `audit` called an earlier forced push a breach
+- [new-audit-of-a-dry-run](new-audit-of-a-dry-run.md): `audit` blamed a dry run for the live gate's landings
 - [new-automatic-retarget](new-automatic-retarget.md): On GitHub, an approval for another branch counted for main after an automatic change of target
 - [new-backup-newer-by-approval](new-backup-newer-by-approval.md): Refs that lacked only an approval or an order passed for current
+- [new-bottom-inside-its-top](new-bottom-inside-its-top.md): A bottom that was squashed inside its top stayed open
+- [new-branch-named-like-the-fence](new-branch-named-like-the-fence.md): A branch that was named like the fence stopped every landing
 - [new-burst-stops-wide](new-burst-stops-wide.md): A burst of approvals stopped an idle gate under `wide`
 - [new-cached-control](new-cached-control.md): A control replayed a cached pass
 - [new-cancel-erased-unseen](new-cancel-erased-unseen.md): A `/cancel` that was deleted before the gate looked did not count
 - [new-cancel-of-a-token](new-cancel-of-a-token.md): A `/cancel` of a token's approval, or of a retried child, was ignored
+- [new-carrier-shows-too-little](new-carrier-shows-too-little.md): Good changes landed one in each run, while the pool stood idle
+- [new-check-and-ticket-hook](new-check-and-ticket-hook.md): `check` failed a host that wants a ticket in each commit
 - [new-check-misses-and-crashes](new-check-misses-and-crashes.md): `check` passed a host that requires linear history, and crashed on a mistyped host
 - [new-checkout-keeps-flags](new-checkout-keeps-flags.md): A reused checkout kept a folder's flags and its time
 - [new-clearing-up-times-out](new-clearing-up-times-out.md): A job that had passed was reported as timed out
@@ -153,10 +160,15 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-control-runs-other-tests](new-control-runs-other-tests.md): Three controls that ran other tests than their suspect's
 - [new-copied-trailer-relinked](new-copied-trailer-relinked.md): A copied trailer made commits count as merged
 - [new-credentials-elsewhere](new-credentials-elsewhere.md): A job read listed credentials that were not in their usual place
+- [new-deadly-change-on-one-machine](new-deadly-change-on-one-machine.md): A change that always took the same machine down was retried for ever
+- [new-deep-retry-deposes-leaders](new-deep-retry-deposes-leaders.md): The retry of a deep stack deposed leader after leader
 - [new-drain-after-failover](new-drain-after-failover.md): A drain just after a failover was told that its machine did not exist
 - [new-dry-run-copies-lfs](new-dry-run-copies-lfs.md): A dry run copied a fork's LFS content to the origin
 - [new-duplicate-stays-green](new-duplicate-stays-green.md): An open duplicate kept the green status of a squash that was reverted
+- [new-failure-forgotten-by-procedures](new-failure-forgotten-by-procedures.md): A restore, a take-over and the upgrade each forgot a failure
+- [new-false-claims](new-false-claims.md): A pull request was held as built on one that never had its commit
 - [new-first-rules-for-stacks](new-first-rules-for-stacks.md): The first rules for stacks and spent requests had nine holes
+- [new-flaky-controls-put-proofs-in-turn](new-flaky-controls-put-proofs-in-turn.md): After a storm of flakes, verdicts came one after another, two runs apart
 - [new-folder-listings-fill-memory](new-folder-listings-fill-memory.md): The cache of folder listings took the leader to a gigabyte
 - [new-forge-settings](new-forge-settings.md): A change of `queue_on` or `label` withdrew the queue, or landed old reviews
 - [new-free-ports-restart-jobs](new-free-ports-restart-jobs.md): Suites that pick free ports were restarted for nothing
@@ -164,15 +176,20 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-green-after-revert](new-green-after-revert.md): A reverted squash kept its green status when it was proposed again
 - [new-hand-squash-lands-again](new-hand-squash-lands-again.md): A pull request that was squashed by hand landed again behind its revert
 - [new-hand-squash-then-edit](new-hand-squash-then-edit.md): A pull request that was squashed by hand fails if main then edits its lines
+- [new-hangs-and-scattered-flakes](new-hangs-and-scattered-flakes.md): Flaky hangs, and flakes of many tests, failed good changes
 - [new-heads-that-came-and-went](new-heads-that-came-and-went.md): A top landed a bottom's commit that had been its head only while the gate was not looking
 - [new-hidden-dependency](new-hidden-dependency.md): A pull request landed though it depended on an open issue that the gate could not read
+- [new-hidden-endings-counted](new-hidden-endings-counted.md): `report` and `trends` counted endings that were not yet shown
 - [new-ignored-submodule](new-ignored-submodule.md): The move of an ignored submodule landed untested
+- [new-index-after-two-restores](new-index-after-two-restores.md): After two restores, `search` and `report` lacked changes for good
 - [new-inner-pytest-deletes-old-runs](new-inner-pytest-deletes-old-runs.md): A test hung while its job deleted an earlier run of the suite
 - [new-innocent-top-held](new-innocent-top-held.md): A top was withdrawn or held for a pull request that gave no reason to
 - [new-intact-refs-called-stale](new-intact-refs-called-stale.md): An outside move of main made intact refs look stale
 - [new-job-user-umask](new-job-user-umask.md): With a job user and a strict umask, no build ran
 - [new-job-users-home-lasts](new-job-users-home-lasts.md): With `--job-user`, a broken change passed on what an earlier job had installed
 - [new-junit-glob](new-junit-glob.md): A `junit` glob that could match no report was taken without a word
+- [new-large-move-called-an-undoing](new-large-move-called-an-undoing.md): A move of over 1,000 edited files was called an undoing
+- [new-large-trees-failed-once](new-large-trees-failed-once.md): A test of large trees failed once
 - [new-last-line-unread](new-last-line-unread.md): A job's last line could go unread, so its failure pattern was missed
 - [new-late-status](new-late-status.md): A dead leader's delayed status stayed on a merged pull request
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
@@ -180,18 +197,29 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-lock-in-the-home](new-lock-in-the-home.md): A lock in the home kept no other job out
 - [new-move-forgotten-across-trees](new-move-forgotten-across-trees.md): A moved file that one tree had lost was never followed again
 - [new-mutual-wait-loop](new-mutual-wait-loop.md): Pull requests that waited for each other put the gate in a hot loop
+- [new-mypy-fails-on-python-3-15](new-mypy-fails-on-python-3-15.md): `scripts/test` ran no test on Python 3.15
+- [new-nameless-day-falls-behind](new-nameless-day-falls-behind.md): With a job that names no tests, a busy queue fell behind
 - [new-no-memfd-in-conda](new-no-memfd-in-conda.md): No job ran under Conda's Python
 - [new-odd-answers-and-inputs](new-odd-answers-and-inputs.md): A proxy's error ended `--wait`, and odd inputs got wrong errors
+- [new-older-request-lands-withdrawn](new-older-request-lands-withdrawn.md): A waiting pull request landed what had been taken back beneath it
 - [new-one-bad-etcd-disk](new-one-bad-etcd-disk.md): One flipped bit on one etcd member's disk landed a withdrawn change
 - [new-one-refusal-stops-a-machine](new-one-refusal-stops-a-machine.md): One restarted worker could stop all of its machine's
+- [new-operator-undone-with-a-rename](new-operator-undone-with-a-rename.md): An undone operator went unseen beside a renamed word
 - [new-out-of-memory](new-out-of-memory.md): A job that was killed for its neighbours' memory had failed its tests
+- [new-outage-taken-for-a-run](new-outage-taken-for-a-run.md): After an outage in a new gate's first run, the policy slept for hours
+- [new-part-reaches-main](new-part-reaches-main.md): A change's paths shrank when part of it reached main
 - [new-probe-with-empty-diff](new-probe-with-empty-diff.md): A probe for a partner could have an empty diff
 - [new-probe-without-history](new-probe-without-history.md): Under squash, the search for a partner blamed the change's own parent
+- [new-proofs-slow-a-small-pool](new-proofs-slow-a-small-pool.md): In a small pool, proofs hold the queue for longer than is promised
 - [new-pulls-switched-off](new-pulls-switched-off.md): Switching pull requests off for a while withdrew every queued one
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
+- [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
+- [new-restore-garbles-figures](new-restore-garbles-figures.md): A restore garbled waits, projects and trends
 - [new-restore-leads](new-restore-leads.md): Six ways in which a restore or an old store went wrong
+- [new-retried-stack-shows-everything](new-retried-stack-shows-everything.md): A retried stack made every diff show every file
+- [new-retry-after-a-commit-came-and-went](new-retry-after-a-commit-came-and-went.md): `retry` brought back a commit that had landed and been forced off after the change ended
 - [new-retry-skips-failed-test](new-retry-skips-failed-test.md): A retry landed a broken change
 - [new-revert-key-taken](new-revert-key-taken.md): An approval could pass for a revert
 - [new-review-before-rewind](new-review-before-rewind.md): A review from before a forced push brought back what that push removed
@@ -203,19 +231,28 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-second-review-race](new-second-review-race.md): On Gitea, approving twice could withdraw the pull request
 - [new-setsid-under-job-control](new-setsid-under-job-control.md): No job's status came back if the shell had job control
 - [new-shared-head-releases-top](new-shared-head-releases-top.md): A split-off bottom, or one that merged its top, released that top
-- [new-short-outage-listed-as-flakes](new-short-outage-listed-as-flakes.md): A short outage is listed as proven flakes
+- [new-short-outage-listed-as-flakes](new-short-outage-listed-as-flakes.md): A short outage was listed as proven flakes
 - [new-short-temporary-folder](new-short-temporary-folder.md): A `/tmp` that was short before a job failed a good change
 - [new-slow-or-undelivering-server](new-slow-or-undelivering-server.md): Two more kinds of server held the queue for ever
+- [new-squash-and-moved-files](new-squash-and-moved-files.md): Moved files misled the check for undone work in three ways
 - [new-stale-request-after-freeze](new-stale-request-after-freeze.md): A coordinator that woke from a freeze served requests whose senders had given up
 - [new-stale-state-and-name](new-stale-state-and-name.md): A reopening during a reading voided a `/merge`, and a renamed gate repeated its comments
 - [new-stand-in-forgotten](new-stand-in-forgotten.md): A failure of a stand-in's test could be forgotten
 - [new-stray-with-reused-id](new-stray-with-reused-id.md): A stray process could outlive the search for it
+- [new-token-refused-for-twin](new-token-refused-for-twin.md): A token's approval was refused as nobody's head
+- [new-too-late-untold](new-too-late-untold.md): A `/cancel` that came during the push got no answer
 - [new-tree-fits-nowhere](new-tree-fits-nowhere.md): A change that fitted on no disk held the queue
 - [new-twin-objections](new-twin-objections.md): A `/cancel` on a closed twin, or a dismissed request for changes on a twin, did not count
 - [new-undo-approved-during-landing](new-undo-approved-during-landing.md): An undo that is approved while its parent lands was missing from a diff
 - [new-undone-squash-unnoticed](new-undone-squash-unnoticed.md): A branch was merged without squashed work that main had undone
+- [new-unit-variables-and-old-confirm](new-unit-variables-and-old-confirm.md): Jobs inherited the unit's settings, and `--confirm` ended an old leader's freeze
 - [new-unreadable-calls](new-unreadable-calls.md): Turns at a port were off in silence if the worker could not read its job's memory
 - [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node
 - [new-up-cannot-mend](new-up-cannot-mend.md): `up` could not mend a gate that had no leader
+- [new-upgraded-dry-run-keeps-nothing](new-upgraded-dry-run-keeps-nothing.md): An upgraded dry run kept no copy of the commits that it had queued
+- [new-verdict-names-innocent-partner](new-verdict-names-innocent-partner.md): A verdict named an innocent change as the partner
 - [new-verdict-starves-in-long-queue](new-verdict-starves-in-long-queue.md): In a queue of thousands, the first change was never failed
+- [new-widened-diffs](new-widened-diffs.md): Three faults of the diff that shows every file
 - [new-widest-control-by-status](new-widest-control-by-status.md): One outage failed a good change if the job selects only modified files
+- [new-withdrawal-in-outage](new-withdrawal-in-outage.md): A withdrawal during an outage forgot a failure
+- [new-worker-loses-large-packets](new-worker-loses-large-packets.md): Workers stayed on a cell whose way to them lost large packets

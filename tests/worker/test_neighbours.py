@@ -375,8 +375,12 @@ async def test_what_a_job_installs_or_downloads_in_its_home_is_no_lock(tmp_path,
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker does not see these as locks")
 @pytest.mark.parametrize(
     "command",
-    ["mkdir ~/busy; false", f"mkdir -p ~/a/b/c/d/busy; {HOLD}; rmdir ~/a/b/c/d/busy"],
-    ids=["held at a failure", "five levels deep"],
+    [
+        "mkdir ~/busy; false",
+        f"mkdir -p ~/a/b/c/d/busy; {HOLD}; rmdir ~/a/b/c/d/busy",
+        f"flock ~/.cargo/board.lock sh -c '{HOLD}'",
+    ],
+    ids=["held at a failure", "five levels deep", "in a tool's folder"],
 )
 async def test_every_lock_in_the_home_is_noticed(tmp_path, home, command):
     async with neighbour(tmp_path, "", 0):
