@@ -111,3 +111,6 @@ Some lines name more triggers than their test plays: a private fork, a renamed b
 
 Someone who wrote none of `verification/` read the changes to its existing checks, and ran only the suite's trials. Most are widened only for a story that is new: an undoing, a commit that main lost, a switch of merge method, a hold, or the gate's own revert.
 Two are wider than their stories need. `answers` no longer judges a 409 to any approval that has an `after`. `job_base` does not judge the base of any build that began between a backup and its restore, and that nobody read. `drains` is stricter, and five checks are new.
+
+`test_what_a_fix_owed_is_shown_by_those_behind_it` also asserted that a build shows what the changes that it carries owe. A later fix removed that lending, so the test now asks only that the diff after the restore shows all of the failed one, and the owed test. Nobody else has checked this.
+Two tests that list the process's children each failed once, and their messages were lost. Both now pass over a child that ends meanwhile, which is a guess at the cause: `test_the_container_dies_with_its_build` and `test_reading_goes_on_after_the_death_of_its_git`.

@@ -239,7 +239,9 @@ async def test_what_a_fix_owed_is_shown_by_those_behind_it(site, monkeypatch):
     await jobs.end(await jobs.of(fix), passes=True)
     await site.verdict(fix.id)
     await catch_up_from(site, file)
-    assert "a/test" in jobs.diffs[failed.id] & jobs.diffs[(await jobs.of(behind, after=failed.id + 1000)).id]
+    assert (
+        jobs.diffs[failed.id] | {"a/test"} <= jobs.diffs[(await jobs.of(behind, after=failed.id + 1000)).id]
+    )
 
 
 def test_an_earlier_releases_ending_says_by_its_build_what_it_failed_with():

@@ -28,8 +28,10 @@ FILES = {
 async def test_reading_goes_on_after_the_death_of_its_git(host, leader):
     await leader.origin.read_main()
     for process in psutil.Process().children():
-        if f"--git-dir={leader.mirror.git_dir}" in process.cmdline():
-            process.kill()
+        # Another child may end meanwhile.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if f"--git-dir={leader.mirror.git_dir}" in process.cmdline():
+                process.kill()
     with pytest.raises(Unavailable):
         leader.mirror.objects.read(tree := bytes.fromhex(host.tree("main")))
     assert b"README" in leader.mirror.objects.read(tree)

@@ -39,7 +39,9 @@ async def test_the_job_sees_the_image_and_its_checkout_and_decides_the_shard(tmp
 
 async def test_the_container_dies_with_its_build(tmp_path, in_container):
     def sleepers():
-        return [each for each in psutil.Process().children(recursive=True) if each.name() == "sleep"]
+        # This listing passes over a process that ends meanwhile.
+        named = [each for each in psutil.process_iter(["name"]) if each.info["name"] == "sleep"]
+        return [each for each in psutil.Process().children(recursive=True) if each in named]
 
     job, _ = start(tmp_path, in_container("(setsid sleep 600 &); sleep 600"))
     await until(lambda: len(sleepers()) == 2 or job.done())
