@@ -8,5 +8,8 @@
 | b846695 | 4000000 | 1,000 for each of four | 1 | [A change that kept taking one machine down](bugs/new-deadly-change-on-one-machine.md) |
 | 376eba0 | 6000000 | 2,000 for each of the three real ones | 2 | Seed 6001305, under `wide` and `classic` |
 
-Seed 6001305 still fails, and was traced under `classic`. Main is rewound past the parent of a queued change. The model of the origin merges that change anyway, so a failed build's diff shows the dropped parent, which a later pass lacks.
-The real gate refuses to merge such a change, so that build would never have run. That is from reading the trace and the rule, and was not tried on a running gate. The model should refuse it too.
+Seed 6001305 was a fault of the model. Main is rewound past the parent of a queued change, and the model of the origin merged that change anyway. So a failed build's diff showed the dropped parent, which a later pass lacked.
+The real gate refuses that merge, as `test_a_commit_that_was_forced_off_main_does_not_come_back` shows with real git. The model now refuses it too, and the referee checks that no landing brings back such a commit.
+A first try went by the change's `covers` alone, and 15 of 800 runs broke the new check. The real gate asks `may_bring`, which leaves out a commit that has landed meanwhile, so the model does that too.
+
+That changed how seed 940205 plays out, which pinned the voiding of an arrival's candidates. The seed had already stopped noticing the removal of that line, and so did 2,500 others. A story replaced it, and fails without the line. The other six pinned seeds play out as before.

@@ -147,6 +147,7 @@ LISTED = {
     ],
     "core/apply.py": [
         ("an ending voids what stood on it", 'if ending != "merged":', "if False:"),
+        ("an arrival voids what stood on it", "_void(state, tops, f", "(state, tops, f"),
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
         ("a pass of some shards clears nothing", "if not build.only:", "if True:"),

@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.schedule import POLICY_NAMES, simulate
+from tests.stories.story import Story
 
 SEEDS = 200
 SEEDS_PER_TEST = 50
@@ -40,7 +41,23 @@ def test_a_build_may_join_shards_of_two_offers(seed):
 
 
 def test_nothing_is_built_on_a_change_that_arrived_though_main_was_then_rewound():
-    assert simulate(940205, "hostile")["arrived"]
+    story = Story()
+    story.approve("A", "B")
+    story.pushes_to_main("A", noticed=False)
+    story.world.read_main()
+    # The leader dies with the arrival stored, and the move of main not.
+    story.world.step(keep=lambda _: 1)
+    story.origin.line.pop()
+    story.fail_over()
+    story.expect(merged="A", queued="B")
+    assert story.running == ["B"]
+    on_a = [each for each in story.world.state.candidates.values() if each.change == story.ids["A"]]
+    assert all(each.void for each in on_a)
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide"])
+def test_nothing_is_built_on_a_parent_that_main_has_lost(policy):
+    assert simulate(6001305, policy)["rejected for conflict"]
 
 
 def test_a_stored_pass_stands_though_a_deposed_leader_has_its_shard_run_again():

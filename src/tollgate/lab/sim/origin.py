@@ -172,6 +172,10 @@ class Origin(ABC, Generic[AnyPatch]):
         main = self.content()
         return tuple(patch for patch in self.ancestry(name) if patch not in main)
 
+    def brings_back(self, content: Content, name: str, covers: Sequence[str]) -> bool:
+        """Whether that commit was made on one that main has lost, which its approval does not cover."""
+        return any(patch not in content and patch not in covers for patch in self.ancestry(name)[1:])
+
     def conflicts(self, content: Content, name: str) -> list[str]:
         """The paths in which a merge of that commit would conflict."""
         found: set[str] = set()

@@ -407,6 +407,8 @@ class Referee:
                 promise(2, not self._missing_parents(id) - set(changes), f"{id} lands without its parent")
                 commit = self._commit(id)
                 promise(1, not self._origin.conflicts(content, commit), f"change {id} lands over a conflict")
+                lost = self._origin.brings_back(content, commit, self._covers(id))
+                promise(1, not lost, f"change {id} brings back a commit that was forced off main")
                 content = content.plus(self._origin.ancestry(commit))
             promise(1, step["tree"] == content.tree, "the tree is not main plus its changes")
             promise(1, {run.tree for run in self._runs(build)} == {step["tree"]}, "another tree was tested")
@@ -493,7 +495,9 @@ class Referee:
         if build.reason == "parent":
             promise(3, self._missing_parents(change), f"the parents of {change} have all landed")
         elif build.reason == "conflict":
-            promise(3, origin.conflicts(origin.content(), self._commit(change)), "there is no conflict")
+            main, commit = origin.content(), self._commit(change)
+            lost = origin.brings_back(main, commit, self._covers(change))
+            promise(3, lost or origin.conflicts(main, commit), "there is no conflict")
         elif build.reason == "unbuildable":
             promise(3, any(run.aborted_on for run in self._runs(build)), "no shard was aborted")
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")

@@ -307,12 +307,15 @@ class World:
             if candidate.broken or parent is None or parent.tree is None or candidate.change is None:
                 break
             tried += 1
-            onto, commit = origin.trees[parent.tree], self.change(candidate.change).commit
+            change = self.change(candidate.change)
+            onto, commit = origin.trees[parent.tree], change.commit
             if probe := candidate.probe:
                 onto = origin.content(probe.onto).plus(
                     name for each in probe.carried for name in origin.ancestry(each)
                 )
-            if (merged := origin.merge(onto, commit)) is None:
+            merged = origin.merge(onto, commit)
+            covers = [each for each in change.covers if self.state.may_bring(change, each)]
+            if merged is None or (not probe and origin.brings_back(onto, commit, covers)):
                 self.gate.conflicted(self.now, candidate.id, origin.conflicts(onto, commit))
             else:
                 self.gate.assembled(self.now, candidate.id, origin.tree(merged))
