@@ -40,6 +40,10 @@ def test_a_build_may_join_shards_of_two_offers(seed):
     assert simulate(seed, "scouted")["landed"]
 
 
+def test_a_failed_build_may_join_shards_of_two_offers():
+    assert simulate(7001372, "hostile")["landed"]
+
+
 def test_nothing_is_built_on_a_change_that_arrived_though_main_was_then_rewound():
     story = Story()
     story.approve("A", "B")

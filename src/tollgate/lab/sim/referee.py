@@ -424,7 +424,9 @@ class Referee:
             self.seen["landed on an older base"] += passed.base != self._main
 
     def _diff_of(self, build: Attempt) -> Content:
-        return self.diff(build.id, self._runs(build)[0].tree)
+        # A new leader may have joined its shards from several offers.
+        runs = self._runs(build) or self._workers.history[build.id]
+        return self.diff(build.id, runs[0].tree)
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
         return not self._origin.content(build.base).minus(self._origin.content(other.base))
