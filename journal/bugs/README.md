@@ -170,6 +170,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-first-rules-for-stacks](new-first-rules-for-stacks.md): The first rules for stacks and spent requests had nine holes
 - [new-flaky-controls-put-proofs-in-turn](new-flaky-controls-put-proofs-in-turn.md): After a storm of flakes, verdicts came one after another, two runs apart
 - [new-folder-listings-fill-memory](new-folder-listings-fill-memory.md): The cache of folder listings took the leader to a gigabyte
+- [new-forced-off-while-down](new-forced-off-while-down.md): `retry` brought back a commit that was forced off main while the gate was down
 - [new-forge-settings](new-forge-settings.md): A change of `queue_on` or `label` withdrew the queue, or landed old reviews
 - [new-free-ports-restart-jobs](new-free-ports-restart-jobs.md): Suites that pick free ports were restarted for nothing
 - [new-gate-linked-to-a-cache](new-gate-linked-to-a-cache.md): A job could change the gate's Python through uv's cache

@@ -23,4 +23,20 @@ A second tester found four more ways, which `coordinator/landing/lost_diffs.py` 
 **What did not work.** Showing every file needs no reasoning, and was used for take-overs at first, and tried for restores. But one old file that fails a lint, or one broken test, then paused the gate over good changes, and over each retry, without end.
 
 **Cost.** The changes that are queued at a restore get wider diffs, and so do their retries. The first start after the upgrade reads up to 20,000 more rows. Neither was timed.
-Of a commit that was withdrawn under an earlier release, only the landings in its failed builds are recalled, and not a change ahead that never landed. A diff that the gate had widened in the lost records, to the last landings or to every file, is not recalled.
+
+## The last two ways
+
+The project found these by reading the fixes above.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| B failed only once the gate had widened its diff to the last landings. After a restore it was built on the narrow diff again. | Nothing on the origin told of the widening, and the bound on lost diffs can't include it without pausing on a red main. | The fence carries the wide debts of queued changes with the standing orders, and a restore takes them back. |
+| Under 0.3.0, B failed behind A, and both were withdrawn. B's retry after the upgrade did not show A's files. | The upgrade read only the bases of B's failed builds. | It also reads which changes were ahead in them. |
+
+**Tests.** `test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore`, and the cases `withdrawn` of `test_a_commit_that_failed_before_the_upgrade_runs_those_tests_again`. Each failed before its fix.
+
+**Cost.** One push of the fence for each failure with a newly widened diff. The first start after the upgrade reads the changes that were ahead in failed builds, once each. Neither was timed.
+
+**What it can't know.** A failure that came after the origin last took a push is lost with the store, as a result on a dead worker is.
+
+**Dropped unbuilt.** Giving every queued change the last landings after a restore needs no new field, but it would not cover a diff of every file, and one red package among those landings would pause the gate.

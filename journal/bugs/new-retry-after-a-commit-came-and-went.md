@@ -17,9 +17,7 @@ Whatever holds a later one holds those too. The fence carries the list with the 
 
 **What it can't know.** A commit that comes and goes while no leader reads main is not on that list.
 
-**Open.** The second of those testers had the gate see the commit on main, stopped it, forced the commit off, and then restored an older backup or took over. `retry` landed it, since only the lost store knew what main had held.
-`test_nor_does_it_if_main_lost_the_commit_while_no_leader_ran` is expected to fail. No fix has been built. The fence could name the last tip that came from outside, at one more push for each such push, and a restore would compare that and the last landing with main.
-That must be a new kind of record: if old `main_moved` records counted as orders, an old backup would seem newer than its fence.
+**After a restore.** The second of those testers then found [a way round this list](new-forced-off-while-down.md).
 
 **Dropped unbuilt.** Comparing the times of endings would have mended the sibling, but not the direct push.
 

@@ -244,6 +244,28 @@ async def test_what_a_fix_owed_is_shown_by_those_behind_it(site, monkeypatch):
     )
 
 
+async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(site, monkeypatch):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    earlier = await site.approve(host.commit(host.main, {"c/test": "edited\n"}))
+    await jobs.end(await jobs.of(earlier), passes=True)
+    await site.verdict(earlier.id)
+    file = await take_backup(site)
+    test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+    first, second = await site.approve(test), await site.approve(code)
+    await jobs.end(build := await jobs.of(second), passes=False)
+    await site.ask(lambda service: service.withdraw(first.id))
+    while not (build.kind == "chain" and build.failure and "c/test" in jobs.diffs[build.id]):
+        await until(lambda: jobs.running)
+        build = jobs.running[0]
+        await jobs.end(build, passes=build.kind != "chain" or jobs.diffs[build.id] == {"b/code"})
+    await until(lambda: site.current.leader._outbox.is_empty)
+
+    await catch_up_from(site, file)
+
+    assert jobs.diffs[(await jobs.of(second, after=build.id + 1000)).id] == {"a/test", "b/code", "c/test"}
+
+
 def test_an_earlier_releases_ending_says_by_its_build_what_it_failed_with():
     change = Change(id=2, commit="b", key="b", approved_at=0, place=2, state="failed", failed_on="new")
     build = Build(

@@ -105,7 +105,8 @@ async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_e
     assert await retry(site, anew.id, key="again")
 
 
-async def test_nor_does_it_once_the_older_of_those_commits_are_back(site):
+@pytest.mark.parametrize("leader", ["the same", "a new one"])
+async def test_nor_does_it_once_the_older_of_those_commits_are_back(site, leader):
     await site.elect()
     host, older = site.host, [site.host.first]
     for number in range(30):
@@ -116,6 +117,9 @@ async def test_nor_does_it_once_the_older_of_those_commits_are_back(site):
     for tip in (host.change("Later", secret), host.first, older[-1]):
         host.set_main(tip)
         await until(lambda tip=tip: site.current.leader.engine.state.main == tip)
+    if leader == "a new one":
+        await site.current.leader.engine.stored()
+        await site.elect()
 
     with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
         await retry(site, change.id)
@@ -149,21 +153,39 @@ async def test_nor_does_it_after_a_restore_from_before_that(site):
         await retry(site, change.id)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fence does not say what main held")
-async def test_nor_does_it_if_main_lost_the_commit_while_no_leader_ran(site):
+@pytest.mark.parametrize("way", ["a sibling", "a push"])
+async def test_nor_does_it_if_main_lost_the_commit_while_no_leader_ran(site, way):
     await site.elect()
     host, site.farm.held = site.host, True
-    await withdraw(site, change := await site.approve(host.change("B", secret := host.change("Secret"))))
+    secret = host.change("Secret")
+    sibling = await site.approve(host.change("C", secret)) if way == "a sibling" else None
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
     backup = await take_backup(site)
-    host.set_main(secret)
-    await until(lambda: site.current.leader.engine.state.main == secret)
+    if sibling:
+        site.farm.held = False
+        await site.verdict(sibling.id)
+    else:
+        host.set_main(secret)
+        await until(lambda: site.current.leader.engine.state.main == secret)
     await until(lambda: site.current.leader._outbox.is_empty)
     await restore_into(site, backup)
     host.set_main(host.first)
     await lead_until_caught_up(site)
 
-    [answer] = await asyncio.gather(retry(site, change.id), return_exceptions=True)
-    assert isinstance(answer, Conflict)
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
+
+
+async def test_a_restore_does_not_bar_the_retry_of_what_was_approved_anew_after_a_forced_push(site):
+    await site.elect()
+    host, backup = site.host, await take_backup(site)
+    await site.verdict((await site.approve(dropped := host.change("A"))).id)
+    host.set_main(host.first)
+    site.farm.held = True
+    await withdraw(site, anew := await site.approve(host.change("B", dropped)))
+    await catch_up_from(site, backup)
+
+    assert await retry(site, anew.id)
 
 
 async def test_a_retry_does_not_bring_back_a_parent_that_landed_and_was_forced_off_main(held):

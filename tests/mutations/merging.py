@@ -68,6 +68,20 @@ LISTED = {
     ("coordinator/landing/orders.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
     ],
+    ("coordinator/landing/recovery.py", "tests/coordinator/test_what_is_approved.py"): [
+        ("a restore sees the loss of a push", "[told.main, *fence", "[*fence"),
+        ("a restore sees the loss of a landing", ", *fence.commits[-1:]]", "]"),
+        ("a known loss keeps its id", " if commit not in known]", "]"),
+    ],
+    ("git/mirror/lost.py", "tests/coordinator/test_what_is_approved.py"): [
+        ("a new leader fetches the lost tips", "await mirror.fetch(ends)", "pass"),
+    ],
+    ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
+        ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),
+    ],
+    ("coordinator/storage/upgrade.py", "tests/upgrade/test_old_failures.py"): [
+        ("the upgrade recalls the changes ahead", "if _is_missing(each, change))", "if False)"),
+    ],
     ("audit/merge_checks.py", "tests/audit/test_checks.py"): [
         ("no part of squashed work is dropped", '"content", not paths,', '"content", True,'),
         ("a refusal at assembly has a cause", '"conflict", has_cause,', '"conflict", True,'),

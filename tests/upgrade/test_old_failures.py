@@ -12,18 +12,23 @@ from tollgate.coordinator.storage import snapshots
 
 
 @pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize("first_is", ["merged", "withdrawn"])
 async def test_a_commit_that_failed_before_the_upgrade_runs_those_tests_again(
     site,  # noqa: F811
     monkeypatch,
     request,
     is_archived,
+    first_is,
 ):
     jobs, host = Jobs(site, monkeypatch), site.host
     leader = await site.elect()
     test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
     first, second = await site.approve(test), await site.approve(code)
     await jobs.end(await jobs.of(second), passes=False)
-    await jobs.end(await jobs.of(first), passes=True)
+    if first_is == "merged":
+        await jobs.end(await jobs.of(first), passes=True)
+    else:
+        await site.ask(lambda service: service.withdraw(first.id))
     await site.verdict(first.id)
     await site.ask(lambda service: service.withdraw(second.id))
     if is_archived:

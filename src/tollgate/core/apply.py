@@ -130,7 +130,7 @@ def apply(state: State, record: r.Record) -> None:
             state.untraced = set(record.untraced)
             state.trend.add_queue(record.at, len(state.queue))
             apply_bases.caught_up(state)
-            apply_debts.caught_up(state, record.left)
+            apply_debts.caught_up(state, record.left, record.widened)
             apply_orders.note_order(state)
         case r.EndingsSaved():
             state.unsaved.difference_update(record.changes)

@@ -1,6 +1,6 @@
 """The transitions of what changes owe. Only `apply` calls these, and `debts` reads them."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from tollgate.core import debts
 from tollgate.core.model import Build, Candidate, Change, Debt, Span
@@ -35,9 +35,15 @@ def bind(state: State, failed: Build, lineage: Sequence[Candidate], suspects: in
                 _refresh(state, id, but=candidate)
         ahead = [*ahead[:-1], (ahead[-1][0], id)] if ahead and ahead[-1][1] == id - 1 else [*ahead, (id, id)]
     if failed.also:
-        debt = state.debts.setdefault(failed.change or 0, Debt())
-        debt.spans = debts.merged(debt.spans, failed.also)
-        _refresh(state, failed.change or 0)
+        _owe(state, failed.change or 0, failed.also)
+
+
+def _owe(state: State, change: int, spans: Sequence[Span]) -> None:
+    debt = state.debts.setdefault(change, Debt())
+    debt.spans = debts.merged(debt.spans, spans)
+    if wide := tuple(span for span in debt.spans if span.is_wide):
+        state.widened[change] = wide
+    _refresh(state, change)
 
 
 def _joined(runs: Iterable[tuple[int, int]]) -> _Runs:
@@ -69,6 +75,7 @@ def change_left(state: State, change: Change, *, has_landed: bool) -> None:
     else:
         _remember_failures(state, change)
     state.debts.pop(change.id, None)
+    state.widened.pop(change.id, None)
     if not has_landed and any(debt.is_to(change.id) for debt in state.debts.values()):
         _depart(state, change.id, [Span(state.main, change.commit)])
     if not state.debts:
@@ -120,7 +127,7 @@ def forget_departed(state: State) -> None:
     state.departed = {id: spans for id, spans in state.departed.items() if id >= first}
 
 
-def caught_up(state: State, left: Sequence[Span]) -> None:
+def caught_up(state: State, left: Sequence[Span], widened: Mapping[int, Sequence[Span]]) -> None:
     """Any queued change may have failed in the lost records, with any that were then ahead of it."""
     if not state.queue:
         return
@@ -130,6 +137,6 @@ def caught_up(state: State, left: Sequence[Span]) -> None:
     for id in state.queue:
         debt = state.debts.setdefault(id, Debt())
         debt.ahead = _joined([*debt.ahead, *promoted, *[(first, id - 1)] * (id > first)])
-        _refresh(state, id)
+        _owe(state, id, widened.get(id, ()))
         if state.changes[id].place != id:
             promoted = _joined([*promoted, (id, id)])

@@ -180,6 +180,11 @@ class Span(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.of_main and not self.old and bool(self.new)
 
     @property
+    def is_wide(self) -> bool:
+        """Whether it stands for the last landings, or for every file."""
+        return self.is_last_landings or not self.new
+
+    @property
     def is_borrowed(self) -> bool:
         """Only work that a failed build had, and main has now, is not. See `debts`."""
         return not (self.reached or (self.of_main and self.old))

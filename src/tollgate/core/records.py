@@ -98,6 +98,8 @@ class CaughtUp(Fact, frozen=True):
     left: tuple[Span, ...] = ()
     # A commit of main from which to tell what a queued change touches.
     main: str = ""
+    # As `State.widened`, from the fence.
+    widened: dict[int, tuple[Span, ...]] = {}
 
 
 class EndingsSaved(Fact, frozen=True):

@@ -132,6 +132,8 @@ class State(Struct, kw_only=True):
     drained: set[str] = field(default_factory=set)
     # As in the record of that name. No retry of an earlier change brings one back.
     forced_off: dict[str, int] = field(default_factory=dict)
+    # By queued change: those of its debts that a restore could not work out from the queue and main.
+    widened: dict[int, tuple[Span, ...]] = field(default_factory=dict)
     # The last push to main from outside, as its commit and time.
     outside_push: tuple[str, float] | None = None
     trend: Trend = field(default_factory=Trend)

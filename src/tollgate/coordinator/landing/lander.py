@@ -20,7 +20,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Change, Landing, Pause
-from tollgate.git.mirror.lost import ends_of_lost, lost_from
+from tollgate.git.mirror.lost import ends_of_lost, still_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.packs.publish.added_content import AddedContent
@@ -179,11 +179,7 @@ class Lander:
     async def forced_off(self) -> dict[str, int]:
         """By commit that main has lost: the id of the first change that was approved after that."""
         await self.confirm_main()
-        main, known, found = self._assembler.require_main(), self._state.forced_off, dict[str, int]()
-        for id in sorted(set(known.values())):
-            ends = [commit for commit in known if known[commit] == id]
-            found |= dict.fromkeys([*ends, *await lost_from(self._mirror, ends, main, fetching=False)], id)
-        return found
+        return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main())
 
     async def _read(self) -> None:
         self._reads += 1

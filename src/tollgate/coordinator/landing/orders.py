@@ -20,6 +20,18 @@ def orders_of(state: State) -> Orders:
         tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
         tuple(sorted(state.untraced)),
         state.forced_off,
+        state.main,
+        dict(state.widened),
+    )
+
+
+def lack_something(saved: Orders, state: State) -> bool:
+    """A landing need not be in them, since the fence names that anyway."""
+    is_pushed = state.outside_push is not None and state.outside_push[0] == state.main
+    return (
+        state.orders_index > saved.index
+        or (is_pushed and state.main != saved.main)
+        or any(saved.widened.get(id) != spans for id, spans in state.widened.items())
     )
 
 

@@ -10,7 +10,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.landing.orders import orders_of
+from tollgate.coordinator.landing.orders import lack_something, orders_of
 from tollgate.coordinator.storage.archive import Archive, BuildRow, kept_paths
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change, Ending, Landing
@@ -53,7 +53,7 @@ class Outbox:
         self._revised: set[int] = set()
         # The withdrawn changes whose ending this leader has seen the origin take.
         self._saved_withdrawals: set[int] = set()
-        self._saved_orders_index = 0
+        self._saved_orders = Orders(0)
         # Whether the origin is known to have every earlier ending. If not, `run` looks.
         self._is_whole = False
         self._must_look = asyncio.Event()
@@ -72,7 +72,7 @@ class Outbox:
 
     @property
     def _has_orders(self) -> bool:
-        return self._state.orders_index > self._saved_orders_index
+        return lack_something(self._saved_orders, self._state)
 
     @property
     def is_empty(self) -> bool:
@@ -94,6 +94,8 @@ class Outbox:
             return (
                 f"the origin has yet to take the endings of {len(due)} change(s): a restore would lose them"
             )
+        if self._saved_orders.index >= self._state.orders_index:
+            return None
         return "the origin may lack the latest pause, promotion or drain: a restore would then lose it"
 
     def write_again(self, ids: Iterable[int]) -> None:
@@ -120,7 +122,7 @@ class Outbox:
 
     def fence_taken(self, fence: Fence) -> None:
         """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
-        self._saved_orders_index = fence.orders.index if fence.orders else 0
+        self._saved_orders = fence.orders or Orders(0)
         # The last push may not be on record.
         latest = [fence.endings, *self._mirror.objects.parents_of(fence.endings)] if fence.endings else []
         self._is_whole = self._state.newest_endings in latest
@@ -190,7 +192,7 @@ class Outbox:
         if parcel.endings:
             self._record_saved(ending.change.id for ending in parcel.endings)
         if parcel.orders:
-            self._saved_orders_index = parcel.orders.index
+            self._saved_orders = parcel.orders
         self._overdue = False
         self._saved.notify()
         if not self.is_empty:
@@ -234,9 +236,9 @@ class Outbox:
     async def until_orders_saved(self) -> bool:
         """Returns whether they are."""
         index = self._state.orders_index
-        if self._dry_run or not self._has_orders:
+        if self._dry_run or self._saved_orders.index >= index:
             return True
-        return await self._wait_for_origin(lambda: self._saved_orders_index >= index)
+        return await self._wait_for_origin(lambda: self._saved_orders.index >= index)
 
     async def require_orders(self) -> None:
         if not await self.until_orders_saved():

@@ -18,12 +18,14 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed
+from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
-from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.fence import Fence
+from tollgate.git.mirror.lost import ends_of_lost, still_lost
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.fence import Fence, Orders
 from tollgate.git.origin.pins import Pin
 from tollgate.store.interface import RestoreMark, Store, Term
 
@@ -119,9 +121,10 @@ class Recovery:
         known.update(ending.change.id for ending in withdrawals)
         unknown = sorted(unknown + [id for id in lost_ids if id not in known and id not in state.changes])
         landed = trace.landings[-1].commit if trace.landings else None
-        main_now = (await self._mirror.refresh(pins=False)).commit
-        main = state.main or landed or main_now
-        left = diffs.spans([*trace.endings, *withdrawals], trace.landings, main, main_now)
+        main_now = await self._mirror.refresh(pins=False)
+        main = state.main or landed or main_now.commit
+        left = diffs.spans([*trace.endings, *withdrawals], trace.landings, main, main_now.commit)
+        forced_off = await self._lost_meanwhile(trace.fence, main_now)
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
         told = trace.fence.orders
@@ -130,11 +133,22 @@ class Recovery:
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
         for record in list(orders.catching_up(state, told, self._now())) if told else ():
             self._write(record)
+        if forced_off:
+            self._engine.submit(Gate.forced_off, forced_off)
         # A new gate on a branch that an earlier one left in order has nothing to ask.
         if state.main or state.queue:
             self._write(r.Paused(self._now(), _pause_reason(state.queue, unknown), restored=True))
         log.warning("caught up from the origin", queued=listed(state.queue), unknown=listed(unknown))
-        self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main))
+        widened = told.widened if told else {}
+        self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main, widened))
+
+    async def _lost_meanwhile(self, fence: Fence, main: Main) -> list[str]:
+        """What was forced off main after the last leader had read it. See `ends_of_lost`."""
+        told = fence.orders or Orders(0)
+        tips = filter(None, [told.main, *fence.commits[-1:]])
+        ends = [commit for tip in tips for commit in await ends_of_lost(self._mirror, tip, main)]
+        known = await still_lost(self._mirror, self._state.forced_off | told.forced_off, main) if ends else {}
+        return [commit for commit in dict.fromkeys(ends) if commit not in known][:MOST_FORCED_OFF]
 
     def _shrink_to(self, pins: Sequence[Pin]) -> None:
         """A pin is made again when main gets a commit that its change covered."""

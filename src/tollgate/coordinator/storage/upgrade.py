@@ -105,10 +105,20 @@ async def recall_failures(state: State, archive: Archive) -> None:
         unmerged += (each for each in changes if each.state in ("failed", "withdrawn") and each.builds)
         if sum(each.state == "failed" for each in unmerged) >= REMEMBERED_FAILURES:
             break
+    known = dict[int, Change]()
     for change in sorted(unmerged, key=lambda each: each.ended_at or 0):
-        builds = [row.build for row in await archive.builds(change.builds)]
+        rows = await archive.builds(change.builds)
+        failed = [row for row in rows if row.build.kind == "chain" and row.build.binds]
+        ahead = sorted({id for row in failed for id in row.ahead})
+        known |= {each.id: each for each in await archive.changes([id for id in ahead if id not in known])}
         main = change.failed_on or state.main
-        bases = (each.base for each in builds if each.kind == "chain" and each.binds)
-        keep_failed_with(
-            state, change.commit, [Span(base, main, of_main=True) for base in bases if base != main]
-        )
+        spans = [Span(row.build.base, main, of_main=True) for row in failed if row.build.base != main]
+        others = (known[id] for id in ahead if id in known)
+        spans += (Span(main, each.commit) for each in others if _is_missing(each, change))
+        keep_failed_with(state, change.commit, spans)
+
+
+def _is_missing(ahead: Change, change: Change) -> bool:
+    """Whether a retry of `change` would show that change neither as its own work nor as a landing."""
+    landed_in_time = not change.failed_on or (ahead.ended_at or 0) <= (change.ended_at or 0)
+    return ahead.commit not in change.covers and not (ahead.state == "merged" and landed_in_time)

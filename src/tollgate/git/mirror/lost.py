@@ -1,6 +1,6 @@
 """Which commits a forced push took off main."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.commits import read_landings
@@ -38,3 +38,14 @@ async def ends_of_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
     lost = await lost_from(mirror, [tip], main, fetching=False)
     roots = [commit for commit in reversed(lost) if lost.keys().isdisjoint(lost[commit])]
     return [*dict.fromkeys([tip, *roots])] if lost else []
+
+
+async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main) -> dict[str, int]:
+    """From the `ends_of_lost` of each forced push, with its id, to all that main still lacks, likewise."""
+    # This leader may never have seen them.
+    await mirror.fetch(ends)
+    found = dict[str, int]()
+    for id in sorted(set(ends.values())):
+        tips = [commit for commit in ends if ends[commit] == id]
+        found |= dict.fromkeys([*tips, *await lost_from(mirror, tips, main, fetching=False)], id)
+    return found

@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, field
 
+from tollgate.core.model import Span
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
@@ -44,7 +45,7 @@ class Promotion(Struct, frozen=True):
 
 
 class Orders(Struct, frozen=True, omit_defaults=True):
-    """What admins have ordered, and a restore must bring back."""
+    """What admins have ordered, and what else a restore must bring back that no pin or ending tells."""
 
     # The event of the last order.
     index: int
@@ -56,6 +57,10 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     untraced: tuple[int, ...] = ()
     # By commit that a forced push took off main: the first change that was approved after that.
     forced_off: dict[str, int] = {}
+    # Main as the gate knew it. With the last landing, it shows what main lost while no leader ran.
+    main: str = ""
+    # As `State.widened`.
+    widened: dict[int, tuple[Span, ...]] = {}
 
 
 class Fence(Struct, frozen=True):
