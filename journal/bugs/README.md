@@ -200,6 +200,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-mutual-wait-loop](new-mutual-wait-loop.md): Pull requests that waited for each other put the gate in a hot loop
 - [new-mypy-fails-on-python-3-15](new-mypy-fails-on-python-3-15.md): `scripts/test` ran no test on Python 3.15
 - [new-nameless-day-falls-behind](new-nameless-day-falls-behind.md): With a job that names no tests, a busy queue fell behind
+- [new-neighbour-merged-main](new-neighbour-merged-main.md): A good child failed because a queued branch had merged main
 - [new-no-memfd-in-conda](new-no-memfd-in-conda.md): No job ran under Conda's Python
 - [new-odd-answers-and-inputs](new-odd-answers-and-inputs.md): A proxy's error ended `--wait`, and odd inputs got wrong errors
 - [new-older-request-lands-withdrawn](new-older-request-lands-withdrawn.md): A waiting pull request landed what had been taken back beneath it

@@ -1,6 +1,6 @@
 # `retry` brought back a commit that was forced off main while the gate was down
 
-**Found by** an independent, model-run tester of [an earlier fix](new-retry-after-a-commit-came-and-went.md). The project found the second way by following that tester's lead.
+**Found by** an independent, model-run tester of [an earlier fix](new-retry-after-a-commit-came-and-went.md). An independent, model-run tester of the operator's tools found the second way.
 
 **How it showed.** A change on a commit with a secret was withdrawn. The gate saw that commit on main and was stopped. The commit was forced off, and the gate came back by a restore or a take-over. `retry` landed the secret.
 It also did so after a plain failover, if the older part of the lost history had been put back.
@@ -13,6 +13,6 @@ It also did so after a plain failover, if the older part of the lost history had
 
 **Cost.** One push of the fence after each push from outside, unless a landing comes first. A retry asks the origin for lost tips that the mirror lacks. Neither was timed.
 
-**What it can't know.** If neither the mirror nor the host has the old tip any more, nothing says which commits were below it.
+**A first fix was too narrow.** It only fetched the old tip, and the second tester pointed out that a host may purge that. If the gate can't read the tip, and the lost history's first commit is unknown or back on main, it now refuses to retry any earlier change of more than one commit. The author approves it anew. The cases with a purge in those two tests show that.
 
 **Dropped unbuilt.** A new kind of record would have made each outside push an order. A backup taken just before the fence had it would then look newer than its fence, and its whole queue would need confirming. So the fence's copy is compared with the state directly, and has no index.

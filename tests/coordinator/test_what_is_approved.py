@@ -13,6 +13,14 @@ from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.core.model import Change
 
 
+def purge(host, commit):
+    """With its branch, and all else that no ref leads to."""
+    for ref in host.git("for-each-ref", "--format=%(refname)", "--points-at", commit).split():
+        host.git("update-ref", "-d", ref)
+    host.git("reflog", "expire", "--expire=now", "--all")
+    host.git("gc", "--quiet", "--prune=now")
+
+
 async def retry(site, *ids, key="once"):
     request = RetryRequest(changes=list(ids), key=key)
     return (await site.ask(lambda service: service.retry(request, THE_GATE))).changes
@@ -105,7 +113,7 @@ async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_e
     assert await retry(site, anew.id, key="again")
 
 
-@pytest.mark.parametrize("leader", ["the same", "a new one"])
+@pytest.mark.parametrize("leader", ["the same", "a new one", "a new one, and the host has purged the rest"])
 async def test_nor_does_it_once_the_older_of_those_commits_are_back(site, leader):
     await site.elect()
     host, older = site.host, [site.host.first]
@@ -114,15 +122,20 @@ async def test_nor_does_it_once_the_older_of_those_commits_are_back(site, leader
     site.farm.held = True
     secret = host.change("Secret", older[-1])
     await withdraw(site, change := await site.approve(host.change("B", secret)))
-    for tip in (host.change("Later", secret), host.first, older[-1]):
+    await withdraw(site, other := await site.approve(host.change("D", host.change("C"))))
+    for tip in (later := host.change("Later", secret), host.first, older[-1]):
         host.set_main(tip)
         await until(lambda tip=tip: site.current.leader.engine.state.main == tip)
-    if leader == "a new one":
+    if "purged" in leader:
+        purge(host, later)
+    if leader != "the same":
         await site.current.leader.engine.stored()
         await site.elect()
 
     with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
         await retry(site, change.id)
+    if "purged" not in leader:
+        assert await retry(site, other.id, key="another")
 
 
 async def test_a_leader_does_not_ask_for_the_commits_that_a_lost_landing_names(site, monkeypatch):
@@ -153,7 +166,7 @@ async def test_nor_does_it_after_a_restore_from_before_that(site):
         await retry(site, change.id)
 
 
-@pytest.mark.parametrize("way", ["a sibling", "a push"])
+@pytest.mark.parametrize("way", ["a sibling", "a push", "a push that the host purges"])
 async def test_nor_does_it_if_main_lost_the_commit_while_no_leader_ran(site, way):
     await site.elect()
     host, site.farm.held = site.host, True
@@ -165,11 +178,13 @@ async def test_nor_does_it_if_main_lost_the_commit_while_no_leader_ran(site, way
         site.farm.held = False
         await site.verdict(sibling.id)
     else:
-        host.set_main(secret)
-        await until(lambda: site.current.leader.engine.state.main == secret)
+        host.set_main(tip := host.change("Later", secret) if "purges" in way else secret)
+        await until(lambda: site.current.leader.engine.state.main == tip)
     await until(lambda: site.current.leader._outbox.is_empty)
     await restore_into(site, backup)
     host.set_main(host.first)
+    if "purges" in way:
+        purge(host, tip)
     await lead_until_caught_up(site)
 
     with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):

@@ -9,7 +9,7 @@ from tests.git.afterlife import Teller
 from tests.git.rig import LINES, Host, Leader
 from tollgate.git.merge.line_diffs import MOST_FILE_BYTES
 from tollgate.git.merge.merger import MOST_HEADS
-from tollgate.git.merge.undone import UndoneWork
+from tollgate.git.merge.undone import MOST_STEPS, UndoneWork
 
 SEEDS = int(os.environ.get("UNDONE_SEEDS", "60"))
 AT_ONCE = 20
@@ -237,6 +237,25 @@ async def test_a_deleted_file_may_come_back_in_a_merge(parent, host):
     await parent.land({}, {"a": None})
     host.set_main(host.git("commit-tree", host.tree(edit), "-p", edit, "-p", host.main, "-m", "Keep it"))
     parent.push({"a": None, "b": LINES + "more\n"})
+    assert await parent.is_undone()
+
+
+async def test_a_queued_branch_that_merged_main_has_not_added_mains_files_again(parent, host):
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    branch = host.commit(host.main, {"other": "other\n"})
+    parent.push(vendored)
+    tree = host.tree(host.commit(branch, vendored))
+    neighbour = host.git("commit-tree", tree, "-p", branch, "-p", host.main, "-m", "Merge main")
+    await parent.land({}, dict.fromkeys(vendored))
+    assert not await parent.is_undone(neighbour)
+
+
+async def test_a_deleted_file_that_a_merge_itself_adds_has_come_back(parent, host):
+    branch = host.commit(host.main, {"other": "other\n"})
+    await parent.land({"a": LINES}, {"a": None})
+    tree = host.tree(host.commit(host.main, {"other": "other\n", "a": LINES}))
+    host.set_main(host.git("commit-tree", tree, "-p", host.main, "-p", branch, "-m", "Merge"))
+    parent.push({"a": None, "b": LINES})
     assert await parent.is_undone()
 
 

@@ -63,7 +63,8 @@ LISTED = {
         ("what lands meanwhile is not covered", " if commit not in landed)", ")"),
     ],
     ("coordinator/approvals/retry.py", "tests/coordinator/test_what_is_approved.py"): [
-        ("a retry brings back nothing that was forced off", "lost.get(c, 0) > change.id", "False"),
+        ("a retry brings back nothing that was forced off", "lost.commits.get(c, 0) > change.id", "False"),
+        ("nor what it can't tell from that", "change.id < lost.unknown_below", "False"),
     ],
     ("coordinator/landing/orders.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
@@ -71,10 +72,11 @@ LISTED = {
     ("coordinator/landing/recovery.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore sees the loss of a push", "[told.main, *fence", "[*fence"),
         ("a restore sees the loss of a landing", ", *fence.commits[-1:]]", "]"),
-        ("a known loss keeps its id", " if commit not in known]", "]"),
+        ("a known loss keeps its id", " if tip not in known for", " for"),
     ],
     ("git/mirror/lost.py", "tests/coordinator/test_what_is_approved.py"): [
-        ("a new leader fetches the lost tips", "await mirror.fetch(ends)", "pass"),
+        ("a new leader fetches the lost tips", "ends.keys() - {UNREAD}", "()"),
+        ("a tip that is gone is no proof", "return [tip, UNREAD]", "return []"),
     ],
     ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
         ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),

@@ -387,8 +387,8 @@ def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
     within = applicant.within
     if within is not None and (more := [commit for commit in found.covers if commit not in within]):
         return Conflict(
-            f"it would bring back commit {more[0][:12]}, which was taken off main: rebase it, or approve it"
-            " anew if that commit is to land"
+            f"it would bring back commit {more[0][:12]}, which was taken off main, or may have been:"
+            " rebase it, or approve it anew if that commit is to land"
         )
     return None
 

@@ -12,6 +12,7 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
 from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
+from tollgate.git.mirror.lost import Lost
 
 
 class Renewal(NamedTuple):
@@ -38,12 +39,13 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
     return [change, *await archive.changes(later[-1:])][-1]
 
 
-def _still_approved(change: Change, merged_in: Mapping[str, int], lost: Mapping[str, int]) -> frozenset[str]:
+def _still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> frozenset[str]:
     """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
     needs = set(change.needs)
     later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in needs)
-    taken_off = (c for c in change.covers if lost.get(c, 0) > change.id)
-    return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
+    taken_off = (c for c in change.covers if lost.commits.get(c, 0) > change.id)
+    covers = [change.commit] if change.id < lost.unknown_below else change.covers
+    return frozenset(covers).difference(later, change.landed_meanwhile, taken_off)
 
 
 class Retry:
@@ -55,7 +57,7 @@ class Retry:
         state: State,
         archive: Archive,
         history: HistoryQueries,
-        forced_off: Callable[[], Awaitable[Mapping[str, int]]],
+        forced_off: Callable[[], Awaitable[Lost]],
     ) -> None:
         self._forced_off = forced_off
         self._request, self._state, self._archive, self._history = request, state, archive, history

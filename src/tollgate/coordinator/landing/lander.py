@@ -20,7 +20,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Change, Landing, Pause
-from tollgate.git.mirror.lost import ends_of_lost, still_lost
+from tollgate.git.mirror.lost import Lost, ends_of_lost, still_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.packs.publish.added_content import AddedContent
@@ -176,8 +176,7 @@ class Lander:
         except TimeoutError:
             raise Unavailable("main has moved, and is being read: try again") from None
 
-    async def forced_off(self) -> dict[str, int]:
-        """By commit that main has lost: the id of the first change that was approved after that."""
+    async def forced_off(self) -> Lost:
         await self.confirm_main()
         return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main())
 

@@ -146,9 +146,12 @@ class Recovery:
         """What was forced off main after the last leader had read it. See `ends_of_lost`."""
         told = fence.orders or Orders(0)
         tips = filter(None, [told.main, *fence.commits[-1:]])
-        ends = [commit for tip in tips for commit in await ends_of_lost(self._mirror, tip, main)]
-        known = await still_lost(self._mirror, self._state.forced_off | told.forced_off, main) if ends else {}
-        return [commit for commit in dict.fromkeys(ends) if commit not in known][:MOST_FORCED_OFF]
+        ends = {tip: await ends_of_lost(self._mirror, tip, main) for tip in tips}
+        if not any(ends.values()):
+            return []
+        known = (await still_lost(self._mirror, self._state.forced_off | told.forced_off, main)).commits
+        news = (commit for tip in ends if tip not in known for commit in ends[tip])
+        return [*dict.fromkeys(news)][:MOST_FORCED_OFF]
 
     def _shrink_to(self, pins: Sequence[Pin]) -> None:
         """A pin is made again when main gets a commit that its change covered."""

@@ -132,15 +132,35 @@ class UndoneWork:
             return set()
         between = self._mirror.ancestry.between
         commits = [*await between([main.commit], [since]), *await between(onto.heads, [main.history])]
-        options = "--stdin", "-r", "-m", "-z", "--name-only", "--no-commit-id", "--diff-filter=A"
+        options = "--stdin", "-r", "-m", "-z", "--name-only", "--diff-filter=A"
         asked = "".join(f"{commit}\n" for commit in commits).encode()
         names, added = [f":(literal){os.fsdecode(path)}" for path in paths], set[bytes]()
+        by_commit = {commit.encode(): set[bytes]() for commit in commits}
         for first in range(0, len(names), PATHS_A_COMMAND):
-            some = names[first : first + PATHS_A_COMMAND]
-            added.update(
-                (await self._mirror.git("diff-tree", *options, "--", *some, stdin=asked)).split(b"\0")
-            )
-        return added.intersection(paths)
+            some, found = names[first : first + PATHS_A_COMMAND], set[bytes]()
+            # Each commit is followed by its paths.
+            for word in (await self._mirror.git("diff-tree", *options, "--", *some, stdin=asked)).split(
+                b"\0"
+            ):
+                found = by_commit.get(word, found)
+                found.update({word} & paths)
+        for commit, found in by_commit.items():
+            if found := found - added:
+                added |= found - await self._only_taken_over(commit.decode(), found)
+        return added
+
+    async def _only_taken_over(self, commit: str, paths: Set[bytes]) -> set[bytes]:
+        """Those that a merge took from one side, when the other had forked before they were added."""
+        first, *others = self._objects.parents_of(commit) or [commit]
+        if not others:
+            return set()
+        bases = await self._mirror.ancestry.merge_bases(first, others)
+        sides, forks = ([_files_in(self._mirror, id) for id in ids] for ids in ([first, *others], bases))
+        return {
+            path
+            for path in paths
+            if any(side.entry(path).id for side in sides) and not any(fork.entry(path).id for fork in forks)
+        }
 
     async def _settled_by_git(
         self, files: Files, shown_from: str, merged_from: str, onto: Merged

@@ -1,6 +1,7 @@
 """Which commits a forced push took off main."""
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.commits import read_landings
@@ -8,6 +9,8 @@ from tollgate.git.mirror.mirror import Main, Mirror
 
 # A branch that holds more of a rewritten main is too long to be approved.
 MOST_LOST = 50_000
+# Among the ends of a lost history, it stands for those that could not be read.
+UNREAD = "0" * 40
 
 
 async def lost_from(
@@ -35,17 +38,32 @@ async def ends_of_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
     """
     # Main must be read even if the host no longer gives it.
     await mirror.fetch([tip])
+    if not mirror.has(tip):
+        return [tip, UNREAD]
     lost = await lost_from(mirror, [tip], main, fetching=False)
     roots = [commit for commit in reversed(lost) if lost.keys().isdisjoint(lost[commit])]
     return [*dict.fromkeys([tip, *roots])] if lost else []
 
 
-async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main) -> dict[str, int]:
-    """From the `ends_of_lost` of each forced push, with its id, to all that main still lacks, likewise."""
+class Lost(NamedTuple):
+    # By commit: the id of the first change that was approved after main lost it.
+    commits: dict[str, int]
+    # Some of what main lost can't be read any more, so any commit of an earlier change may be part of it.
+    unknown_below: int = 0
+
+
+async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main) -> Lost:
+    """All that main still lacks, from the `ends_of_lost` of each forced push, with its id."""
     # This leader may never have seen them.
-    await mirror.fetch(ends)
-    found = dict[str, int]()
+    for problem in (await mirror.fetch(ends.keys() - {UNREAD})).values():
+        if isinstance(problem, Unavailable):
+            raise problem
+    found, unknown_below = dict[str, int](), 0
     for id in sorted(set(ends.values())):
         tips = [commit for commit in ends if ends[commit] == id]
-        found |= dict.fromkeys([*tips, *await lost_from(mirror, tips, main, fetching=False)], id)
-    return found
+        lost = await lost_from(mirror, tips, main, fetching=False)
+        found |= dict.fromkeys([*tips, *lost], id)
+        known = [*filter(mirror.has, tips)]
+        if UNREAD in tips or (len(known) < len(tips) and not lost.keys() >= set(known)):
+            unknown_below = id
+    return Lost(found, unknown_below)
