@@ -8,7 +8,7 @@
 
 **Fix.** The report leaves out those changes and their builds, as it does queued ones. The trends take them out of their periods, and count them as queued. Stopping the trends at the first hidden ending, as the events do, would have frozen the plots for a whole outage.
 
-A maximum can't be taken back, so a period with other verdicts may show a hidden one's wait as its longest. The backlog's rate and `/metrics` measure the gate's pace, and count an ending when it is decided.
+A maximum can't be taken back, so a period with other verdicts may show a hidden one's wait as its longest. The backlog's rate and `/metrics` at first still counted an ending when it was decided. They now wait too, which `test_nor_is_it_counted_in_the_backlog_or_the_metrics` shows. An ending that was hidden at a failover is not counted by the new leader's metrics.
 
 **Test.** `test_an_ending_is_not_shown_while_the_origin_lacks_it`.
 

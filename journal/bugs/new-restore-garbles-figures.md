@@ -7,8 +7,10 @@
 | A queued change had "waited 3s" after 42. | It came back with the restore's time. | A pin has the time. That of a first pin is one push earlier than the approval's. |
 | Changes since the backup were in the project "(not known)". | An ending had no paths. | It has the eight that the archive keeps. |
 | Periods came twice and out of order, and 100 recovered changes pushed a day out of the plots. | Each count went into the last period, or a new one after it. | It goes into the period of its time. |
-| The plot had a queue of 1 where there had been 150. | Each recovered change was queued and ended at once. | Those periods say nothing of the queue, so the plot keeps the backup's length. |
+| The plot had a queue of 1 where there had been 150. | Each recovered change was queued and ended at once. | At first those periods said nothing of the queue, so the plot kept the backup's length. Their lengths are now worked back from the restored queue and the counts. |
 
 **Test.** `tests/coordinator/test_restored_figures.py`.
 
 **Cost.** A pin has one more number, and an ending up to eight paths. Not timed. Pins and endings of earlier releases have neither.
+
+**Open.** An independent check of the record saw an approval's time come back 78 ms early. `test_a_change_that_comes_back_has_the_very_time_of_its_approval` is expected to fail. The pin must be pushed before the approval is recorded, so it can't hold that later time. Recording the pin's time instead was not built: the forges compare it with the times of a `/cancel` and of reviews.

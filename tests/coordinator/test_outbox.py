@@ -73,6 +73,25 @@ async def test_an_ending_is_not_shown_while_the_origin_lacks_it(site, ending):
 
 
 @pytest.mark.usefixtures("impatient")
+async def test_nor_is_it_counted_in_the_backlog_or_the_metrics(site):
+    async def counted():
+        backlog = (await site.ask(lambda service: service.status())).backlog
+        return backlog.ended_per_hour > 0, b'changes_total{state="withdrawn"} 1' in leader._metrics.render({})
+
+    leader, site.farm.held = (await site.elect()).leader, True
+    change, _ = [await site.approve(site.host.change(name)) for name in "AB"]
+    site.host.hook("pre-receive", REFUSE_FENCE)
+    with pytest.raises(Unavailable):
+        await site.current.service.withdraw(change.id)
+    assert await counted() == (False, False)
+
+    site.host.hook("pre-receive", "exit 0")
+    await site.verdict(change.id)
+    await leader.engine.stored()
+    assert await counted() == (True, True)
+
+
+@pytest.mark.usefixtures("impatient")
 async def test_a_commit_is_not_queued_again_while_the_origin_lacks_its_ending(site):
     leader = await site.elect()
     site.farm.held = True

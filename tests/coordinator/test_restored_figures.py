@@ -1,5 +1,7 @@
 """A restore leaves waits, projects and trends as they were."""
 
+import itertools
+
 import pytest
 
 from tests.coordinator.backups import catch_up_from, lead_until_caught_up, take_backup
@@ -28,7 +30,32 @@ async def test_changes_that_come_back_keep_their_times_and_projects(site, pin):
     # A first pin is made just before the approval is recorded.
     assert queued.approved_at - 60 < (await site.change(queued.id)).approved_at <= queued.approved_at + 0.002
     periods = (await site.ask(lambda service: service.trends())).periods
-    assert [each.queued for each in periods if each.queued is not None] == [1]
+    waiting = itertools.accumulate(each.approved - each.merged for each in periods)
+    for period, length in zip(periods, waiting, strict=True):
+        assert period.queued == length or (period.queued is None and not (period.approved or period.merged))
+    assert [each.queued for each in periods if each.queued is not None][-1] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pin has the time at which its push began")
+async def test_a_change_that_comes_back_has_the_very_time_of_its_approval(site):
+    await lead_until_caught_up(site)
+    backup, site.farm.held = await take_backup(site), True
+    site.host.hook("pre-receive", "sleep 0.1")
+    queued = await site.approve(site.host.change("A"))
+    await catch_up_from(site, backup)
+    assert (await site.change(queued.id)).approved_at == pytest.approx(queued.approved_at, abs=0.002)
+
+
+def test_the_queues_earlier_lengths_are_worked_out_from_the_counts():
+    trend, seconds = Trend(period_seconds=LONGEST_PERIOD_SECONDS), LONGEST_PERIOD_SECONDS
+    trend.add_approval(0, 1)
+    for period in (1, 1, 1, 3):
+        trend.add_approval(period * seconds, None)
+    for id in range(2):
+        change = Change(id=id, commit="", key="", approved_at=0, place=id, state="merged")
+        trend.add_ending(change, 2 * seconds, None)
+    trend.caught_up(5 * seconds, 3)
+    assert [each.queued for each in trend.periods] == [1, 4, 2, 3, 3]
 
 
 def test_endings_from_the_past_go_into_their_own_periods():

@@ -231,6 +231,13 @@ async def test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike(
     assert await parent.is_undone(*queued[1:] * is_queued) == is_back
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an undoing and a later edit")
+async def test_a_new_file_at_a_deleted_files_path_may_be_moved(parent):
+    await parent.land({"a": LINES}, {"a": None})
+    parent.push({"a": "unrelated\n"}, {"a": None, "b": "unrelated\n"})
+    assert not await parent.is_undone()
+
+
 async def test_a_deleted_file_may_come_back_in_a_merge(parent, host):
     parent.push({"a": LINES})
     edit = host.commit(host.main, {"a": LINES + "more\n"})

@@ -128,7 +128,7 @@ def apply(state: State, record: r.Record) -> None:
             state.lost_ids.append((state.known_below or state.next_change, state.next_change))
             state.known_below, state.recovered_landing = None, record.landed
             state.untraced = set(record.untraced)
-            state.trend.add_queue(record.at, len(state.queue))
+            state.trend.caught_up(record.at, len(state.queue))
             apply_bases.caught_up(state)
             apply_debts.caught_up(state, record.left, record.widened)
             apply_orders.note_order(state)

@@ -3,7 +3,7 @@
 import bisect
 import copy
 import itertools
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec import Struct, field
 
@@ -97,16 +97,26 @@ class Trend(Struct):
     def long_run_seconds(self) -> float:
         return (runs := self.sorted_runs)[int(LONG_RUN_SHARE * len(runs))]
 
-    def since(self, at: float) -> Period:
-        """The sum of the period that holds `at`, and all later ones."""
+    def since(self, at: float, without: Collection[Change] = ()) -> Period:
+        """The sum of the period that holds `at`, and all later ones, but for those endings."""
         total = Period(int(at // self.period_seconds) * self.period_seconds)
-        for period in self.periods:
+        for period in self.periods_without(without) if without else self.periods:
             if period.start >= total.start:
                 total.add(period)
         return total
 
-    def add_queue(self, at: float, queued: int) -> None:
+    def caught_up(self, at: float, queued: int) -> None:
+        """Works the queue's earlier lengths back from this one, where a restore brought only the counts."""
         self._add(Period(int(at), queued=queued))
+        # An older release's periods count no approvals.
+        first = next(each.start for each in self.periods if each.approved or each.queued is not None)
+        for period in reversed(self.periods):
+            ended = period.merged + period.failed + period.withdrawn
+            if period.queued is not None:
+                queued = period.queued
+            elif period.start >= first and (period.approved or ended):
+                period.queued = queued
+            queued = max(0, queued - period.approved + ended)
 
     def add_approval(self, at: float, queued: int | None) -> None:
         self._add(Period(int(at), approved=1, queued=queued))

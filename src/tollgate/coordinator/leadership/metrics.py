@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
 from tollgate.core import records as r
-from tollgate.core.model import Landing
+from tollgate.core.model import Change, Landing
 from tollgate.core.state import State
 
 GAUGES = {
@@ -44,6 +44,8 @@ class Metrics:
             "tollgate_wait_seconds", "From approval to verdict.", buckets=WAIT_BUCKETS, registry=registry
         )
         self._landing: Landing | None = None
+        # By id: those that are not counted yet, since they are not shown until the origin has them.
+        self._ended: dict[int, Change] = {}
         self.requests = Histogram("tollgate_request_seconds", "API requests.", ["route"], registry=registry)
 
     def count(self, state: State, records: Sequence[r.Record]) -> None:
@@ -56,18 +58,23 @@ class Metrics:
                 case r.MainMoved() if state.outside_push:
                     self._pushes.inc()
                 case r.Rejected() | r.Withdrawn() | r.Arrived():
-                    self._count_ending(state, record.change)
+                    self._note_ending(state, record.change)
                 case r.LandingIntended():
                     self._landing = record.landing
                 case r.Landed() if self._landing and self._landing.id == record.landing:
                     for id in (id for step in self._landing.steps for id in step.changes):
-                        self._count_ending(state, id)
+                        self._note_ending(state, id)
+        for id in self._ended.keys() - state.unsaved:
+            self._count_ending(self._ended.pop(id))
 
-    def _count_ending(self, state: State, id: int) -> None:
+    def _note_ending(self, state: State, id: int) -> None:
         if change := state.changes.get(id):
-            self._endings.labels(change.state).inc()
-            if change.state != "withdrawn" and change.ended_at is not None:
-                self._waits.observe(change.ended_at - change.approved_at)
+            self._ended[id] = change
+
+    def _count_ending(self, change: Change) -> None:
+        self._endings.labels(change.state).inc()
+        if change.state != "withdrawn" and change.ended_at is not None:
+            self._waits.observe(change.ended_at - change.approved_at)
 
     def render(self, readings: Mapping[str, float]) -> bytes:
         for name, gauge in self._gauges.items():

@@ -32,7 +32,8 @@ def backlog(gate: GateView, forecast: Forecast, now: float, stalled: bool = Fals
     if not state.queue:
         return None
     window = max(WINDOW_RUNS * trend.long_run_seconds, LEAST_WINDOW_SECONDS, trend.period_seconds)
-    recent, latest = trend.since(now - window), trend.since(now - window / 2)
+    hidden = [state.changes[id] for id in state.unsaved if id in state.changes]
+    recent, latest = trend.since(now - window, hidden), trend.since(now - window / 2)
     seconds, ended = now - recent.start, recent.merged + recent.failed + recent.withdrawn
     direction = _direction(recent.approved, ended)
     facts = f"{recent.approved:,} approved and {ended:,} ended in the last {duration(seconds)}"
