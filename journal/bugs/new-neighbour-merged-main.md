@@ -6,10 +6,12 @@
 
 **Cause.** The gate looks for commits that add a deleted file again, and compared each merge with each of its parents. Against its old side, a merge of main adds every file that main has gained. Past 200 such files the gate looks for no excuse.
 
-**Fix.** A merge brings a file back only if its merge base has that file, or if none of its parents has it.
+**Fix.** Such a file matters only if it was then moved. If more than 50 seem to have been added again, the gate first keeps those that some commit has renamed.
 
-**Test.** `test_a_queued_branch_that_merged_main_has_not_added_mains_files_again`, which failed before the fix. `test_a_deleted_file_that_a_merge_itself_adds_has_come_back` guards the other side. The tester's script holds.
+**A failed attempt.** The first fix counted a merge only if its merge base had the file. An independent, model-run tester of that fix broke it both ways. A cherry-pick of the files still failed the child. And a branch that was built on the squashed commit which added them could keep and move them unseen, since its real merge base lacks them.
 
-**Cost.** One search for a merge base for each merge that seems to add such a file. It was not timed.
+**Tests.** `test_a_queued_branch_that_merged_main_has_not_added_mains_files_again` and `test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back`. Both testers' scripts hold.
+
+**Cost.** In that case, one more walk, and a search for renames in each commit that removes such a file. It was not timed.
 
 **Dropped unbuilt.** Git's combined diff lists only what differs from every parent, so it would miss a merge that keeps a file which one side had deleted.

@@ -247,14 +247,28 @@ async def test_a_deleted_file_may_come_back_in_a_merge(parent, host):
     assert await parent.is_undone()
 
 
-async def test_a_queued_branch_that_merged_main_has_not_added_mains_files_again(parent, host):
+@pytest.mark.parametrize("has_picked_them", [False, True])
+async def test_a_queued_branch_that_merged_main_has_not_added_mains_files_again(
+    parent, host, has_picked_them
+):
     vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
-    branch = host.commit(host.main, {"other": "other\n"})
+    branch = host.commit(host.main, {"other": "other\n"} | (vendored if has_picked_them else {}))
     parent.push(vendored)
     tree = host.tree(host.commit(branch, vendored))
     neighbour = host.git("commit-tree", tree, "-p", branch, "-p", host.main, "-m", "Merge main")
     await parent.land({}, dict.fromkeys(vendored))
     assert not await parent.is_undone(neighbour)
+
+
+async def test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back(parent, host):
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    await parent.land({"other": "other\n"}, vendored)
+    adder = parent.commit
+    await parent.land({}, dict.fromkeys(vendored))
+    tree = host.tree(host.commit(host.main, vendored))
+    kept = host.git("commit-tree", tree, "-p", adder, "-p", host.main, "-m", "Merge main")
+    moved = host.commit(kept, dict.fromkeys(vendored) | {f"new/{path}": vendored[path] for path in vendored})
+    assert await parent.is_undone(moved)
 
 
 async def test_a_deleted_file_that_a_merge_itself_adds_has_come_back(parent, host):

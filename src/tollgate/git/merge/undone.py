@@ -25,6 +25,7 @@ from tollgate.runtime.turns import Turns
 # For one change: the files of that work that others have edited, and the comparisons that may excuse them.
 MOST_FILES = 2000
 MOST_STEPS = 200
+FEW_FILES = MOST_STEPS // 4
 REMEMBERED = 100
 # Even the longest then fit on a command line.
 PATHS_A_COMMAND = 400
@@ -132,35 +133,30 @@ class UndoneWork:
             return set()
         between = self._mirror.ancestry.between
         commits = [*await between([main.commit], [since]), *await between(onto.heads, [main.history])]
-        options = "--stdin", "-r", "-m", "-z", "--name-only", "--diff-filter=A"
+        added = set[bytes]().union(*(await self._by_commit(commits, paths, "A")).values())
+        if len(added) <= FEW_FILES:
+            return added
+        # Too many to trace one by one. But a merge of main seems to add them all, and only a move matters.
+        removals = await self._by_commit(commits, added, "D")
+        steps = [(parent, commit) for commit in removals for parent in self._objects.parents_of(commit)]
+        if len(steps) > MOST_STEPS:
+            return added
+        return added & {path for step in steps for path in await renames_between(self._mirror, *step)}
+
+    async def _by_commit(self, commits: list[str], paths: Set[bytes], status: str) -> dict[str, set[bytes]]:
+        """Those of `paths` that have this status in a commit's diff with any of its parents."""
+        options = "--stdin", "-r", "-m", "-z", "--name-only", f"--diff-filter={status}"
         asked = "".join(f"{commit}\n" for commit in commits).encode()
-        names, added = [f":(literal){os.fsdecode(path)}" for path in paths], set[bytes]()
+        names = [f":(literal){os.fsdecode(path)}" for path in paths]
         by_commit = {commit.encode(): set[bytes]() for commit in commits}
         for first in range(0, len(names), PATHS_A_COMMAND):
             some, found = names[first : first + PATHS_A_COMMAND], set[bytes]()
+            output = await self._mirror.git("diff-tree", *options, "--", *some, stdin=asked)
             # Each commit is followed by its paths.
-            for word in (await self._mirror.git("diff-tree", *options, "--", *some, stdin=asked)).split(
-                b"\0"
-            ):
+            for word in output.split(b"\0"):
                 found = by_commit.get(word, found)
                 found.update({word} & paths)
-        for commit, found in by_commit.items():
-            if found := found - added:
-                added |= found - await self._only_taken_over(commit.decode(), found)
-        return added
-
-    async def _only_taken_over(self, commit: str, paths: Set[bytes]) -> set[bytes]:
-        """Those that a merge took from one side, when the other had forked before they were added."""
-        first, *others = self._objects.parents_of(commit) or [commit]
-        if not others:
-            return set()
-        bases = await self._mirror.ancestry.merge_bases(first, others)
-        sides, forks = ([_files_in(self._mirror, id) for id in ids] for ids in ([first, *others], bases))
-        return {
-            path
-            for path in paths
-            if any(side.entry(path).id for side in sides) and not any(fork.entry(path).id for fork in forks)
-        }
+        return {commit.decode(): found for commit, found in by_commit.items() if found}
 
     async def _settled_by_git(
         self, files: Files, shown_from: str, merged_from: str, onto: Merged
