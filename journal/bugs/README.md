@@ -181,6 +181,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-heads-that-came-and-went](new-heads-that-came-and-went.md): A top landed a bottom's commit that had been its head only while the gate was not looking
 - [new-hidden-dependency](new-hidden-dependency.md): A pull request landed though it depended on an open issue that the gate could not read
 - [new-hidden-endings-counted](new-hidden-endings-counted.md): `report` and `trends` counted endings that were not yet shown
+- [new-holes-in-lost-history](new-holes-in-lost-history.md): `retry` could still bring back a commit that was forced off main
 - [new-ignored-submodule](new-ignored-submodule.md): The move of an ignored submodule landed untested
 - [new-index-after-two-restores](new-index-after-two-restores.md): After two restores, `search` and `report` lacked changes for good
 - [new-inner-pytest-deletes-old-runs](new-inner-pytest-deletes-old-runs.md): A test hung while its job deleted an earlier run of the suite

@@ -40,3 +40,15 @@ The project found these by reading the fixes above.
 **What it can't know.** A failure that came after the origin last took a push is lost with the store, as a result on a dead worker is.
 
 **Dropped unbuilt.** Giving every queued change the last landings after a restore needs no new field, but it would not cover a diff of every file, and one red package among those landings would pause the gate.
+
+## A lost store after the upgrade
+
+**Found by** an independent, model-run tester of the fixes above. B failed behind A under 0.3.0, and both were withdrawn. After the upgrade and a take-over, B's retry landed on the narrow diff.
+
+**Cause.** What the upgrade recalls was only in the store. The origin kept the endings that 0.3.0 had written.
+
+**Fix.** The first leader after an upgrade already looks for endings that the origin lacks. One that does not say what its commit failed with now counts as missing, and is written again.
+
+**Test.** `test_so_does_it_if_the_store_is_lost_after_the_upgrade`, which failed before the fix. The tester's script holds.
+
+**Cost.** The endings of up to 200 commits are pushed once more. It was not timed.

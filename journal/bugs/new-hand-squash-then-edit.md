@@ -16,6 +16,7 @@ The pull request used to be told that it "did not land". It is now told that it 
 | Ask the forge at each conflict | A slow forge would hold up the merging of the whole chain, and the tops would still fail. |
 | At a conflict, look on main for a commit that holds the work | An open pull request that restores such work would be closed as merged. |
 | Link the squash into the history when main is read | Each outside push would cost a merge for each queued change on its files, and a push of the fence in the middle of a read. It would also put gates that never squash under the rules for squashes. |
+| At a conflict, land the change with main's own tree, if a push since its approval was exactly its squash | In plain git, `git merge -s ours` does let the top merge. But `git merge` conflicts for both, so this would break the promise that every tree is git's, which the audit checks. It would also report `merged` when main had undone the work before the edit. |
 
 **Test.** `test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed`, `test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines`, which is expected to fail, and `test_a_revert_of_a_squash_by_hand_says_which_commit_to_revert` in `tests/forge/test_stacks.py`.
 

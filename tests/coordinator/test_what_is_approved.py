@@ -21,6 +21,14 @@ def purge(host, commit):
     host.git("gc", "--quiet", "--prune=now")
 
 
+async def push(site, *tips):
+    """From outside, each once the gate has stored the one before, and told the fence."""
+    leader = site.current.leader
+    for tip in tips:
+        site.host.set_main(tip)
+        await until(lambda tip=tip: leader.engine.state.main == tip and leader._outbox.is_empty)
+
+
 async def retry(site, *ids, key="once"):
     request = RetryRequest(changes=list(ids), key=key)
     return (await site.ask(lambda service: service.retry(request, THE_GATE))).changes
@@ -138,6 +146,65 @@ async def test_nor_does_it_once_the_older_of_those_commits_are_back(site, leader
         assert await retry(site, other.id, key="another")
 
 
+async def test_nor_does_it_on_a_new_leader_that_lacks_what_a_lost_squash_stood_for(site):
+    site.configure("repo", merge_method="squash")
+    await site.elect()
+    host, site.farm.held = site.host, True
+    secret = host.change("Secret", older := host.change("Older"))
+    host.set_main(older)
+    sibling = await site.approve(host.change("C", secret))
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
+    site.farm.held = False
+    # A branch keeps the squash on the host.
+    host.change("On the squash", (await site.verdict(sibling.id)).merged_as)
+    await push(site, host.first, older)
+    await site.verdict((await site.approve(host.change("Later", older))).id)
+    await site.elect()
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
+
+
+async def test_nor_does_it_if_the_tip_is_purged_and_the_older_commits_came_back_twice(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    secret = host.change("Secret", older := host.change("Older"))
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
+    await push(site, later := host.change("Later", secret), host.first, older)
+    await withdraw(site, await site.approve(host.change("C")))
+    await push(site, host.first, older)
+    purge(host, later)
+    await site.elect()
+
+    with pytest.raises(Conflict, match="bring back commit"):
+        await retry(site, change.id)
+
+
+async def test_nor_does_it_if_the_tip_is_purged_and_the_lost_commit_is_the_changes_own(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, change := await site.approve(secret := host.change("Secret")))
+    await push(site, later := host.change("Later", secret))
+    await site.current.kill()
+    host.set_main(host.first)
+    purge(host, later)
+    await site.elect()
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
+
+
+async def test_a_purge_of_history_that_stays_off_main_bars_no_other_retry(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, other := await site.approve(host.change("D", host.change("C"))))
+    await push(site, later := host.change("Later", host.change("Secret")), host.first)
+    purge(host, later)
+    await site.elect()
+
+    assert await retry(site, other.id)
+
+
 async def test_a_leader_does_not_ask_for_the_commits_that_a_lost_landing_names(site, monkeypatch):
     host, asked = site.host, []
     host.set_main(
@@ -198,6 +265,41 @@ async def test_a_restore_does_not_bar_the_retry_of_what_was_approved_anew_after_
     host.set_main(host.first)
     site.farm.held = True
     await withdraw(site, anew := await site.approve(host.change("B", dropped)))
+    await catch_up_from(site, backup)
+
+    assert await retry(site, anew.id)
+
+
+async def test_a_restore_sees_that_main_has_lost_a_commit_for_the_second_time(site):
+    await site.elect()
+    host, site.farm.held, backup = site.host, True, await take_backup(site)
+    await push(site, secret := host.change("Secret"), host.first)
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
+    await push(site, secret)
+    await restore_into(site, backup)
+    host.set_main(host.first)
+    await lead_until_caught_up(site)
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
+
+
+@pytest.mark.parametrize("is_purged", [False, True])
+@pytest.mark.parametrize("lost", ["the backup's main", "the last landing"])
+async def test_a_restore_does_not_take_a_known_forced_push_for_a_new_one(site, lost, is_purged):
+    await site.elect()
+    host, backup = site.host, await take_backup(site)
+    if lost == "the last landing":
+        dropped = (await site.verdict((await site.approve(host.change("A"))).id)).merged_as
+    else:
+        await push(site, dropped := host.change("A"))
+        backup = await take_backup(site, "later")
+    await push(site, tip := host.change("Later", dropped), host.first)
+    site.farm.held = True
+    below = host.change("C") if is_purged else dropped
+    await withdraw(site, anew := await site.approve(host.change("B", below)))
+    for commit in (dropped, tip) if is_purged else ():
+        purge(host, commit)
     await catch_up_from(site, backup)
 
     assert await retry(site, anew.id)

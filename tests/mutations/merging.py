@@ -70,19 +70,27 @@ LISTED = {
         ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
     ],
     ("coordinator/landing/recovery.py", "tests/coordinator/test_what_is_approved.py"): [
-        ("a restore sees the loss of a push", "[told.main, *fence", "[*fence"),
-        ("a restore sees the loss of a landing", ", *fence.commits[-1:]]", "]"),
-        ("a known loss keeps its id", " if tip not in known for", " for"),
+        ("a restore sees the loss of a push", "(fence.orders and fence.orders.main) or ", ""),
+        ("a restore sees the loss of a landing", "next(reversed(fence.commits), None)", "None"),
+        ("a known loss keeps its id", "main_now.commit if is_told else None", "None"),
+    ],
+    ("git/origin/origin.py", "tests/coordinator/test_what_is_approved.py"): [
+        ("a landing outdates the fence's main", 'replace(fence.orders, main="")', "fence.orders"),
     ],
     ("git/mirror/lost.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a new leader fetches the lost tips", "ends.keys() - {UNREAD}", "()"),
         ("a tip that is gone is no proof", "return [tip, UNREAD]", "return []"),
+        ("nor is a lost squash without its commit", "*tips, *await _named_by(mirror, lost)]", "*tips]"),
+        ("a later loss may hold an earlier one's root", "is_any_back |= any(", "is_any_back = any("),
     ],
     ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
         ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),
     ],
     ("coordinator/storage/upgrade.py", "tests/upgrade/test_old_failures.py"): [
         ("the upgrade recalls the changes ahead", "if _is_missing(each, change))", "if False)"),
+    ],
+    ("git/origin/endings.py", "tests/upgrade/test_old_failures.py"): [
+        ("the origin gets what the upgrade recalls", "each.change.commit not in failed", "True"),
     ],
     ("audit/merge_checks.py", "tests/audit/test_checks.py"): [
         ("no part of squashed work is dropped", '"content", not paths,', '"content", True,'),

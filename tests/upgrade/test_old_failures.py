@@ -5,10 +5,21 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
+from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.conftest import eager_snapshots, site  # noqa: F401
+from tests.coordinator.rig import until
 from tests.coordinator.test_diffs import Jobs
 from tests.coordinator.test_history import all_archived
+from tests.coordinator.test_what_is_approved import withdraw
+from tollgate.coordinator.landing import outbox
 from tollgate.coordinator.storage import snapshots
+
+
+async def as_of_format_3(site, leader):  # noqa: F811
+    await leader.kill()
+    old = replace(await snapshots.load_state(site.store), format=3, failed_with={}, newest_endings="")
+    snapshot = zlib.compress(b"\n".join(snapshots.snapshot_lines(old)))
+    await site.store.save_snapshot(leader.term, snapshot)
 
 
 @pytest.mark.parametrize("is_archived", [False, True])
@@ -34,9 +45,25 @@ async def test_a_commit_that_failed_before_the_upgrade_runs_those_tests_again(
     if is_archived:
         request.getfixturevalue("eager_snapshots")
         await all_archived(site)
-    await leader.kill()
-    old = replace(await snapshots.load_state(site.store), format=3, failed_with={})
-    snapshot = zlib.compress(b"\n".join(snapshots.snapshot_lines(old)))
-    await site.store.save_snapshot(leader.term, snapshot)
+    await as_of_format_3(site, leader)
     await site.elect()
+    assert jobs.diffs[(await jobs.of(await site.approve(code, "again"))).id] == {"a/test", "b/code"}
+
+
+async def test_so_does_it_if_the_store_is_lost_after_the_upgrade(site, monkeypatch):  # noqa: F811
+    jobs, host, ending_of = Jobs(site, monkeypatch), site.host, outbox.ending_of
+    leader, backup = await site.elect(), await take_backup(site)
+    with monkeypatch.context() as patch:
+        patch.setattr(outbox, "ending_of", lambda *facts: replace(ending_of(*facts), failed_with=()))
+        test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+        first, second = await site.approve(test), await site.approve(code)
+        await jobs.end(await jobs.of(second), passes=False)
+        await withdraw(site, first, second)
+        await as_of_format_3(site, leader)
+    upgraded = (await site.elect()).leader
+    await until(lambda: upgraded.engine.state.newest_endings)
+
+    await catch_up_from(site, backup)
+    await resume(site)
+
     assert jobs.diffs[(await jobs.of(await site.approve(code, "again"))).id] == {"a/test", "b/code"}

@@ -386,8 +386,9 @@ def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
         return Conflict(f"that commit was withdrawn, as change {change.id}, after this request was made")
     within = applicant.within
     if within is not None and (more := [commit for commit in found.covers if commit not in within]):
+        below = next((commit for commit in more if commit != found.commit), found.commit)
         return Conflict(
-            f"it would bring back commit {more[0][:12]}, which was taken off main, or may have been:"
+            f"it would bring back commit {below[:12]}, which was taken off main, or may have been:"
             " rebase it, or approve it anew if that commit is to land"
         )
     return None

@@ -41,11 +41,12 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
 
 def _still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> frozenset[str]:
     """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
+    if change.id < lost.unknown_below:
+        return frozenset()
     needs = set(change.needs)
     later = (c for c in change.covers if (id := merged_in.get(c, 0)) > change.id or id in needs)
     taken_off = (c for c in change.covers if lost.commits.get(c, 0) > change.id)
-    covers = [change.commit] if change.id < lost.unknown_below else change.covers
-    return frozenset(covers).difference(later, change.landed_meanwhile, taken_off)
+    return frozenset(change.covers).difference(later, change.landed_meanwhile, taken_off)
 
 
 class Retry:

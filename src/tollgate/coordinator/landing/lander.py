@@ -180,7 +180,8 @@ class Lander:
         await self.confirm_main()
         return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main())
 
-    async def _read(self) -> None:
+    async def _read(self, compared: str | None = None) -> None:
+        """`compared` is a later main than the state's, up to which every forced push is on record."""
         self._reads += 1
         main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
         if main.commit == self._state.main:
@@ -195,7 +196,7 @@ class Lander:
             covered = set[str]().union(*(change.covers for change in known if change.commit in outside))
             if self._state.main and main.commit != self._state.recovered_landing:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
-                if lost := await ends_of_lost(self._mirror, self._state.main, main):
+                if lost := await ends_of_lost(self._mirror, compared or self._state.main, main):
                     self._engine.submit(Gate.forced_off, lost[:MOST_FORCED_OFF])
             await self._report_in_turns(main, arrived)
             self._report(main, arrived, reached := sorted(covered.difference(outside)))

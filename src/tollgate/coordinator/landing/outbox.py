@@ -145,7 +145,8 @@ class Outbox:
                 self._record_saved(())
 
     async def _write_missing(self) -> None:
-        kept, end = await ended_ids(self._mirror.git, self._origin.newest_endings), self._state.next_change
+        kept = await ended_ids(self._mirror.git, self._origin.newest_endings, self._state.failed_with)
+        end = self._state.next_change
         for first in range(1, end, ENDINGS_A_PUSH):
             ids = [id for id in range(first, min(first + ENDINGS_A_PUSH, end)) if id not in kept]
             if missing := {each.id for each in await self._archive.changes(ids) if each.state != "queued"}:

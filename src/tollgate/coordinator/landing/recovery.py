@@ -23,9 +23,9 @@ from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import Landed
-from tollgate.git.mirror.lost import ends_of_lost, still_lost
+from tollgate.git.mirror.lost import ends_of_lost
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.origin.fence import Fence, Orders
+from tollgate.git.origin.fence import Fence
 from tollgate.git.origin.pins import Pin
 from tollgate.store.interface import RestoreMark, Store, Term
 
@@ -87,8 +87,12 @@ class Recovery:
         skips = next_change, next_build, first, index - first
         self._write(r.Restored(self._now(), *skips, mark.took_over, stale_refs=trace.refs == "stale"))
 
-    async def catch_up(self, trace: Trace, *, unpinned_have_ended: bool = False) -> None:
-        """Safe to repeat. `unpinned_have_ended` is for an origin that kept no endings."""
+    async def catch_up(self, trace: Trace, *, unpinned_have_ended: bool = False) -> str | None:
+        """Safe to repeat. `unpinned_have_ended` is for an origin that kept no endings.
+
+        Returns the present main if the fence told of a forced push since the backup. What main has lost up to
+        there is then on record, and to compare it with the backup's main would date that loss anew.
+        """
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
         # Before the changes end, and take their builds along.
@@ -131,7 +135,8 @@ class Recovery:
         unconfirmed = told.untraced if told and told.index > state.orders_index else state.untraced
         doubted = {*untraced, *unconfirmed}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
-        for record in list(orders.catching_up(state, told, self._now())) if told else ():
+        records = list(orders.catching_up(state, told, self._now())) if told else []
+        for record in records:
             self._write(record)
         if forced_off:
             self._engine.submit(Gate.forced_off, forced_off)
@@ -141,17 +146,13 @@ class Recovery:
         log.warning("caught up from the origin", queued=listed(state.queue), unknown=listed(unknown))
         widened = told.widened if told else {}
         self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main, widened))
+        is_told = not state.took_over and any(isinstance(each, r.ForcedOff) for each in records)
+        return main_now.commit if is_told else None
 
     async def _lost_meanwhile(self, fence: Fence, main: Main) -> list[str]:
         """What was forced off main after the last leader had read it. See `ends_of_lost`."""
-        told = fence.orders or Orders(0)
-        tips = filter(None, [told.main, *fence.commits[-1:]])
-        ends = {tip: await ends_of_lost(self._mirror, tip, main) for tip in tips}
-        if not any(ends.values()):
-            return []
-        known = (await still_lost(self._mirror, self._state.forced_off | told.forced_off, main)).commits
-        news = (commit for tip in ends if tip not in known for commit in ends[tip])
-        return [*dict.fromkeys(news)][:MOST_FORCED_OFF]
+        tip = (fence.orders and fence.orders.main) or next(reversed(fence.commits), None)
+        return (await ends_of_lost(self._mirror, tip, main))[:MOST_FORCED_OFF] if tip else []
 
     def _shrink_to(self, pins: Sequence[Pin]) -> None:
         """A pin is made again when main gets a commit that its change covered."""

@@ -124,13 +124,14 @@ class Takeover:
         if self._branch is BranchState.REFUSED:
             self._move_to(BranchState.BEHIND)
 
-    async def run(self, read_main: Callable[[], Awaitable[None]]) -> None:
+    async def run(self, read_main: Callable[[str | None], Awaitable[None]]) -> None:
         """Ends in `HOLDING` or `LOOKING`, unless it raises. Safe to repeat after an error."""
         if self._branch is BranchState.LOOKING:
             return
+        compared = None
         if not self._repo.dry_run:
             await self._take_fence()
-            await self._adopt()
+            compared = await self._adopt()
         elif await self._is_copy_of_live_gate():
             self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
             self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
@@ -138,7 +139,7 @@ class Takeover:
             return
         else:
             await self._begin_dry_run()
-        await read_main()
+        await read_main(compared)
         self._move_to(BranchState.HOLDING)
 
     async def _is_copy_of_live_gate(self) -> bool:
@@ -300,9 +301,10 @@ class Takeover:
         steps = [(step.build, step.tree) for step in landing.steps]
         return [commits[step] for step in steps] if commits.keys() >= set(steps) else []
 
-    async def _adopt(self) -> None:
+    async def _adopt(self) -> str | None:
+        """Returns what `Recovery.catch_up` does."""
         # Read again: an old leader could drop pins until the fence moved.
-        state, origin = self._state, self._origin
+        state, origin, compared = self._state, self._origin, None
         pins, fence = await origin.read_pins(), await origin.last_fence()
         if state.known_below is not None:
             pins_tell_all = self._format_1.origin_lacks_endings and not (
@@ -312,7 +314,7 @@ class Takeover:
             lost = (first for first, end in state.lost_ids if first < end)
             endings = await origin.read_endings(min([state.known_below, *state.queue, *lost]))
             trace = Trace(fence, pins, await self._landings(), endings)
-            await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
+            compared = await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
         elif self._branch is BranchState.TAKING:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
             unrecorded = self._last_epoch, state.next_change
@@ -321,6 +323,7 @@ class Takeover:
         self._pins.outbox.fence_taken(fence)
         await self._pins.adopt(pins)
         await self._format_1.finish()
+        return compared
 
 
 def _epoch_of(fence: Fence, pins: Sequence[Pin]) -> int:

@@ -1,6 +1,6 @@
 """Which commits a forced push took off main."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.base.errors import Unavailable
@@ -26,9 +26,12 @@ async def lost_from(
         return await mirror.ancestry.between(known, [main.history], limit=MOST_LOST) if known else {}
 
     lost = await outside_main(tips)
-    # A squash is no child of the commit that it stands for, and only names it.
-    named = [each.commit for landed in await read_landings(mirror.git, [*lost]) for each in landed.changes]
-    return lost | await outside_main(named)
+    return lost | await outside_main(await _named_by(mirror, lost))
+
+
+async def _named_by(mirror: Mirror, commits: Collection[str]) -> list[str]:
+    """A squash is no child of the commit that it stands for, and only names it."""
+    return [each.commit for landed in await read_landings(mirror.git, commits) for each in landed.changes]
 
 
 async def ends_of_lost(mirror: Mirror, tip: str, main: Main) -> list[str]:
@@ -55,15 +58,16 @@ class Lost(NamedTuple):
 async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main) -> Lost:
     """All that main still lacks, from the `ends_of_lost` of each forced push, with its id."""
     # This leader may never have seen them.
-    for problem in (await mirror.fetch(ends.keys() - {UNREAD})).values():
-        if isinstance(problem, Unavailable):
-            raise problem
-    found, unknown_below = dict[str, int](), 0
-    for id in sorted(set(ends.values())):
+    await mirror.fetch(ends.keys() - {UNREAD})
+    found, unknown_below, is_any_back = dict[str, int](), 0, False
+    # Newest first: a commit that main has lost twice is listed only with the later id.
+    for id in sorted(set(ends.values()), reverse=True):
         tips = [commit for commit in ends if ends[commit] == id]
         lost = await lost_from(mirror, tips, main, fetching=False)
-        found |= dict.fromkeys([*tips, *lost], id)
-        known = [*filter(mirror.has, tips)]
-        if UNREAD in tips or (len(known) < len(tips) and not lost.keys() >= set(known)):
-            unknown_below = id
+        found = dict.fromkeys([*tips, *lost], id) | found
+        is_any_back |= any(mirror.has(tip) and tip not in lost for tip in tips)
+        # Until one of its oldest commits is back, those stand for all of a lost history.
+        needed = [*tips, *await _named_by(mirror, lost)] if is_any_back else []
+        if UNREAD in tips or not all(map(mirror.has, needed)):
+            unknown_below = max(unknown_below, id)
     return Lost(found, unknown_below)

@@ -57,7 +57,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     untraced: tuple[int, ...] = ()
     # By commit that a forced push took off main: the first change that was approved after that.
     forced_off: dict[str, int] = {}
-    # Main as the gate knew it. With the last landing, it shows what main lost while no leader ran.
+    # Main as the gate knew it, until a landing follows. It shows what main lost while no leader ran.
     main: str = ""
     # As `State.widened`.
     widened: dict[int, tuple[Span, ...]] = {}

@@ -167,6 +167,7 @@ class Origin:
                 kept = landed.history if landed.history != landed.commit else seen.history
                 fence = replace(seen.fence, mark=mark, landing=landing_id, commits=commits)
                 fence = self._carrying(fence, _with_commits(endings, steps, commits), orders)
+                fence = replace(fence, orders=fence.orders and replace(fence.orders, main=""))
                 edits = self._dropping(unpin, with_landing=True) if with_pins else {}
                 try:
                     await self._push_fenced(seen, fence, kept, edits, (base, landed.commit))
