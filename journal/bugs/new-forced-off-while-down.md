@@ -13,6 +13,6 @@ It also did so after a plain failover, if the older part of the lost history had
 
 **Cost.** One push of the fence after each push from outside, unless a landing comes first. A retry asks the origin for lost tips that the mirror lacks. Neither was timed.
 
-**A first fix was too narrow.** It only fetched the old tip, and the second tester pointed out that a host may purge that. If the gate can't read the tip, and the lost history's first commit is unknown or back on main, it now refuses to retry any earlier change of more than one commit. The author approves it anew. The cases with a purge in those two tests show that. [Five holes in these rules](new-holes-in-lost-history.md) were found next.
+**A first fix was too narrow.** It only fetched the old tip, and the second tester pointed out that a host may purge that. If the gate can't read the tip, and the lost history's first commit is unknown or back on main, it now refuses to retry any earlier change of more than one commit. The author approves it anew. The cases with a purge in those two tests show that. [Holes in these rules](new-holes-in-lost-history.md) were found next.
 
 **Dropped unbuilt.** A new kind of record would have made each outside push an order. A backup taken just before the fence had it would then look newer than its fence, and its whole queue would need confirming. So the fence's copy is compared with the state directly, and has no index.

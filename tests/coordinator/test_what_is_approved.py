@@ -9,8 +9,10 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_revert import land_first
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.errors import Conflict, TollgateError
+from tollgate.coordinator.landing import lander
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.core.model import Change
+from tollgate.git.mirror import lost as lost_history
 
 
 def purge(host, commit):
@@ -203,6 +205,37 @@ async def test_a_purge_of_history_that_stays_off_main_bars_no_other_retry(site):
     await site.elect()
 
     assert await retry(site, other.id)
+
+
+@pytest.mark.parametrize("why", ["the change is newer", "the oldest is not back"])
+async def test_a_retry_does_not_ask_for_lost_commits_that_cannot_matter(site, monkeypatch, why):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, change := await site.approve(host.change("B")))
+    await push(site, later := host.change("Later", older := host.change("Older")), host.first)
+    if why == "the change is newer":
+        await push(site, older)
+        await withdraw(site, change := await site.approve(host.change("C")))
+    purge(host, later)
+    fetcher, asked = (await site.elect()).leader._mirror._fetcher, []
+    ask_for = fetcher._ask_for
+    monkeypatch.setattr(fetcher, "_ask_for", lambda commit: asked.append(commit) or ask_for(commit))
+
+    assert await retry(site, change.id)
+    assert later not in asked
+
+
+async def test_a_lost_history_with_more_roots_than_are_remembered_is_read_from_its_tip(site, monkeypatch):
+    for module in (lander, lost_history):
+        monkeypatch.setattr(module, "MOST_FORCED_OFF", 1)
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, change := await site.approve(host.change("B", secret := host.change("Secret"))))
+    await push(site, host.change("Later", secret), host.first)
+    await site.elect()
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
 
 
 async def test_a_leader_does_not_ask_for_the_commits_that_a_lost_landing_names(site, monkeypatch):

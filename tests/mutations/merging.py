@@ -78,10 +78,11 @@ LISTED = {
         ("a landing outdates the fence's main", 'replace(fence.orders, main="")', "fence.orders"),
     ],
     ("git/mirror/lost.py", "tests/coordinator/test_what_is_approved.py"): [
-        ("a new leader fetches the lost tips", "ends.keys() - {UNREAD}", "()"),
+        ("a new leader fetches the lost tips", "await mirror.fetch(tips)", "pass"),
         ("a tip that is gone is no proof", "return [tip, UNREAD]", "return []"),
         ("nor is a lost squash without its commit", "*tips, *await _named_by(mirror, lost)]", "*tips]"),
-        ("a later loss may hold an earlier one's root", "is_any_back |= any(", "is_any_back = any("),
+        ("a later loss may hold an earlier one's root", "roots_suffice &= ", "roots_suffice = "),
+        ("forgotten roots stand for nothing", "len(ends) < MOST_FORCED_OFF", "True"),
     ],
     ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
         ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),

@@ -58,7 +58,7 @@ class Retry:
         state: State,
         archive: Archive,
         history: HistoryQueries,
-        forced_off: Callable[[], Awaitable[Lost]],
+        forced_off: Callable[[int], Awaitable[Lost]],
     ) -> None:
         self._forced_off = forced_off
         self._request, self._state, self._archive, self._history = request, state, archive, history
@@ -98,7 +98,7 @@ class Retry:
         """
         wave: dict[str, Renewal] = {}
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
-        lost = await self._forced_off()
+        lost = await self._forced_off(min(change.id for change in self._chosen.values()))
         for change in await self._parents_first():
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}

@@ -176,9 +176,9 @@ class Lander:
         except TimeoutError:
             raise Unavailable("main has moved, and is being read: try again") from None
 
-    async def forced_off(self) -> Lost:
+    async def forced_off(self, after: int) -> Lost:
         await self.confirm_main()
-        return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main())
+        return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main(), after)
 
     async def _read(self, compared: str | None = None) -> None:
         """`compared` is a later main than the state's, up to which every forced push is on record."""

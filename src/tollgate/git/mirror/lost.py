@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.base.errors import Unavailable
+from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.git.commits import read_landings
 from tollgate.git.mirror.mirror import Main, Mirror
 
@@ -55,19 +56,23 @@ class Lost(NamedTuple):
     unknown_below: int = 0
 
 
-async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main) -> Lost:
-    """All that main still lacks, from the `ends_of_lost` of each forced push, with its id."""
-    # This leader may never have seen them.
-    await mirror.fetch(ends.keys() - {UNREAD})
-    found, unknown_below, is_any_back = dict[str, int](), 0, False
+async def still_lost(mirror: Mirror, ends: Mapping[str, int], main: Main, after: int) -> Lost:
+    """What main has lost since change `after` was approved, from the `ends_of_lost` of each forced push."""
+    found, unknown_below = dict[str, int](), 0
+    # The oldest commits of a lost history stand for all of it, unless one is back or has been forgotten.
+    roots_suffice = len(ends) < MOST_FORCED_OFF
     # Newest first: a commit that main has lost twice is listed only with the later id.
-    for id in sorted(set(ends.values()), reverse=True):
+    for id in sorted({id for id in ends.values() if id > after}, reverse=True):
         tips = [commit for commit in ends if ends[commit] == id]
         lost = await lost_from(mirror, tips, main, fetching=False)
-        found = dict.fromkeys([*tips, *lost], id) | found
-        is_any_back |= any(mirror.has(tip) and tip not in lost for tip in tips)
-        # Until one of its oldest commits is back, those stand for all of a lost history.
-        needed = [*tips, *await _named_by(mirror, lost)] if is_any_back else []
-        if UNREAD in tips or not all(map(mirror.has, needed)):
+        roots_suffice &= lost.keys() >= set(filter(mirror.has, tips))
+        if UNREAD in tips:
             unknown_below = max(unknown_below, id)
+        elif not roots_suffice:
+            # This leader may never have seen them.
+            await mirror.fetch(tips)
+            lost = await lost_from(mirror, tips, main, fetching=False)
+            if not all(map(mirror.has, [*tips, *await _named_by(mirror, lost)])):
+                unknown_below = max(unknown_below, id)
+        found = dict.fromkeys([*tips, *lost], id) | found
     return Lost(found, unknown_below)
