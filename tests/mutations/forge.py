@@ -472,7 +472,7 @@ LISTED = (
     (
         "git/mirror/lost.py",
         "what a lost squash stood for is lost too",
-        "await outside_main(named)",
+        "await outside_main(await _named_by(mirror, lost))",
         "()",
         f"{SPENT}a_request_from_before_a_forced_push_does_not_bring_back_what_that_removed[github-squash]",
     ),
