@@ -162,6 +162,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-credentials-elsewhere](new-credentials-elsewhere.md): A job read listed credentials that were not in their usual place
 - [new-deadly-change-on-one-machine](new-deadly-change-on-one-machine.md): A change that always took the same machine down was retried for ever
 - [new-deep-retry-deposes-leaders](new-deep-retry-deposes-leaders.md): The retry of a deep stack deposed leader after leader
+- [new-down-meets-reused-id](new-down-meets-reused-id.md): `down` failed on a busy machine
 - [new-drain-after-failover](new-drain-after-failover.md): A drain just after a failover was told that its machine did not exist
 - [new-dry-run-copies-lfs](new-dry-run-copies-lfs.md): A dry run copied a fork's LFS content to the origin
 - [new-duplicate-stays-green](new-duplicate-stays-green.md): An open duplicate kept the green status of a squash that was reverted

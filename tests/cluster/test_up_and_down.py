@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Gate, run, until
+from tollgate.local.processes import GONE
 
 
 def running(gate: Gate) -> set[int]:
@@ -49,7 +50,7 @@ def test_nodes_that_up_did_not_live_to_record_never_begin(gate):
     recorded = gate.pids()
 
     def launcher() -> list[psutil.Process]:
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(*GONE, psutil.AccessDenied):
             return [child for child in up.children() if "tollgate.cli.launch" in child.cmdline()]
         return []
 

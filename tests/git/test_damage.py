@@ -4,11 +4,11 @@ import contextlib
 import os
 import re
 
-import psutil
 import pytest
 
 from tests.git.harm import HARMS, SEEDS, damage_all
 from tests.git.rig import LINES
+from tests.pool.pids import descendants_with
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import git
 from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
@@ -27,11 +27,8 @@ FILES = {
 
 async def test_reading_goes_on_after_the_death_of_its_git(host, leader):
     await leader.origin.read_main()
-    for process in psutil.Process().children():
-        # Another child may end meanwhile.
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if f"--git-dir={leader.mirror.git_dir}" in process.cmdline():
-                process.kill()
+    for process in descendants_with(f"--git-dir={leader.mirror.git_dir}"):
+        process.kill()
     with pytest.raises(Unavailable):
         leader.mirror.objects.read(tree := bytes.fromhex(host.tree("main")))
     assert b"README" in leader.mirror.objects.read(tree)

@@ -1,9 +1,9 @@
 import asyncio
 
-import psutil
 import pytest
 
 from tests.git.rig import LINES, approval
+from tests.pool.pids import descendants_with
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged
@@ -45,8 +45,7 @@ async def test_a_rewritten_main_conflicts_with_everything(host, leader):
 async def test_merging_survives_the_death_of_its_git(host, leader):
     commit = host.change("a")
     before = await leader.merged(host.first, commit)
-    own = (each for each in psutil.Process().children() if str(leader.folder) in " ".join(each.cmdline()))
-    [process] = [each for each in own if "merge-tree" in each.cmdline()]
+    [process] = descendants_with(f"--git-dir={leader.mirror.git_dir}", "merge-tree")
     process.kill()
     assert (await leader.merged(host.first, commit)).tree == before.tree
 

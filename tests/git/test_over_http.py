@@ -85,7 +85,7 @@ async def serving_to(host, accounts):
     @web.middleware
     async def sign_in(request, handler):
         for child in psutil.Process().children(recursive=True):
-            with contextlib.suppress(psutil.Error):
+            with contextlib.suppress(psutil.Error, FileNotFoundError):
                 command_lines.append(" ".join(child.cmdline()))
         if base64.b64decode(request.headers.get("Authorization", "").removeprefix("Basic ")) not in accounts:
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": 'Basic realm="origin"'})

@@ -7,6 +7,7 @@ import msgspec
 import psutil
 import pytest
 
+from tests.pool.pids import ENDED
 from tollgate.local import ports, processes
 from tollgate.local.manifest import Node
 from tollgate.local.ports import reserve_ports
@@ -47,6 +48,25 @@ async def test_terminate_ends_a_paused_process_and_what_it_left_behind():
         await processes.terminate([parent])
         assert processes.find(child) is None
         assert parent.wait() is not None
+
+
+@pytest.fixture
+def ids_are_reused(monkeypatch):
+    """Each process that has ended is still listed, and has a successor when psutil looks for it again."""
+    listed, exists = psutil.pids, os.path.exists
+    monkeypatch.setattr(psutil, "pids", lambda: [*listed(), ENDED])
+    monkeypatch.setattr(os.path, "exists", lambda path: str(path).startswith("/proc/") or exists(path))
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+async def test_terminate_passes_over_an_id_that_changes_hands(sleeper, ids_are_reused, has_ended):
+    process = psutil.Process(sleeper.pid)
+    if has_ended:
+        sleeper.kill()
+        sleeper.wait()
+    await processes.terminate([process])
+    assert sleeper.poll() is not None
+    processes.send([process], signal.SIGKILL)
 
 
 def test_no_port_is_handed_out_twice():

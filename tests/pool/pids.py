@@ -6,6 +6,8 @@ from pathlib import Path
 
 import psutil
 
+from tollgate.local.processes import GONE, with_descendants
+
 # Prints a line that names the shell that runs it. A namespace's number is reused, hence the start time.
 NAME_SELF = 'echo $(readlink /proc/$$/ns/pid) $$ $(cut -d" " -f22 /proc/$$/stat)'
 # Above any id that Linux gives.
@@ -14,6 +16,16 @@ ENDED = 2**22 + 1
 
 def pids_in(file):
     return [_machine_pid(*line.split()) for line in file.read_text().splitlines()]
+
+
+def descendants_with(*words):
+    """Those of this process that have all the words in their command. Others may end meanwhile."""
+    found = []
+    for process in with_descendants([psutil.Process()])[1:]:
+        with contextlib.suppress(*GONE):
+            if set(words) <= set(process.cmdline()):
+                found.append(process)
+    return found
 
 
 @functools.cache

@@ -19,6 +19,7 @@ from tests.pool.pids import NAME_SELF, pids_in
 from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.core.effects import Dispatch
 from tollgate.local.ports import reserve_url
+from tollgate.local.processes import GONE
 from tollgate.packs.format import FRAME, VERSION
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import Pool
@@ -47,7 +48,7 @@ async def until(condition, seconds=90):
 def alive(pid):
     try:
         return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
+    except GONE:
         return False
 
 

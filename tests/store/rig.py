@@ -17,6 +17,7 @@ from yarl import URL
 
 from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.local.ports import reserve_url
+from tollgate.local.processes import GONE
 from tollgate.runtime.tokens import create_tokens
 from tollgate.store.etcd import Members
 from tollgate.store.guard.peers import survey
@@ -185,7 +186,7 @@ class Trio:
 
     def send(self, name: str, number: signal.Signals) -> None:
         for process in (self.guards[name], *self.etcds(name)):
-            with contextlib.suppress(psutil.NoSuchProcess):
+            with contextlib.suppress(*GONE):
                 process.send_signal(number)
 
     def wipe(self, name: str) -> None:
@@ -237,7 +238,7 @@ class Trio:
 def is_alive(process: psutil.Process) -> bool:
     try:
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
+    except GONE:
         return False
 
 

@@ -12,6 +12,7 @@ import pytest
 from structlog.testing import capture_logs
 
 from tests.git.rig import full_disk
+from tests.pool.pids import descendants_with
 from tests.worker.machine import Machine, next_second
 from tollgate.packs.faults import MachineFault, Unbuildable
 from tollgate.worker.checkout import worktree
@@ -164,7 +165,7 @@ async def test_a_checkout_killed_half_way_is_repaired(machine):
         await asyncio.sleep(0.001)
     building.cancel()
     await asyncio.wait([building])
-    assert not [each for each in psutil.Process().children() if "checkout" in each.cmdline()]
+    assert not descendants_with("checkout")
     machine.require_exactly(await machine.build(machine.host.change("b")))
 
 

@@ -6,9 +6,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import psutil
 import pytest
 
+from tests.pool.pids import descendants_with
 from tests.pool.rig import until
 from tests.worker.jobs import start
 from tollgate.worker.runner import Verdict
@@ -38,14 +38,9 @@ async def test_the_job_sees_the_image_and_its_checkout_and_decides_the_shard(tmp
 
 
 async def test_the_container_dies_with_its_build(tmp_path, in_container):
-    def sleepers():
-        # This listing passes over a process that ends meanwhile.
-        named = [each for each in psutil.process_iter(["name"]) if each.info["name"] == "sleep"]
-        return [each for each in psutil.Process().children(recursive=True) if each in named]
-
     job, _ = start(tmp_path, in_container("(setsid sleep 600 &); sleep 600"))
-    await until(lambda: len(sleepers()) == 2 or job.done())
-    inside = sleepers()
+    await until(lambda: len(descendants_with("sleep", "600")) == 2 or job.done())
+    inside = descendants_with("sleep", "600")
     job.cancel()
     await asyncio.wait([job])
     assert len(inside) == 2 and not any(each.is_running() for each in inside)

@@ -20,6 +20,8 @@ from tollgate.local.manifest import Node
 
 STOP_SECONDS = 15.0
 BOOT = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+# For a process that has ended, psutil raises the second if its id has just gone to another.
+GONE = (psutil.NoSuchProcess, FileNotFoundError)
 
 
 class Launch(NamedTuple):
@@ -77,7 +79,7 @@ def find(node: Node) -> psutil.Process | None:
     """The node's process, unless it has ended or its pid now belongs to another."""
     if node.pid is None or not node.born or birth(node.pid) != node.born:
         return None
-    with contextlib.suppress(psutil.Error):
+    with contextlib.suppress(*GONE, psutil.AccessDenied):
         if _alive(process := psutil.Process(node.pid)):
             return process
     return None
@@ -99,7 +101,7 @@ def find_by_log(nodes: Iterable[Node]) -> list[psutil.Process]:
 
 def listens(node: Node) -> bool:
     """Whether the node's own process has its port. It must be on the caller's network."""
-    with contextlib.suppress(psutil.Error):
+    with contextlib.suppress(*GONE, psutil.AccessDenied):
         if process := find(node):
             return any(each.status == psutil.CONN_LISTEN for each in process.net_connections("tcp"))
     return False
@@ -107,7 +109,7 @@ def listens(node: Node) -> bool:
 
 def send(processes: Iterable[psutil.Process], number: int) -> None:
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
+        with contextlib.suppress(*GONE, psutil.AccessDenied):
             process.send_signal(number)
 
 
@@ -150,7 +152,7 @@ async def wait_gone(processes: Sequence[psutil.Process]) -> Sequence[psutil.Proc
 
 
 def _alive(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):
+    with contextlib.suppress(*GONE):
         ended = _status(process) in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
         # A process is listed as ended with its first thread, and keeps its ports until the last has gone.
         return process.is_running() and not (ended and process.num_threads() <= 1)
@@ -160,7 +162,7 @@ def _alive(process: psutil.Process) -> bool:
 def _status(process: psutil.Process) -> str:
     try:
         return str(process.status())
-    except psutil.NoSuchProcess:
+    except GONE:
         return str(psutil.STATUS_DEAD)
 
 
@@ -172,7 +174,7 @@ def with_descendants(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
     known = {process.pid for process in family}
     children: dict[int, list[psutil.Process]] = {}
     for pid in set(psutil.pids()) - known:
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(*GONE, psutil.AccessDenied):
             process = psutil.Process(pid)
             children.setdefault(process.ppid(), []).append(process)
     for process in family:

@@ -53,7 +53,7 @@ class Child:
 
     def _kill_if_frozen(self) -> None:
         """In mid-write it holds the lock, so that no coordinator can write. A slow one is left to finish."""
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
             if psutil.Process(self._process.pid).status() == psutil.STATUS_STOPPED:
                 self.kill()
             self._watchdog = self._watch()

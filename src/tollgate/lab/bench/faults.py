@@ -1,6 +1,7 @@
 """A workload's faults, carried out on the processes of a local cluster."""
 
 import asyncio
+import contextlib
 import math
 import random
 import shutil
@@ -207,11 +208,13 @@ class FaultPlayer:
 
 def _detached_gits(disk: Path) -> list[psutil.Process]:
     """A git that tidies a repository after a push leaves its parent, and so does one whose server died."""
-    return [
-        process
-        for process in psutil.process_iter(["name", "cwd"])
-        if process.info["name"] == "git" and Path(process.info["cwd"] or "/").is_relative_to(disk.resolve())
-    ]
+    found = []
+    for pid in psutil.pids():
+        with contextlib.suppress(*processes.GONE, psutil.AccessDenied):
+            process = psutil.Process(pid)
+            if process.name() == "git" and Path(process.cwd() or "/").is_relative_to(disk.resolve()):
+                found.append(process)
+    return found
 
 
 def _refill_origin(origin: Git) -> None:

@@ -10,6 +10,7 @@ import msgspec
 import psutil
 
 from tollgate.local.cluster import LocalCluster
+from tollgate.local.processes import GONE
 
 SAMPLE_SECONDS = 5.0
 
@@ -70,7 +71,7 @@ class UsageMeter:
         # Not `process_iter`: its results are shared with the other threads, which overwrite them.
         table, children = {}, defaultdict(list)
         for pid in psutil.pids():
-            with contextlib.suppress(psutil.Error):
+            with contextlib.suppress(*GONE, psutil.AccessDenied):
                 table[pid] = process = psutil.Process(pid)
                 children[process.ppid()].append(process)
         since, self._sampled = self._sampled, time.monotonic()
@@ -94,7 +95,7 @@ class UsageMeter:
 def _measure(family: list[psutil.Process]) -> tuple[float, int]:
     cpu, size = 0.0, 0
     for process in family:
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(*GONE, psutil.AccessDenied):
             times = process.cpu_times()
             cpu += times.user + times.system + times.children_user + times.children_system
             size += process.memory_info().rss

@@ -249,7 +249,7 @@ def kill_strays(folder: Path) -> None:
         if time.monotonic() > deadline:
             raise MachineFault(f"process {strays[0].pid} of an earlier job outlived SIGKILL")
         for process in strays:
-            with contextlib.suppress(psutil.Error):
+            with contextlib.suppress(psutil.Error, FileNotFoundError):
                 process.kill()
         time.sleep(0.02)
 
