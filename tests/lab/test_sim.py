@@ -119,13 +119,7 @@ def test_an_unknown_workload_gets_one_line():
     assert "neither a file nor" in result.output
 
 
-@pytest.mark.parametrize("selective", [False, True])
-@pytest.mark.parametrize(
-    "outages",
-    [[(2, 4)], [(2, 2.7)], [(half / 2, half / 2 + 0.1) for half in range(2, 8)]],
-    ids=["long", "short", "many"],
-)
-def test_outages_fail_nobody_and_leave_no_crawl(outages, selective):
+def longest_wait_in_runs(outages, selective):
     broken = {number: defect(0.5, test=f"t{number}") for number in range(20, 150, 37)}
     workload = Workload(
         Header(workload="test", workers=600, run_minutes=RUN / 60), tuple(changes(150, 30, broken))
@@ -134,7 +128,17 @@ def test_outages_fail_nobody_and_leave_no_crawl(outages, selective):
     simulation = Simulation(workload, sim_config(workload, Queue(policy="wide")), suite=suite)
     report = simulation.run()
     assert (report.clean, report.failed, report.wrongly_failed) == (True, len(broken), 0)
-    assert report.wait_max * 60 < 7.1 * RUN
+    return report.wait_max * 60 / RUN
+
+
+@pytest.mark.parametrize("selective", [False, True])
+@pytest.mark.parametrize(
+    ("outages", "runs"),
+    [([(2, 4)], 7.1), ([(2, 2.7)], 7), ([(half / 2, half / 2 + 0.1) for half in range(2, 8)], 7)],
+    ids=["long", "short", "many"],
+)
+def test_outages_fail_nobody_and_leave_no_crawl(outages, runs, selective):
+    assert longest_wait_in_runs(outages, selective) < runs
 
 
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])

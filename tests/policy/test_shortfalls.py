@@ -1,9 +1,10 @@
-"""Aims of tuning that `scouted` misses. No promise or document states them: see journal/chaotic-tests.md."""
+"""Aims of tuning that a policy misses. No promise or document states them: see journal/chaotic-tests.md."""
 
 import re
 
 import pytest
 
+from tests.lab.test_sim import longest_wait_in_runs
 from tests.policy import test_new_policy as failovers
 from tests.policy.test_backlogs import longest_wait
 from tests.policy.test_blame import Lab
@@ -68,3 +69,7 @@ def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
 
 def test_the_wait_holds_when_a_step_does_one_unit_of_work():
     assert longest_wait(day_of_short_steps(work_per_step=1)) < 3.5 + PROOF
+
+
+def test_a_long_outage_holds_no_change_for_seven_runs_under_wide():
+    assert longest_wait_in_runs([(2, 4)], selective=False) < 7
