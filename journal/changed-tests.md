@@ -71,7 +71,7 @@ The same checker compared the two catalogues entry by entry. They had 470 and 65
 | --- | --- |
 | 7 about controls and outages | The proof of a verdict replaced that code, and has nine entries. |
 | 3 about a void failure's base | Failures are now kept by change, with entries such as "a void failure bars a newer base". |
-| "bare main shows nothing", "a control's copy may yet pass" | Like checks still existed in `core/apply_doubt.py`, with no entry. |
+| "bare main shows nothing", "a control's copy may yet pass" | Like checks still existed in `core/apply_doubt.py`. They have entries of the same names again, and a story notices each. No story noticed the removal of a third, for a copy that has already passed. It now has a story and an entry. |
 | 2 of the forges, 2 of ports | The code was deleted with bugs 41 and 78. "what can't be read is held" guards what replaced the first two. |
 | "a restore checks the file first", "no variable holds the password" | Other entries guard the same checks: "a backup must be whole" and "no variable holds a token". |
 
@@ -112,5 +112,29 @@ Some lines name more triggers than their test plays: a private fork, a renamed b
 Someone who wrote none of `verification/` read the changes to its existing checks, and ran only the suite's trials. Most are widened only for a story that is new: an undoing, a commit that main lost, a switch of merge method, a hold, or the gate's own revert.
 Two are wider than their stories need. `answers` no longer judges a 409 to any approval that has an `after`. `job_base` does not judge the base of any build that began between a backup and its restore, and that nobody read. `drains` is stricter, and five checks are new.
 
-`test_what_a_fix_owed_is_shown_by_those_behind_it` also asserted that a build shows what the changes that it carries owe. A later fix removed that lending, so the test now asks only that the diff after the restore shows all of the failed one, and the owed test. Nobody else has checked this.
-Two tests that list the process's children each failed once, and their messages were lost. Both now pass over a child that ends meanwhile, which is a guess at the cause: `test_the_container_dies_with_its_build` and `test_reading_goes_on_after_the_death_of_its_git`.
+## The changes after c7d24d7
+
+Another independent, model-run checker, who wrote none of them, read every change to an existing test up to 9aff087, and those of ce28cbd and b1f66da.
+
+| Change | Judgment |
+| --- | --- |
+| The longest wait after outages may be 7.1 runs, and not 7 | Weaker, in all six cases, though only the long outage needed it, at 7.06. The other four have 7 again. For the long one, 7 is a strict expected failure in `test_shortfalls.py`. |
+| `test_what_a_fix_owed_is_shown_by_those_behind_it` | Stricter after the restore: the diff must show all of the failed one, besides the owed test. It no longer asks that the failed build showed that test. That pinned the lending of debts, which a fix removed. |
+| Three stories of lent debts became one | They follow that fix, and the new one pins its opposite. The old forms fail only because the carrier lands nothing, or by a name that is gone. A simulated day notices the removal of the rule that replaced lending. |
+| The selective live trial has two expected failures in place of two warnings | As strict, since neither fails a run, and it is easier to see. It stays weaker than in 0.3.0. The marks can't be strict, since only some runs crawl or pause. Any other breach still fails it, and both issues have strict tests elsewhere. |
+| The outage of a job that selects modified files has a second case | Stricter. The first case's set-up changed too, and its old form still passes. |
+| A bottom's return to a known head plays on both forges, and its mutation on Gitea | Stricter. The test notices the mutation. |
+| A third lock that goes unnoticed | It adds a strict expected failure. |
+| Two tests pass over a child that ends meanwhile | Their assertions are the same. One became less steady: see below. |
+| A story replaced seed 940205 | As strict. It fails without the voiding of an arrival's candidates. The referee now accepts one more cause of a conflict, a commit that main has lost, and also forbids its landing. |
+| The retry after a loss that no leader saw | Stricter. It was an expected failure, and now passes two ways, with the refusal's words. |
+| The retry with older commits back, and a failure before the upgrade | Stricter. Each keeps its case and gains one. All three tests notice the mutations that were run for them. |
+
+### Two tests that failed once
+
+Their messages were lost. The old and new form of each ran 500 times beside other load, 400 of them with 24 at once on three cores.
+
+- `test_the_container_dies_with_its_build` failed twice in its new form, and never in its old. The guessed repair read every process of the machine, and so met [a fault that `down` had too](bugs/new-down-meets-reused-id.md).
+- `test_reading_goes_on_after_the_death_of_its_git` never failed. Either old form would fail if a child ended between the listing and the look at it, but no run showed that. The tests of git, the workers, the pool and the store leave no child behind but idle reapers.
+
+So the first failures are still unexplained. Both tests, and two more with the same listing, now use `descendants_with`, which passes over any process that has ended.

@@ -60,3 +60,17 @@ A cache outside the home has no such folder on its way, so an operator can move 
 | Another group's folder made ahead in the upper layer, or given its own overlay | New files work in that folder, and not in those below it. An old file can't be changed. To be whole, each job would need a walk of the home and a real copy of all such files. |
 
 None was built. These two limits fail loudly, never pass a broken change, and have a remedy each.
+
+## Wider rules for the locks that go unnoticed
+
+Each was tried on a copy of `own_locks.py`, beside a neighbour, with jobs from `experiments/job_homes.py` and a few more. The machine was busy.
+
+| rule | it notices | why it lost |
+| --- | --- | --- |
+| No limit on depth | A lock five levels deep, if the job has made little else | Once the job had made a venv in the home, the worker missed that lock, and also a `mkdir ~/busy` of one second, which it notices today. Looks take longer, and so come seldom. |
+| Up to 100 entries a look below the fourth level | That lock, also beside a venv, but not beside a copied source tree | Reinstalling `setuptools` in a venv of the home passed for a lock in 6 of 6 runs, against none today. Pip deletes small files and puts them back. Such a job runs twice, and alone. |
+| No list of tools | A `flock` in `~/.cargo` | `cargo test`, `cargo install` and Java's preferences ran alone. Their own locks are the same call. |
+| Anything small that a job leaves counts | `mkdir ~/busy`, held at the end | So did 4 of 11 ordinary jobs: a venv in the home, `pip install --user`, `npm install -g` and `npm config set`. Each failure of such a job would empty the machine and run again. |
+
+None was kept. Today's rule already errs that way once: reinstalling a package whose small script is in `~/venv/bin` makes a job run alone. That costs only time, and sparing programs could miss a real token.
+Nothing was left to try for links, groups and renames, which the kernel refuses.

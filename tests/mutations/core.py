@@ -74,6 +74,7 @@ LISTED = {
     ],
     "core/apply_doubt.py": [
         ("a control's copy may yet pass", "else is_settled and", "else"),
+        ("a control's copy has passed", "if controls.has_passed_copy(state, build):", "if False:"),
         ("an outage excuses failures", "build.excused = True", "pass"),
         (
             "only the tests that failed end a doubt",

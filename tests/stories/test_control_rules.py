@@ -281,6 +281,16 @@ def test_main_is_not_red_while_a_narrower_control_of_that_round_may_yet_pass(gat
     assert gate.paused
 
 
+def test_a_control_that_fails_after_a_wider_one_has_passed_casts_no_doubt(gate):
+    fail(gate, start(gate, "A"))
+    gate.fails("-A")
+    gate.wait(RETRY_SECONDS)
+    narrow, *_, widest = (each for each in gate.builds("-A") if each.live)
+    ends(gate, widest)
+    assert fail(gate, narrow).state == "failed"
+    assert not gate.world.state.doubt.failing
+
+
 def test_a_pass_of_bare_main_does_not_clear_the_tests_of_its_landings(gate):
     state, first = gate.world.state, start(gate, "A")
     gate.passes("A")
