@@ -144,11 +144,15 @@ def test_a_new_package_waits_while_one_that_stands_in_for_it_fails(gate, project
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells these stand-ins from an outage")
-@pytest.mark.parametrize("cause", ["a red package", "a demand that no file meets"])
+@pytest.mark.parametrize("cause", ["a red package", "a lint of changed files", "a demand that no file meets"])
 def test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause(gate, project, cause):
     if cause == "a red package":
         project.branch("red", {"a/test.sh": "false\n"})
         project.git("push", "origin", "red:main")
+    elif cause == "a lint of changed files":
+        project.branch("unclean", {"a/test.sh": "true # FIXME\n"})
+        project.git("push", "origin", "unclean:main")
+        gate.job += f"; ! grep -qs FIXME /dev/null $({CHANGED})"
     else:
         gate.job += f'; test -z "$({CHANGED})" || {CHANGED} | grep -q ^notes/'
     api = gate.up()

@@ -244,6 +244,22 @@ async def test_what_a_fix_owed_is_shown_by_those_behind_it(site, monkeypatch):
     )
 
 
+async def test_a_change_that_is_approved_after_a_restore_shows_nothing_of_the_lost_records(site, monkeypatch):
+    """Main may fail those tests, and a rebased commit is the way out of that pause."""
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    file = await take_backup(site)
+    await jobs.push(host.commit(host.main, {"c/test": "red\n"}))
+    test, code, more = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code", "d/code"))
+    await jobs.end(await jobs.of(first := await site.approve(test)), passes=True)
+    await site.verdict(first.id)
+    queued = await site.approve(code)
+    await catch_up_from(site, file)
+    new = await site.approve(more)
+    assert jobs.diffs[(await jobs.of(new)).id] == {"b/code", "d/code"}
+    assert "a/test" in jobs.diffs[(await jobs.of(queued, after=1000)).id]
+
+
 async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(site, monkeypatch):
     jobs, host = Jobs(site, monkeypatch), site.host
     await lead_until_caught_up(site)
@@ -286,3 +302,16 @@ async def test_too_old_a_backup_and_then_the_right_one_leave_a_new_approval_whol
     await catch_up_from(site, backup)
     await go_on_from(site, right)
     assert (await site.verdict(anew.id)).state == "merged"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the push may have been part of a queued change"
+)
+async def test_a_restore_does_not_add_an_unrelated_push_to_the_diffs_of_the_queue(site, monkeypatch):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    file = await take_backup(site)
+    await jobs.push(host.commit(host.main, {"c/test": "red\n"}))
+    queued = await site.approve(host.commit(host.main, {"b/code": "edited\n"}))
+    await catch_up_from(site, file)
+    assert jobs.diffs[(await jobs.of(queued, after=1000)).id] == {"b/code"}

@@ -41,6 +41,7 @@ LISTED = {
         ("a retry shows those that were queued ahead", "change, state.queue) if", "change, ()) if"),
         ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
         ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
+        ("what landed before a push is shown", "state.queue[: last + 1] if spans else ()", "()"),
         ("a withdrawn change stays owed", "if not has_landed and any(", "if False and any("),
     ],
     ("core/apply_debts.py", DIFFS): [
@@ -50,7 +51,6 @@ LISTED = {
     ("core/debts.py", "tests/stories/test_selective_jobs.py"): [
         ("a change that is left out stays owed", "if id not in held))", "if False))"),
         ("so does one that is overtaken", "state.queue if is_promoted else", "[] if is_promoted else"),
-        ("what landed before a push is shown", "() if base_depth else state.landed_before_push", "()"),
     ],
     ("coordinator/merging/job_bases.py", "tests/cluster/test_selective_jobs.py"): [
         (

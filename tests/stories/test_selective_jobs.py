@@ -237,6 +237,26 @@ def queued(gate):
     return [gate.world.change(id).commit for id in gate.world.state.queue]
 
 
+def test_after_a_push_only_they_and_the_changes_ahead_of_them_show_those_tests(gate):
+    """Main may fail them now. The others would pause the gate in turn, for as long as any was queued."""
+    passed(gate, "AB")
+    start(gate, "ABC")
+    gate.fails("ABC")
+    land_a(gate)
+    gate.pushes_to_main("X")
+    gate.approve("H")
+    assert ["A" in diff(gate, start(gate, name)) for name in "BCDH"] == [True, True, False, False]
+
+
+def test_so_a_pass_on_top_of_them_does_not_land_them(gate):
+    start(gate, "AB")
+    gate.fails("AB")
+    land_a(gate)
+    gate.pushes_to_main("X")
+    with pytest.raises(RuleViolation, match="ran more tests"):
+        land(gate, passed(gate, "BC"))
+
+
 def test_a_failure_on_top_does_not_bind_a_change_that_has_passed(gate):
     passed(gate, "AB")
     start(gate, "ABC")

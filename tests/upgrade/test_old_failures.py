@@ -2,6 +2,7 @@
 
 import zlib
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +14,10 @@ from tests.coordinator.test_history import all_archived
 from tests.coordinator.test_what_is_approved import withdraw
 from tollgate.coordinator.landing import outbox
 from tollgate.coordinator.storage import snapshots
+from tollgate.coordinator.storage.upgrade import upgrade_snapshot
+from tollgate.core import records
+from tollgate.core.apply import apply
+from tollgate.core.model import Span, Symptom
 
 
 async def as_of_format_3(site, leader):  # noqa: F811
@@ -67,3 +72,27 @@ async def test_so_does_it_if_the_store_is_lost_after_the_upgrade(site, monkeypat
     await resume(site)
 
     assert jobs.diffs[(await jobs.of(await site.approve(code, "again"))).id] == {"a/test", "b/code"}
+
+
+@pytest.mark.parametrize("kept_in", ["base_before_push", "landed_before_push", "also_since"])
+async def test_what_a_build_showed_from_before_a_push_is_owed_after_the_upgrade(
+    site,  # noqa: F811
+    monkeypatch,
+    kept_in,
+):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    leader = await site.elect()
+    build = await jobs.of(change := await site.approve(host.change("B")))
+    await leader.kill()
+    state, landed = await snapshots.load_state(site.store), Span(host.first, host.main, of_main=True)
+    if kept_in == "also_since":
+        planned = records.Planned(
+            0, build.id + 100, "chain", build.candidate, build.base, build.job, 1, True, 0, ""
+        )
+        old = msgspec.json.encode(msgspec.to_builtins(planned) | {kept_in: host.first})
+        apply(state, records.record_decoder.decode(old))
+        apply(state, records.SymptomSeen(0, planned.build, Symptom(0, 1, "a/test")))
+    else:
+        old = {kept_in: host.first if kept_in == "base_before_push" else [landed]}
+        upgrade_snapshot(state, msgspec.json.encode(old))
+    assert state.candidates[build.candidate].owes == state.debts[change.id].spans == (landed,)

@@ -10,7 +10,7 @@ from tollgate.core import apply_bases, apply_debts, apply_doubt, apply_orders
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
-from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult
+from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult, Span
 from tollgate.core.state import BUILD_ID_GAP, State
 
 REMEMBERED_TIMEOUTS = 100
@@ -363,9 +363,9 @@ def _land(state: State, record: r.Landed) -> None:
 
 def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> None:
     apply_doubt.main_replaced(state, sound_from=state.index)
+    _void(state, [state.root_id], why)
     apply_bases.main_replaced(state, main)
     state.main = main
-    _void(state, [state.root_id], why)
     _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
     state.root_id, state.next_candidate = id, id + 1
@@ -396,7 +396,7 @@ def _plan(state: State, record: r.Planned) -> None:
         change=None if record.kind == "main" else candidate.change,
         base=record.base,
         base_depth=state.root.depth - record.landed_since,
-        also=record.also,
+        also=(Span(record.also_since, record.base, of_main=True),) if record.also_since else record.also,
         job=record.job,
         shards=record.shards,
         only=record.only,

@@ -1,7 +1,7 @@
 """The transitions of what the state knows about bases. Only `apply` calls these, and `bases` reads them."""
 
-from tollgate.core import apply_debts, bases, debts
-from tollgate.core.model import EVERYTHING, Base, Build, Change, SlowLanding, Span
+from tollgate.core import apply_debts, bases
+from tollgate.core.model import Base, Build, Change, SlowLanding, Span
 from tollgate.core.state import State
 
 # A straggler or a slow machine takes up to about three times as long as usual.
@@ -45,8 +45,6 @@ def _keep_base(state: State, change: int, base: Base) -> None:
 
 def change_left(state: State, change: Change) -> None:
     state.failed_bases.pop(change.id, None)
-    if not state.queue:
-        state.landed_before_push.clear()
 
 
 def caught_up(state: State) -> None:
@@ -59,14 +57,12 @@ def caught_up(state: State) -> None:
 def main_replaced(state: State, main: str) -> None:
     """Call it while main and the root are still the old ones. Depths are about to start again from 0."""
     oldest = min(state.failed_bases.values(), default=None)
-    if oldest is None or oldest.depth:
-        state.landed_before_push.clear()
+    spans = list[Span]()
     if oldest and oldest.commit != state.main:
-        state.landed_before_push.append(Span(oldest.commit, state.main, of_main=True))
-    if state.recovered_landing and state.head and state.main and not state.took_over:
-        state.landed_before_push.append(Span(state.main, state.recovered_landing, of_main=True))
-    if len(state.landed_before_push) > debts.MOST_SPANS:
-        state.landed_before_push = [EVERYTHING]
+        spans.append(Span(oldest.commit, state.main, of_main=True))
+    if state.recovered_landing and state.main and not state.took_over:
+        spans.append(Span(state.main, state.recovered_landing, of_main=True))
+    apply_debts.bases_lost(state, spans, state.failed_bases)
     state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, main))
     state.slow_landing = None
 

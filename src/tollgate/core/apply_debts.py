@@ -38,6 +38,17 @@ def bind(state: State, failed: Build, lineage: Sequence[Candidate], suspects: in
         _owe(state, failed.change or 0, failed.also)
 
 
+def bases_lost(state: State, spans: Sequence[Span], bound: Iterable[int]) -> None:
+    """The `bound` changes owe what their old bases showed.
+
+    So do those ahead, or one of them could break those tests unseen. A later change owes nothing: if main
+    fails them, it would pause the gate in its turn.
+    """
+    last = max((state.position(state.changes[id]) for id in bound), default=-1)
+    for id in state.queue[: last + 1] if spans else ():
+        _owe(state, id, spans)
+
+
 def _owe(state: State, change: int, spans: Sequence[Span]) -> None:
     debt = state.debts.setdefault(change, Debt())
     debt.spans = debts.merged(debt.spans, spans)
@@ -104,7 +115,6 @@ def _remember_failures(state: State, change: Change) -> None:
     may_have_failed = any(change.id < end for _, end in state.lost_ids)
     if (has_failed or may_have_failed) and (base := state.failed_bases.get(change.id)):
         spans = [Span(base.commit, state.main, of_main=True)] * (base.commit != state.main)
-        spans += () if base.depth else state.landed_before_push
         spans += debts.all_owed(state, change, state.queue) if change.id in state.debts else ()
         # A retry holds its own commits, unless some have reached main by then.
         own = set(change.covers)

@@ -49,13 +49,13 @@ def merged(*groups: Iterable[Span]) -> tuple[Span, ...]:
     return (EVERYTHING,) if len(spans) > MOST_SPANS else tuple(spans.values())
 
 
-def to_land(state: State, candidate: Candidate, base_depth: int) -> tuple[Span, ...]:
+def to_land(state: State, candidate: Candidate) -> tuple[Span, ...]:
     """For a build that is meant to land it.
 
     If it fails only with borrowed files, a wider diff may have what the job wants beside them. A failure
     would make it owe every file too, so it gets them only once main has passed them.
     """
-    spans = merged(owed(state, candidate), () if base_depth else state.landed_before_push)
+    spans = owed(state, candidate)
     if shows_all(spans) or (_needs_all_files(state, candidate) and _main_passes_all_files(state, candidate)):
         return _with_all_files(spans)
     is_stuck = len(_failed_borrowing(state, candidate)) >= TRIES_BEFORE_WIDENING
@@ -81,7 +81,7 @@ def _with_all_files(spans: Sequence[Span]) -> tuple[Span, ...]:
 
 def to_blame(state: State, candidate: Candidate, base_depth: int) -> tuple[Span, ...]:
     """For the builds and controls that are meant to fail it. First it is tried with nothing borrowed."""
-    spans = to_land(state, candidate, base_depth)
+    spans = to_land(state, candidate)
     if passes_by_itself(state, candidate):
         return _with_all_files(spans) if _needs_all_files(state, candidate) else spans
     failed, slow = state.failed_bases.get(candidate.change or 0), state.slow_landing
@@ -98,7 +98,7 @@ def may_blame(state: State, candidate: Candidate, also: Sequence[Span]) -> bool:
 
 def passes_by_itself(state: State, candidate: Candidate) -> bool:
     """Whether it owes borrowed files, and has passed without any."""
-    if not (_borrows(candidate.owes or ()) or _borrows(state.landed_before_push)):
+    if not _borrows(candidate.owes or ()):
         return False
     return any(each.state == "passed" and not _borrows(each.also) for each in state.chain_builds(candidate))
 

@@ -214,7 +214,8 @@ class Debt(Struct, omit_defaults=True, gc=False):
 
     # The changes ahead of it in those builds, as sorted runs of ids with a first and a last.
     ahead: list[tuple[int, int]] = field(default_factory=list)
-    # What they had in `also`, and what an earlier change of the same commits failed with.
+    # What they had in `also`, what an earlier change of the same commits failed with, and what had landed
+    # since their bases when main moved from outside.
     spans: tuple[Span, ...] = ()
 
     def is_to(self, change: int) -> bool:

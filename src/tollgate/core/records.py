@@ -4,7 +4,7 @@ import re
 from typing import Any, Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from tollgate.core.model import (
     Approval,
@@ -229,6 +229,8 @@ class Planned(Fact, frozen=True):
     also: tuple[Span, ...] = ()
     subject: int | None = None
     with_landed: bool = False
+    # Before format 4, in place of `also`: the diff showed all that main got from this commit to `base`.
+    also_since: str | UnsetType = UNSET
 
 
 class Prioritized(Fact, frozen=True):

@@ -89,8 +89,6 @@ class State(Struct, kw_only=True):
 
     # For each queued change that may have failed a chain build: the oldest of those builds' bases.
     failed_bases: dict[int, Base] = field(default_factory=dict)
-    # What had landed since those bases when main moved from outside. A base of depth 0 shows it.
-    landed_before_push: list[Span] = field(default_factory=list)
     # By queued change.
     debts: dict[int, Debt] = field(default_factory=dict)
     # By id, the changes in those debts that have left the queue other than by a landing, whole or in part.

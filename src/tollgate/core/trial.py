@@ -54,7 +54,7 @@ class Trial:
         if not debts.may_blame(state, suspect, self._also):
             # It passes by itself, and is on its way to wider diffs.
             return Needs(int(not is_running))
-        if ALL_FILES in self._also and ALL_FILES not in debts.to_land(state, suspect, self._base.depth):
+        if ALL_FILES in self._also and ALL_FILES not in debts.to_land(state, suspect):
             # Main goes first.
             return Needs(0, self._serving(self._base.depth, self._also), 1, self._now, self._base)
         signs = [each for each in proof.signs(state, suspect) if self._can_be_covered(each.build)]

@@ -8,7 +8,7 @@ from tollgate.core import apply_debts
 from tollgate.core.apply import note_needs
 from tollgate.core.apply_bases import bind, note_base
 from tollgate.core.apply_debts import REMEMBERED_FAILURES, keep_failed_with
-from tollgate.core.model import Change, Debt, Pause, Span
+from tollgate.core.model import Base, Change, Debt, Pause, Span
 from tollgate.core.state import State
 
 # So many of the latest ids are searched for failed changes, and so many at a time.
@@ -42,9 +42,10 @@ class _OldPauses(Struct):
 
 
 class _OldBases(Struct):
-    """The field that `State.landed_before_push` replaced in format 4."""
+    """What every base of depth 0 showed, before and within format 4. `State.debts` replaced both."""
 
     base_before_push: str = ""
+    landed_before_push: tuple[Span, ...] = ()
 
 
 class _Companion(Struct):
@@ -74,6 +75,17 @@ def _adopt_debts(state: State, companions: dict[int, _Companion]) -> None:
             apply_debts.planned(state, build)
 
 
+def _adopt_landings(state: State, old: _OldBases) -> None:
+    """Any queued change may have failed on such a base, or may yet."""
+    running = (
+        each for each in state.live() if each.kind == "chain" and not state.candidates[each.candidate].void
+    )
+    pushed = min([*state.failed_bases.values(), *map(Base.of, running)], default=None)
+    if pushed and not pushed.depth:
+        spans = [Span(old.base_before_push, pushed.commit, of_main=True)] * bool(old.base_before_push)
+        apply_debts.bases_lost(state, [*spans, *old.landed_before_push], state.queue)
+
+
 def upgrade_snapshot(state: State, first_line: bytes) -> None:
     """Fills in what `state`, decoded from that line, could not take from an older format."""
     _adopt_debts(state, msgspec.json.decode(first_line, type=_OldDebts).companions)
@@ -83,16 +95,12 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
         for build in state.builds.values():
             note_base(state, build)
     if state.format < 4:
-        if since := msgspec.json.decode(first_line, type=_OldBases).base_before_push:
-            pushed = min(state.failed_bases.values(), default=None)
-            if pushed and not pushed.depth:
-                state.landed_before_push.append(Span(since, pushed.commit, of_main=True))
         for build in state.builds.values():
             if build.binds:
                 bind(state, build)
-    if state.format < 4:
         for id in state.queue:
             note_needs(state, state.changes[id])
+    _adopt_landings(state, msgspec.json.decode(first_line, type=_OldBases))
 
 
 async def recall_failures(state: State, archive: Archive) -> None:
