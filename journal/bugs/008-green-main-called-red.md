@@ -26,6 +26,8 @@ For a red neighbour, an earlier main could. That was designed, and not built or 
 And the suspect must fail on the earlier main too, or a good package that uses the broken one would be blamed. That is three new kinds of build and a search for the earlier main, for the core, the simulator and the audit.
 It would still pause if the package had been red from the start, when every build that the gate can make gives what it gives in an outage of that package's tests. The pause is true, names the change, and ends with the withdrawal of a change that is broken anyway.
 
-**Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail.
+A last trial gave the middle control one stand-in only. On a running gate, the broken package beside a red one then failed with no pause. But so did a good package, in an outage of a service that it and one neighbour need.
+
+**Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail, for a red package, a lint and a demand.
 
 **Cost.** A failed control is followed by three builds, one of which runs every test.

@@ -10,6 +10,7 @@
 
 **What is left.** Each good change of the failed build needs one pass with the slow tests. If the job reports its failure only at its end, that run can't start before the slow change's own has ended.
 Any of those changes may have broken the slow tests, and nothing else can show that it has not. Release 0.3.0 freed them without that run, which was one of the ways to forget a failure.
+A trial that freed them when the slow change lands passed the test below, and the referee at once saw a landing on a diff that lacked what a failed build had.
 
 **Tests.** `test_a_suspect_is_tried_without_a_slow_landing_and_lands_only_with_it`. `test_once_a_slow_change_has_landed_nobody_waits_for_its_tests_again` is expected to fail.
 

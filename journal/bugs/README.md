@@ -195,6 +195,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-large-trees-failed-once](new-large-trees-failed-once.md): A test of large trees failed once
 - [new-last-line-unread](new-last-line-unread.md): A job's last line could go unread, so its failure pattern was missed
 - [new-late-status](new-late-status.md): A dead leader's delayed status stayed on a merged pull request
+- [new-later-changes-owe-a-push](new-later-changes-owe-a-push.md): After a restore, one good change after another paused the gate
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
 - [new-leader-may-not-push](new-leader-may-not-push.md): A leader that could fetch but not push kept leading
 - [new-lock-in-the-home](new-lock-in-the-home.md): A lock in the home kept no other job out

@@ -13,7 +13,7 @@
 | Also considered | Against it |
 | --- | --- |
 | Give up only a change that never passed | It was built. W has not passed in the story above either. |
-| Give up only once G has passed by itself, and main has failed W's paths again | It covers an outage of all tests, but not one of W's. It was not built. |
+| Give up only once G has passed by itself, and main has failed W's paths again | It was built as a trial. Under all three policies it freed G from a red package, and landed a broken G when W's tests were down for eight rounds of builds. An outage of four was too short for that. |
 | Drop the paths with no withdrawal | It was built, and a tester [broke it](new-companion-holds-good-change.md). |
 
 **Tests.** `test_a_withdrawal_that_ends_the_pause_of_an_outage_forgets_no_failure`. `test_a_good_change_lands_though_a_withdrawn_one_ahead_touched_a_red_package` is expected to fail, and no gate can pass both for every length of outage.
