@@ -105,12 +105,18 @@ async def test_a_large_folder_stands_in_whole(leader, host, monkeypatch):
     assert await selected(leader, host, change) == whole
 
 
+async def borrowing(leader, change):
+    """A base for main's tree that borrows the change's files, and main."""
+    main, objects = await leader.origin.read_main(), leader.mirror.objects
+    await leader.mirror.require([change])
+    borrowed = [await touched_between(objects, main.commit, change)]
+    return await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, [], borrowed, 1), main
+
+
 async def test_twins_show_in_a_patch_and_keep_their_lines(leader, host):
     change = host.commit(host.first, {"README": "hello\nand more\n", "src/new.txt": ""})
-    main, git_dir = await leader.origin.read_main(), leader.mirror.git_dir
-    await leader.mirror.require([change])
-    objects, moves = leader.mirror.objects, Moves(leader.mirror)
-    made = await write_base(objects, moves, main.commit, main.tree, change, main.commit, 1, as_twins=True)
+    git_dir = leader.mirror.git_dir
+    made, main = await borrowing(leader, change)
     assert shown(leader, made, main.tree) == ["M README", "A src/lines.txt"]
     assert "+++ b/README" in run_git(git_dir, "diff", made, main.tree)
     assert run_git(git_dir, "show", f"{made}:README") == "hello"
@@ -147,7 +153,8 @@ async def test_a_file_that_differs_already_keeps_its_status(leader, host, edits)
 async def test_a_large_files_twin_is_modified_too(leader, host, monkeypatch):
     monkeypatch.setattr(selection, "MOST_TWIN_BYTES", 2)
     change = host.commit(host.first, {"README": "edited\n"})
-    assert await selected(leader, host, change, as_twins=True) == ["M README"]
+    made, main = await borrowing(leader, change)
+    assert shown(leader, made, main.tree) == ["M README"]
 
 
 @pytest.mark.parametrize(
