@@ -8,7 +8,7 @@
 | --- | --- |
 | `pytest` finds no test in the stand-in | Fixed by [better stand-ins](006-stand-in-runs-no-test.md) |
 | The job demands a news file, and no recent commit has one | Fixed if main has any: the widest control shows every file |
-| The job compares a file with the base's, and the control looks like the change undone | Fixed: the second width changes only last line breaks |
+| The job compares a file with the base's, and the control looks like the change undone | Fixed if main passes [the widest control](new-twin-control.md) |
 | No file of main meets the demand | Open |
 | A broken change adds a package, and a neighbour is already broken, or fails a lint of changed files | Open |
 

@@ -277,3 +277,42 @@ def test_an_outage_fails_no_change_under_a_job_that_selects_only_modified_files(
     good = api.approve(project.branch("good", {path: "new\n"}, on=warm))
     until(lambda: api.status()["main_health"] == "red" or api.change(good)["state"] != "queued")
     assert api.change(good)["state"] == "queued"
+
+
+@pytest.mark.parametrize("selects", ["--diff-filter=AD", "--ignore-all-space"])
+def test_nor_under_one_that_selects_by_what_was_done_to_a_file(gate, project, tmp_path, selects):
+    gate.job = f"! git diff {selects} origin/main...HEAD -- b | grep -q ^@@ || test ! -e {tmp_path}/down"
+    project.branch("filled", {"b/old": "old\n"})
+    project.git("push", "origin", "filled:main")
+    api = gate.up()
+    assert api.endings(api.approve(project.branch("warm", {"a/warm": ""}))) == ["merged"]
+    (tmp_path / "down").touch()
+    project.git("checkout", "--quiet", "filled")
+    project.git("rm", "--quiet", "b/old")
+    files = {"a/more": ""} if "AD" in selects else {"b/old": "new\n"}
+    good = api.approve(project.branch("good", files, on="filled"))
+    until(lambda: api.status()["main_health"] == "red" or api.change(good)["state"] != "queued")
+    assert api.change(good)["state"] == "queued"
+
+
+@pytest.mark.parametrize(
+    "main",
+    [
+        "green",
+        pytest.param(
+            "red elsewhere",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage looks the same"),
+        ),
+    ],
+)
+def test_a_broken_change_fails_under_a_job_that_lets_no_line_go(gate, project, main):
+    """Its narrower controls look like the change undone."""
+    gate.job += "; ! git diff -w origin/main...HEAD -- b | grep -q '^-[^-]'"
+    if main != "green":
+        project.branch("red", {"a/test.sh": "false\n"})
+        project.git("push", "origin", "red:main")
+    api = gate.up()
+    assert api.endings(api.approve(project.branch("warm", {"b/warm": ""}))) == ["merged"]
+    bad = api.approve(project.branch("bad", {"b/test.sh": "true\nfalse\n"}))
+    until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
+    assert api.change(bad)["state"] == "failed"

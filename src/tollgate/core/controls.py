@@ -20,8 +20,8 @@ class Width(IntEnum):
     """
 
     NOTHING = 0
-    # The suspect's files then hardly differ, for a job that compares their content with the base's.
     LAST_LANDINGS = 1
+    # The base's version of the suspect's files is then empty, for a job that lets no line go.
     EVERYTHING = 2
 
 

@@ -54,7 +54,6 @@ class JobBases:
                 fork,
                 at,
                 widely=build.purpose == "control" and not widest_on,
-                as_twins=build.with_landed or bool(widest_on),
             )
         if widest_on:
             made = await self._widened(build, widest_on, made, tree)

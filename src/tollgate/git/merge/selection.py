@@ -168,12 +168,11 @@ async def write_base(
     at: float,
     *,
     widely: bool = True,
-    as_twins: bool = False,
 ) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
     `fork` is from `Merger.fork_of`. Unless `widely`, no stand-in comes from another package.
-    The diff looks like the change undone, unless its files show `as_twins`.
+    The diff looks like the change undone, so a job that selects by status or by lines selects the same.
     """
     tested, edits = Folders(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
     stand_ins, standing = StandIns(objects, tested), set[frozenset[bytes]]()
@@ -182,7 +181,7 @@ async def write_base(
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
         present = tested.entry(path)
         if present.id and not is_folder(present):
-            edits[path] = _twin(objects, present, changed) if as_twins else _undone(present, changed)
+            edits[path] = _undone(present, changed)
             if not stand_ins.is_stub(path, present):
                 continue
         chosen = stand_ins.of(path) if widely else stand_ins.beside(path)
