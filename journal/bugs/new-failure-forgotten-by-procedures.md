@@ -52,3 +52,16 @@ The project found these by reading the fixes above.
 **Test.** `test_so_does_it_if_the_store_is_lost_after_the_upgrade`, which failed before the fix. The tester's script holds.
 
 **Cost.** The endings of up to 200 commits are pushed once more. It was not timed.
+
+## And two more
+
+An independent, model-run tester of the core found these. In both the broken change landed.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A was promoted past B, B failed, B was promoted back, and the store was restored. | A change owed only earlier ones, and those that were promoted ahead of it now. | A promoted change also owes the later promoted ones behind it, but for its children. |
+| B shared the old base of F, and failed. F was merged by hand, and another gate took over. | A new store learnt old bases only from the builds in endings, and F's has none. | The ending of a change that the gate did not land says which landings the queue's diffs still show. |
+
+**Tests.** `test_a_change_that_was_overtaken_and_promoted_back_runs_the_tests_that_it_failed`, and the case `merged by hand` of `test_even_if_it_had_that_base_from_a_change_that_has_left`, failed before their fixes. The tester's scripts hold.
+
+**Cost.** Such an ending is a few spans longer. One that an earlier release wrote lacks them.

@@ -18,4 +18,5 @@ An old snapshot's list becomes a debt of the whole queue, and a record of 0.3.0 
 
 **What is left.** The changes that were queued at the restore still show the push, and pause the gate while main fails its tests. The push may have been the first commits of a change that a lost build held, and a pin that was made again does not say so.
 Showing only what a queued change has forked from would not help, since every new branch forks from the push. A note on the origin of each such commit would, but a push of that note can be lost, and with it a failure. It was not built.
+A take-over also shows a push from between the last landing and the first queued approval, as an independent, model-run tester of the core showed. The origin does not say which of the two came first.
 `test_a_restore_does_not_add_an_unrelated_push_to_the_diffs_of_the_queue` is expected to fail.

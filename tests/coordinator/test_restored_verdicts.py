@@ -28,6 +28,23 @@ async def go_on_from(site, backup):
     site.farm.held = False
 
 
+async def take_over(site, jobs, *, after_a_dry_run=False):
+    await site.current.kill()
+    await site.use_store(site.folder / "new.sqlite")
+    site.farm.running.clear()
+    if after_a_dry_run:
+        site.configure("repo", dry_run=True)
+        await lead_until_caught_up(site)
+        await until(lambda: jobs.state.main)
+        site.configure("repo", dry_run=False)
+    await site.elect()
+    await until_refused(site)
+    site.unanswered.append(asyncio.create_task(site.current.service.take_over()))
+    await until(lambda: site.current.task.done() or jobs.state.queue)
+    if site.current.task.done():
+        await elect_again(site)
+
+
 async def land_alone(site, change):
     await site.ask(lambda service: service.pause("a freeze"))
     await site.ask(lambda service: service.promote(change.id, urgent=True))
@@ -184,23 +201,52 @@ async def test_and_one_that_another_gate_takes_over(site, monkeypatch, before):
     if before == "a promotion":
         fresh = await site.approve(host.change("H", host.main))
         await site.ask(lambda service: service.promote(fresh.id, urgent=False))
-    await site.current.kill()
-    await site.use_store(site.folder / "new.sqlite")
-    site.farm.running.clear()
-    if before == "a dry run":
-        site.configure("repo", dry_run=True)
-        await lead_until_caught_up(site)
-        await until(lambda: jobs.state.main)
-        site.configure("repo", dry_run=False)
-    await site.elect()
-    await until_refused(site)
-    site.unanswered.append(asyncio.create_task(site.current.service.take_over()))
-    await until(lambda: site.current.task.done() or jobs.state.queue)
-    if site.current.task.done():
-        await elect_again(site)
+    await take_over(site, jobs, after_a_dry_run=before == "a dry run")
     diff = jobs.diffs[(await jobs.of(second)).id]
     # Main may not pass with every file.
     assert ("a/test" in diff, "c/test" in diff) == (may_matter, False)
+
+
+@pytest.mark.parametrize("lender_is", ["merged by hand", "withdrawn"])
+async def test_even_if_it_had_that_base_from_a_change_that_has_left(site, monkeypatch, lender_is):
+    site.configure("queue", policy="wide")
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    # Or the next landing would count as a slow one.
+    await jobs.end(await jobs.of(usual := await site.approve(host.change("Usual"))), passes=True)
+    await site.verdict(usual.id)
+    test, other, code = (
+        host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "f/code", "b/code")
+    )
+    first, lender = await site.approve(test), await site.approve(other)
+    await jobs.end(await jobs.of(lender), passes=False)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    await jobs.end(failed := await jobs.of(change := await site.approve(code)), passes=False)
+    assert "a/test" in jobs.diffs[failed.id]
+    if lender_is == "withdrawn":
+        await site.ask(lambda service: service.withdraw(lender.id))
+    else:
+        await jobs.push(host.commit(host.main, {"f/code": "edited\n"}, extra=f"merge {other}\n"))
+    await site.verdict(lender.id)
+    await until(lambda: site.current.leader._outbox.is_empty)
+    await take_over(site, jobs)
+    assert "a/test" in jobs.diffs[(await jobs.of(change, after=failed.id + 1000)).id]
+
+
+async def test_a_change_that_was_overtaken_and_promoted_back_runs_the_tests_that_it_failed(site, monkeypatch):
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    file = await take_backup(site)
+    test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+    change, later = await site.approve(code), await site.approve(test)
+    alone = await jobs.of(change)
+    await site.ask(lambda service: service.promote(later.id, urgent=False))
+    await jobs.end(failed := await jobs.of(change, after=alone.id), passes=False)
+    await site.ask(lambda service: service.promote(change.id, urgent=False))
+    await catch_up_from(site, file)
+    again = await jobs.of(change, after=failed.id + 1000)
+    assert jobs.diffs[again.id] == jobs.diffs[failed.id] == {"a/test", "b/code"}
 
 
 @pytest.mark.parametrize("then", ["it is withdrawn and approved again", "part of the first is pushed"])

@@ -18,6 +18,10 @@ LISTED = {
             "each.commit, 0)",
         ),
     ],
+    ("coordinator/landing/lost_diffs.py", "tests/coordinator/test_restored_verdicts.py"): [
+        ("a take-over shows a base that was shared", "*lent, *shared)", "*lent)"),
+        ("a restore shows who may have overtaken a change", "if each.id > change.id)", "if False)"),
+    ],
     ("coordinator/merging/probes.py", DIFFS): [
         (
             "a probe shows what its change touches",

@@ -26,6 +26,14 @@ def of_main(state: State) -> Base:
     return Base(state.root.depth, state.main)
 
 
+def oldest_in_use(state: State) -> Base | None:
+    """By a failure of a queued change, or by a chain build that may yet fail."""
+    live = (
+        each for each in state.live() if each.kind == "chain" and not state.candidates[each.candidate].void
+    )
+    return min([*state.failed_bases.values(), *map(Base.of, live)], default=None)
+
+
 def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     """Main, unless a build that this one may have to stand in for has an older base.
 

@@ -432,3 +432,5 @@ class Ending(Struct, frozen=True, omit_defaults=True):
     ahead_runs: tuple[tuple[int, int], ...] = ()
     # Unless it merged: what the builds that it failed showed besides itself.
     failed_with: tuple[Span, ...] = ()
+    # Unless the gate landed it: the landings that the queue's diffs still showed, maybe for its sake.
+    left_behind: tuple[Span, ...] = ()

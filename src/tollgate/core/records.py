@@ -98,7 +98,7 @@ class CaughtUp(Fact, frozen=True):
     left: tuple[Span, ...] = ()
     # A commit of main from which to tell what a queued change touches.
     main: str = ""
-    # As `State.widened`, from the fence.
+    # What only some of them owe, such as `State.widened` from the fence.
     widened: dict[int, tuple[Span, ...]] = {}
 
 

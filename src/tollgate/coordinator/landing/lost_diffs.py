@@ -8,10 +8,13 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from tollgate.coordinator.landing.orders import orders_of
+from tollgate.core.bases import oldest_in_use
 from tollgate.core.debts import merged
 from tollgate.core.model import Base, Change, Ending, Span
 from tollgate.core.state import State
 from tollgate.git.commits import Landed
+from tollgate.git.origin.fence import Orders
 
 
 class LostDiffs:
@@ -45,7 +48,22 @@ class LostDiffs:
         }
         changes = (*(each.change for each in beside), *map(state.changes.__getitem__, state.queue))
         lent = (failed_with.get(commit, ()) for change in changes for commit in change.covers)
-        return merged(self._shown, on_main, left, *lent)
+        # A backup bounds those by its own bases.
+        shared = () if knows_main else (each.left_behind for each in beside)
+        return merged(self._shown, on_main, left, *lent, *shared)
+
+    def of_each(self, told: Orders | None, main: str) -> dict[int, tuple[Span, ...]]:
+        """What only some queued changes owe. Call it once the promotions are back."""
+        state, owed = self._state, dict(told.widened if told else {})
+        promotions = (*(told.promoted if told else ()), *orders_of(state).promoted)
+        ids = {id for each in promotions for id in each.changes}
+        promoted = [state.changes[id] for id in state.queue if id in ids]
+        for position, change in enumerate(promoted):
+            # A later change may have overtaken it before its own promotion.
+            behind = (each for each in promoted[position:] if each.id > change.id)
+            if spans := [Span(main, each.commit) for each in behind if change.id not in each.needs]:
+                owed[change.id] = merged(owed.get(change.id, ()), spans)
+        return owed
 
     def _mains_before(self, first: int, endings: Sequence[Ending]) -> Iterator[str]:
         """For a new store: main before the change `first` was approved, and the bases that were in use."""
@@ -57,6 +75,14 @@ class LostDiffs:
         later = [each for each in endings if first < each.change.next_change]
         newer = {each.change.merged_as for each in later}
         yield from (each.build.base for each in later if each.build and each.build.base not in newer)
+
+
+def landings_shown(state: State) -> tuple[Span, ...]:
+    """A build may share the base of a change that leaves no other trace of it, and then fail."""
+    oldest = oldest_in_use(state)
+    since = [Span(oldest.commit, state.main, of_main=True)] if oldest and oldest.commit != state.main else []
+    owed = (span for debt in state.debts.values() for span in debt.spans if span.of_main and span.old)
+    return merged(since, owed)
 
 
 def with_failure(ending: Ending) -> Ending:

@@ -10,6 +10,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.lost_diffs import landings_shown
 from tollgate.coordinator.landing.orders import lack_something, orders_of
 from tollgate.coordinator.storage.archive import Archive, BuildRow, kept_paths
 from tollgate.coordinator.storage.engine import Engine
@@ -271,6 +272,8 @@ def ending_of(state: State, change: Change, row: BuildRow | None = None) -> Endi
     ending = Ending(replace(change, paths=kept_paths(change), builds=[], candidates=[]))
     if change.state != "merged":
         ending = replace(ending, failed_with=state.failed_with.get(change.commit, ()))
+    if change.state != "merged" or row is None:
+        ending = replace(ending, left_behind=landings_shown(state))
     if row is None:
         return ending
     # Whoever can read the repository can read this, and a job's output may hold a secret.

@@ -144,8 +144,7 @@ class Recovery:
         if state.main or state.queue:
             self._write(r.Paused(self._now(), _pause_reason(state.queue, unknown), restored=True))
         log.warning("caught up from the origin", queued=listed(state.queue), unknown=listed(unknown))
-        widened = told.widened if told else {}
-        self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main, widened))
+        self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main, diffs.of_each(told, main)))
         is_told = not state.took_over and any(isinstance(each, r.ForcedOff) for each in records)
         return main_now.commit if is_told else None
 

@@ -8,7 +8,8 @@ from tollgate.core import apply_debts
 from tollgate.core.apply import note_needs
 from tollgate.core.apply_bases import bind, note_base
 from tollgate.core.apply_debts import REMEMBERED_FAILURES, keep_failed_with
-from tollgate.core.model import Base, Change, Debt, Pause, Span
+from tollgate.core.bases import oldest_in_use
+from tollgate.core.model import Change, Debt, Pause, Span
 from tollgate.core.state import State
 
 # So many of the latest ids are searched for failed changes, and so many at a time.
@@ -77,10 +78,7 @@ def _adopt_debts(state: State, companions: dict[int, _Companion]) -> None:
 
 def _adopt_landings(state: State, old: _OldBases) -> None:
     """Any queued change may have failed on such a base, or may yet."""
-    running = (
-        each for each in state.live() if each.kind == "chain" and not state.candidates[each.candidate].void
-    )
-    pushed = min([*state.failed_bases.values(), *map(Base.of, running)], default=None)
+    pushed = oldest_in_use(state)
     if pushed and not pushed.depth:
         spans = [Span(old.base_before_push, pushed.commit, of_main=True)] * bool(old.base_before_push)
         apply_debts.bases_lost(state, [*spans, *old.landed_before_push], state.queue)
