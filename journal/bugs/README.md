@@ -222,6 +222,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
 - [new-restore-garbles-figures](new-restore-garbles-figures.md): A restore garbled waits, projects and trends
+- [new-restore-guess-blames](new-restore-guess-blames.md): A restore failed a good change for a landing that no build of it had shown
 - [new-restore-leads](new-restore-leads.md): Six ways in which a restore or an old store went wrong
 - [new-retried-stack-shows-everything](new-retried-stack-shows-everything.md): A retried stack made every diff show every file
 - [new-retry-after-a-commit-came-and-went](new-retry-after-a-commit-came-and-went.md): `retry` brought back a commit that had landed and been forced off after the change ended
@@ -249,6 +250,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-tree-fits-nowhere](new-tree-fits-nowhere.md): A change that fitted on no disk held the queue
 - [new-twin-control](new-twin-control.md): One outage failed a good change under a job that selects by status or by lines
 - [new-twin-objections](new-twin-objections.md): A `/cancel` on a closed twin, or a dismissed request for changes on a twin, did not count
+- [new-two-fixes-never-land](new-two-fixes-never-land.md): A red main that needed two fixes stayed red
 - [new-undo-approved-during-landing](new-undo-approved-during-landing.md): An undo that is approved while its parent lands was missing from a diff
 - [new-undone-squash-unnoticed](new-undone-squash-unnoticed.md): A branch was merged without squashed work that main had undone
 - [new-unit-variables-and-old-confirm](new-unit-variables-and-old-confirm.md): Jobs inherited the unit's settings, and `--confirm` ended an old leader's freeze

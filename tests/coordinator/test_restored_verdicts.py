@@ -9,9 +9,10 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_diffs import Jobs
 from tests.coordinator.test_identity import until_refused
 from tests.git.rig import PINS
-from tollgate.coordinator.landing.lost_diffs import with_failure
+from tollgate.coordinator.landing.lost_diffs import LostDiffs, with_failure
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change, Ending, ShardResult, Span
+from tollgate.core.state import State
 
 
 @pytest.fixture
@@ -306,6 +307,24 @@ async def test_a_change_that_is_approved_after_a_restore_shows_nothing_of_the_lo
     assert "a/test" in jobs.diffs[(await jobs.of(queued, after=1000)).id]
 
 
+async def test_what_a_lost_build_only_may_have_shown_fails_no_change(site, monkeypatch):
+    """The job fails the change only beside a landing that none of its builds had shown."""
+    jobs, host = Jobs(site, monkeypatch), site.host
+    await lead_until_caught_up(site)
+    file = await take_backup(site)
+    earlier = await site.approve(host.commit(host.main, {"a/code": "edited\n"}))
+    await jobs.end(await jobs.of(earlier), passes=True)
+    await site.verdict(earlier.id)
+    change = await site.approve(host.commit(host.main, {"b/code": "edited\n"}))
+    await catch_up_from(site, file)
+    await resume(site)
+    while jobs.state.queue:
+        await until(lambda: jobs.running or not jobs.state.queue)
+        for build in jobs.running[:1]:
+            await jobs.end(build, passes=jobs.diffs[build.id] != {"a/code", "b/code"})
+    assert (await site.verdict(change.id)).state == "merged"
+
+
 async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(site, monkeypatch):
     jobs, host = Jobs(site, monkeypatch), site.host
     await lead_until_caught_up(site)
@@ -335,6 +354,18 @@ def test_an_earlier_releases_ending_says_by_its_build_what_it_failed_with():
     )
     build.results.append(ShardResult(shard=0, worker="w", tree="t", outcome="failed", seconds=1))
     assert with_failure(Ending(change, build)).failed_with == (Span("old", "new", of_main=True),)
+
+
+def test_an_earlier_releases_ending_is_not_beside_a_change_that_came_after_the_upgrade():
+    def owed(next_change):
+        old = Change(id=1, commit="old", key="1", approved_at=0, place=1, state="withdrawn")
+        new = Change(
+            id=2, commit="new", key="2", approved_at=0, place=2, merged_as="main", next_change=next_change
+        )
+        state = State(queue=[3], changes={3: Change(id=3, commit="queued", key="3", approved_at=0, place=3)})
+        return Span("main", "old") in LostDiffs(state).spans([Ending(old), Ending(new)], [], "main", "main")
+
+    assert (owed(next_change=3), owed(next_change=4)) == (False, True)
 
 
 async def test_too_old_a_backup_and_then_the_right_one_leave_a_new_approval_whole(site, backup):

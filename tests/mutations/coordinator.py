@@ -110,7 +110,7 @@ LISTED = {
         ("a restore recalls the backup's bases", "[state.main, *self._bases]", "[state.main]"),
         ("a take-over finds an old main", "self._mains_before(first, endings)\n", "()\n"),
         ("a restore recalls who left the queue", "on_main, left, ", "on_main, "),
-        ("a restore recalls what was lent", ", *lent)", ")"),
+        ("a restore recalls what was lent", " *lent,", ""),
     ],
     "coordinator/landing/restore_notes.py": [
         ("a withdrawal is kept for its own gate", " if note.gate == gate", ""),

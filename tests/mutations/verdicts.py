@@ -20,6 +20,7 @@ LISTED = {
     ],
     ("coordinator/landing/lost_diffs.py", "tests/coordinator/test_restored_verdicts.py"): [
         ("a take-over shows a base that was shared", "*lent, *shared)", "*lent)"),
+        ("what a restore guesses blames nobody", "replace(span, is_guess=True)", "span"),
         ("a restore shows who may have overtaken a change", "if each.id > change.id)", "if False)"),
     ],
     ("coordinator/merging/probes.py", DIFFS): [
@@ -62,6 +63,9 @@ LISTED = {
             "if subject and ALL_FILES in build.also:",
             "if False:",
         ),
+    ],
+    ("core/debts.py", "tests/stories/test_pauses.py"): [
+        ("a fix shows what the fixes ahead owe", "candidate), *carried)", "candidate))"),
     ],
     ("core/debts.py", BORROWED): [
         ("main passes every file first", " and _main_passes_all_files(state, candidate)", ""),

@@ -436,6 +436,22 @@ def test_two_promoted_fixes_mend_a_main_that_needs_both(begin, policy):
     gate.expect(merged="AFG")
 
 
+@pytest.mark.parametrize("on", [None, "F"])
+def test_so_do_two_of_which_the_first_has_failed_behind_another_change(begin, policy, on):
+    gate = begin(policy)
+    for name in "XY":
+        gate.pushes_to_main(name, effect="breaks")
+    gate.approve("A")
+    gate.approve("F", repairs="X")
+    gate.fails("AF")
+    gate.play(rounds=6)
+    gate.approve("G", on=on, repairs="Y")
+    gate.promote("G")
+    gate.promote("F")
+    gate.play()
+    gate.expect(merged="AFG")
+
+
 def test_in_a_pool_of_one_build_the_fix_gets_its_turn(begin):
     gate = red_for_a(begin, workers=2)
     gate.approve("F", repairs="X")

@@ -61,7 +61,7 @@ def main_replaced(state: State, main: str) -> None:
     if oldest and oldest.commit != state.main:
         spans.append(Span(oldest.commit, state.main, of_main=True))
     if state.recovered_landing and state.main and not state.took_over:
-        spans.append(Span(state.main, state.recovered_landing, of_main=True))
+        spans.append(Span(state.main, state.recovered_landing, of_main=True, is_guess=True))
     apply_debts.bases_lost(state, spans, state.failed_bases)
     state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, main))
     state.slow_landing = None

@@ -65,6 +65,13 @@ def to_land(state: State, candidate: Candidate) -> tuple[Span, ...]:
     return spans
 
 
+def to_land_all(state: State, candidate: Candidate) -> tuple[Span, ...]:
+    """For a build that must carry all its changes, since main may need each of them as a fix."""
+    lineage = state.lineage(candidate, state.root.depth)
+    carried = (owed(state, each) if each.owes is None else each.owes for each in lineage)
+    return merged(to_land(state, candidate), *carried)
+
+
 def _needs_all_files(state: State, candidate: Candidate) -> bool:
     failed = (each for each in state.chain_builds(candidate) if each.failure)
     has_failed_wider = any(span.is_last_landings for each in failed for span in each.also)

@@ -170,6 +170,8 @@ class Span(Struct, frozen=True, omit_defaults=True, gc=False):
     of_main: bool = False
     # It stands only for those commits of the change `new` that have reached main since `old`.
     reached: bool = False
+    # A restore can't tell whether any build showed it.
+    is_guess: bool = False
 
     @staticmethod
     def of_last_landings(main: str) -> "Span":
@@ -187,7 +189,7 @@ class Span(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_borrowed(self) -> bool:
         """Only work that a failed build had, and main has now, is not. See `debts`."""
-        return not (self.reached or (self.of_main and self.old))
+        return self.is_guess or not (self.reached or (self.of_main and self.old))
 
     @property
     def key(self) -> Hashable:

@@ -130,7 +130,8 @@ class Planner:
             else bases.of_main(state)
         )
         planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
-        also = debts.to_land(state, candidate) if kind == "chain" else ()
+        to_land = debts.to_land_all if purpose == "fix_search" else debts.to_land
+        also = to_land(state, candidate) if kind == "chain" else ()
         planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
         return self._ledger.begin(planned)
 

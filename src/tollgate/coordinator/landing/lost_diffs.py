@@ -37,7 +37,8 @@ class LostDiffs:
         if not state.queue:
             return ()
         first = min(state.queue)
-        beside = [each for each in endings if first < first_later_id(each.change)]
+        upgraded = _first_id_since_upgrade(endings)
+        beside = [each for each in endings if first < (each.change.next_change or upgraded)]
         knows_main = state.main and not state.took_over
         bases = [state.main, *self._bases] if knows_main else self._mains_before(first, endings)
         on_main = (Span(base, main_now, of_main=True) for base in bases if base not in ("", main_now))
@@ -50,7 +51,8 @@ class LostDiffs:
         lent = (failed_with.get(commit, ()) for change in changes for commit in change.covers)
         # A backup bounds those by its own bases.
         shared = () if knows_main else (each.left_behind for each in beside)
-        return merged(self._shown, on_main, left, *lent, *shared)
+        spans = merged(self._shown, on_main, left, *lent, *shared)
+        return merged(span if span.is_borrowed else replace(span, is_guess=True) for span in spans)
 
     def of_each(self, told: Orders | None, main: str) -> dict[int, tuple[Span, ...]]:
         """What only some queued changes owe. Call it once the promotions are back."""
@@ -91,6 +93,12 @@ def with_failure(ending: Ending) -> Ending:
     if ending.failed_with or not (build and build.binds and main and build.base != main):
         return ending
     return replace(ending, failed_with=(Span(build.base, main, of_main=True),))
+
+
+def _first_id_since_upgrade(endings: Sequence[Ending]) -> float:
+    """An earlier release's endings don't say who was queued, but they came before all of this release's."""
+    last_old = max((each.change.id for each in endings if not each.change.next_change), default=0)
+    return min((id for each in endings if (id := each.change.next_change) > last_old), default=math.inf)
 
 
 def first_later_id(ended: Change) -> float:
