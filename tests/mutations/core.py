@@ -93,7 +93,6 @@ LISTED = {
     "core/apply_bases.py": [
         ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
         ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
-        ("a second push keeps them too", "if oldest is None or oldest.depth:", "if True:"),
     ],
     "core/state.py": [
         ("a void failure bars a newer base", "build.base_depth <= failed.depth", "True"),

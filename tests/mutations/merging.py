@@ -84,9 +84,6 @@ LISTED = {
         ("a later loss may hold an earlier one's root", "roots_suffice &= ", "roots_suffice = "),
         ("forgotten roots stand for nothing", "len(ends) < MOST_FORCED_OFF", "True"),
     ],
-    ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
-        ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),
-    ],
     ("coordinator/storage/upgrade.py", "tests/upgrade/test_old_failures.py"): [
         ("the upgrade recalls the changes ahead", "if _is_missing(each, change))", "if False)"),
     ],

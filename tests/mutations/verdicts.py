@@ -19,6 +19,7 @@ LISTED = {
         ),
     ],
     ("coordinator/landing/lost_diffs.py", "tests/coordinator/test_restored_verdicts.py"): [
+        ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),
         ("a take-over shows a base that was shared", "*lent, *shared)", "*lent)"),
         ("what a restore guesses blames nobody", "replace(span, is_guess=True)", "span"),
         ("a restore shows who may have overtaken a change", "if each.id > change.id)", "if False)"),
@@ -47,6 +48,7 @@ LISTED = {
         ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
         ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
         ("what landed before a push is shown", "state.queue[: last + 1] if spans else ()", "()"),
+        ("a second push keeps them too", "debts.merged(debt.spans, spans)", "debts.merged(spans)"),
         ("a withdrawn change stays owed", "if not has_landed and any(", "if False and any("),
     ],
     ("core/apply_debts.py", DIFFS): [
