@@ -58,6 +58,7 @@ class Story:
         blobs = {
             name: self.git.line("hash-object", "-w", "--stdin", feed=text.encode())
             for name, text in files.items()
+            if text is not None
         }
         listing = "".join(f"100644 blob {blob}\t{name}\n" for name, blob in blobs.items())
         return self.git.line("mktree", feed=listing.encode())

@@ -24,6 +24,13 @@ MUTATIONS = {
         "state.format >= 4:\n        return",
         "True:\n        return",
     ): ["tests/upgrade/test_old_failures.py"],
+    Mutation(
+        "audit/squashed_work.py",
+        "a moved file is followed",
+        "all(self._lacks(",
+        "all(got.exists and self._lacks(",
+    ): AUDIT,
+    Mutation("audit/lines.py", "undone words are found", "if new in rewritten:", "if False:"): AUDIT,
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""
