@@ -141,6 +141,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-approval-races-landing](new-approval-races-landing.md): An approval went on covering a parent that landed while it was inspected
 - [new-approve-prefers-a-tag](new-approve-prefers-a-tag.md): `approve` took a tag for the branch of the same name
 - [new-audit-forgotten-rewind](new-audit-forgotten-rewind.md): After a restore, `audit` called an earlier forced push a breach
+- [new-audit-moved-and-edited-work](new-audit-moved-and-edited-work.md): `audit` passed work that was dropped from a moved file or an edited line
 - [new-audit-of-a-dry-run](new-audit-of-a-dry-run.md): `audit` blamed a dry run for the live gate's landings
 - [new-automatic-retarget](new-automatic-retarget.md): On GitHub, an approval for another branch counted for main after an automatic change of target
 - [new-backup-newer-by-approval](new-backup-newer-by-approval.md): Refs that lacked only an approval or an order passed for current

@@ -93,6 +93,7 @@ KEPT = {
         at("a", "limit = seconds(5)", MINE),
         at("a", "timeout = seconds(90)", "limit = seconds(9)"),
     ],
+    "edited, and the next line deleted": [at("a", OLD, MINE), at("a", f"{MINE}  # slow")],
     "an added line edited twice": [at("a", OLD, f"tries = {n}") for n in (1, 2, 3)],
     "a like line in a deleted one's place": [at("a"), at("a", "interval = seconds(30)")],
 }

@@ -30,7 +30,7 @@ MUTATIONS = {
         "all(self._lacks(",
         "all(got.exists and self._lacks(",
     ): AUDIT,
-    Mutation("audit/lines.py", "undone words are found", "if new in rewritten:", "if False:"): AUDIT,
+    Mutation("audit/lines.py", "undone words are found", "if new in rewritten and", "if False and"): AUDIT,
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from difflib import SequenceMatcher
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -16,7 +17,7 @@ MOST_LINES_PAIRED = 20
 # The matcher takes cubic time if words repeat.
 MOST_WORDS = 100
 # Of 1. A line that is less like the old one shares a word with it by chance.
-LIKE = 0.7
+LIKE = 0.75
 
 
 class Hunk(NamedTuple):
@@ -73,7 +74,8 @@ def were_undone(missing: set[bytes], removed: set[bytes], steps: Iterable[Hunk],
     unreplaced = missing.intersection(line for gone, come in total if not come for line in gone)
     missing, deleted = set(missing), set[bytes]()
     for gone, come in steps:
-        if missing.intersection(gone) and (len(come) < len(gone) or removed.intersection(come)):
+        own = missing.intersection(gone)
+        if own and (removed.intersection(come) or _deletes(own, Hunk(gone, come))):
             return True
         if not come or deleted.issuperset(come):
             if unreplaced.intersection(gone):
@@ -81,6 +83,15 @@ def were_undone(missing: set[bytes], removed: set[bytes], steps: Iterable[Hunk],
             deleted.update(gone)
         missing.difference_update(gone)
     return False
+
+
+def _deletes(own: set[bytes], hunk: Hunk) -> bool:
+    """Fewer lines are left. Only others went if each of `own` has a successor that is like it."""
+    gone, come = hunk
+    if len(come) >= len(gone) or len(gone) > MOST_LINES_PAIRED:
+        return len(come) < len(gone)
+    sources = {line: max(gone, key=partial(_likeness, line)) for line in come}
+    return not own <= {source for line, source in sources.items() if _likeness(line, source) >= LIKE}
 
 
 def has_undone_words(
@@ -91,7 +102,7 @@ def has_undone_words(
         line: (now, hunk) for line, now, hunk in _line_for_line(later) if line in missing and now in left
     }
     for old, new, own in _line_for_line(work):
-        if new in rewritten:
+        if new in rewritten and _likeness(old, rewritten[new][0]) >= LIKE:
             now, hunk = rewritten[new]
             # Words may only have gone to a neighbouring line, or come from one.
             had, has = _words(*own.come, *hunk.gone), _words(*hunk.come)
@@ -114,7 +125,7 @@ def _words(*lines: bytes) -> Words:
 
 def _undoings(old: Words, new: Words, now: Words) -> Iterator[tuple[Words, Words]]:
     """Each run of words in `new` that has become what it was in `old`, with that."""
-    if max(map(len, (old, new, now))) > MOST_WORDS or _matcher(old, now).ratio() < LIKE:
+    if len(new) > MOST_WORDS:
         return
     since = dict(_word_edits(new, now))
     for (start, stop), was in _word_edits(new, old):
@@ -127,6 +138,11 @@ def _word_edits(old: Words, new: Words) -> Iterator[tuple[tuple[int, int], Words
     for kind, start, stop, first, last in _matcher(old, new).get_opcodes():
         if kind != "equal":
             yield (start, stop), new[first:last]
+
+
+def _likeness(line: bytes, other: bytes) -> float:
+    words = _words(line), _words(other)
+    return _matcher(*words).ratio() if max(map(len, words)) <= MOST_WORDS else 0
 
 
 def _matcher(old: Words, new: Words) -> SequenceMatcher[bytes]:
