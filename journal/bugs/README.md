@@ -189,6 +189,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-inner-pytest-deletes-old-runs](new-inner-pytest-deletes-old-runs.md): A test hung while its job deleted an earlier run of the suite
 - [new-innocent-top-held](new-innocent-top-held.md): A top was withdrawn or held for a pull request that gave no reason to
 - [new-intact-refs-called-stale](new-intact-refs-called-stale.md): An outside move of main made intact refs look stale
+- [new-job-user-sees-credentials](new-job-user-sees-credentials.md): With a job user, only their modes kept the worker's credentials from jobs
 - [new-job-user-umask](new-job-user-umask.md): With a job user and a strict umask, no build ran
 - [new-job-users-home-lasts](new-job-users-home-lasts.md): With `--job-user`, a broken change passed on what an earlier job had installed
 - [new-junit-glob](new-junit-glob.md): A `junit` glob that could match no report was taken without a word

@@ -34,6 +34,7 @@ LISTED = {
         ("the configuration's files are hidden", "*gate_paths(config_file, config), ", ""),
         ("other gates are hidden", " | private_paths()", ""),
         ("credentials are hidden", "*credentials.paths(), ", ""),
+        ("also from another account", "credentials.paths_kept_from(home_of(self.user))", "[]"),
         ("a rewritten store stays hidden", "mounts.freeze_entries(store.resolve().parent)", "pass"),
         ("the cache is read-only", "Access.READ, shared", "Access.WRITE, shared"),
         ("the gate's code is read-only", ", Path(tollgate.__file__).parent]", "]"),

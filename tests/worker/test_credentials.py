@@ -1,12 +1,16 @@
 """However git's or ssh's settings name a credential, a job can't read it. All of them are made up."""
 
 import os
+import pwd
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
 from tests.worker.jobs import run, shell_runner
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
+from tollgate.worker.sandbox.sandbox import Isolation
 
 needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
 STORE = "[credential]\nhelper = store --file $HOME/keys/login\n"
@@ -125,3 +129,27 @@ async def test_nor_one_that_a_variable_or_a_link_puts_elsewhere(tmp_path, home, 
     (home / ".ssh/everything").symlink_to(home)
     write(home / "plain", "hush")
     assert await output_of(tmp_path, "grep -rls hush ~; true") == f"{home}/plain\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+async def test_a_job_of_another_account_gets_its_own_credentials_and_not_the_workers(monkeypatch):
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        folder = Path(name)
+        helper = f"!cat {folder}/login {folder}/theirs/.netrc; echo $FORGE_PASSWORD"
+        settings = f'[credential]\nhelper = "{helper}"\n[include]\npath = {folder}/common\n'
+        write(folder / "ours/.gitconfig", settings)
+        for file in ("ours/.ssh/id", "ours/.netrc", "login"):
+            write(folder / file)
+        write(folder / "theirs/.netrc", "its own\n")
+        write(folder / "common", "[user]\nname = shared\n")
+        for path in (folder, *folder.rglob("*")):
+            path.chmod(0o755 if path.is_dir() else 0o644)
+        account = pwd.struct_passwd((*pwd.getpwnam("nobody")[:5], f"{folder}/theirs", "/bin/sh"))
+        monkeypatch.setattr(pwd, "getpwnam", lambda _: account)
+        monkeypatch.setenv("HOME", f"{folder}/ours")
+        monkeypatch.setenv("FORGE_PASSWORD", SECRET)
+        command = "cd $OUTSIDE; cat ours/.ssh/id ours/.netrc ours/.gitconfig login ~/.netrc common 2>&-"
+        output = await output_of(
+            folder, f"{command}; echo $FORGE_PASSWORD", isolation=Isolation(user="nobody")
+        )
+    assert output == "its own\n[user]\nname = shared\n\n"

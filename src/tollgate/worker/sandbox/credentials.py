@@ -3,7 +3,7 @@
 import contextlib
 import os
 import shlex
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from tollgate.worker.sandbox.git_settings import GitSettings
@@ -96,6 +96,13 @@ class Credentials:
         # Such a file is often switched off by a link.
         return {path for path in paths if os.path.realpath(path) != os.devnull}
 
+    def paths_kept_from(self, home: Path) -> set[Path]:
+        """From the account with that `home`. It keeps its own files and services, and shared settings."""
+        settings = self.git.files | self._ssh.files
+        shared = {file for file in settings if not _lies_in(file, account_homes())}
+        paths = self.paths() - shared - set(map(Path, _SERVICES))
+        return {path for path in paths if home == Path("/") or not _lies_in(path, [home])}
+
     def _read_settings(self) -> None:
         self.git = GitSettings()
         self._reserve_names()
@@ -113,6 +120,10 @@ class Credentials:
             with contextlib.suppress(OSError):
                 stamps[file] = file.stat().st_mtime_ns if file.is_file() else 0
         return stamps
+
+
+def _lies_in(path: Path, folders: Iterable[Path]) -> bool:
+    return any(Path(os.path.realpath(path)).is_relative_to(os.path.realpath(each)) for each in folders)
 
 
 def _linked_from(folder: Path) -> Iterator[Path]:

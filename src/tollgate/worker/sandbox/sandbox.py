@@ -36,7 +36,7 @@ from tollgate.worker.checkout.slots import SCRATCH, Slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
-from tollgate.worker.sandbox.home import give_own_home, own_places
+from tollgate.worker.sandbox.home import give_own_home, home_of, own_places
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
@@ -100,7 +100,7 @@ class Sandbox:
             return
         self._bwrap = _find_bubblewrap()
         self._capabilities = _root_capabilities() if os.geteuid() == 0 else []
-        self._credentials = None if self.user else Credentials(origin)
+        self._credentials = Credentials(origin)
         self._own_programs = own_programs(self._bwrap)
         self._programs = None if self.user else account_programs()
         self._disks = list(_open_disks())
@@ -210,8 +210,10 @@ class Sandbox:
             private_folder(), {each.mountpoint for each in psutil.disk_partitions(all=True)}, scratch
         )
         give_own_home(mounts, self.user)
-        if (credentials := self._credentials) and (programs := self._programs):
-            credentials.refresh()
+        credentials = self._credentials
+        assert credentials, "only isolated jobs have mounts"
+        credentials.refresh()
+        if programs := self._programs:
             for store in filter(os.path.isfile, credentials.git.stores):
                 mounts.freeze_entries(store.resolve().parent)
             mounts.allow(Access.COPY, self._own_programs | programs.installed)
@@ -223,6 +225,7 @@ class Sandbox:
             mounts.allow(Access.READ, [Path("/sys/fs/cgroup"), Path(tollgate.__file__).parent])
         else:
             mounts.allow(Access.READ, self._own_programs)
+            mounts.allow(Access.HIDDEN, credentials.paths_kept_from(home_of(self.user)))
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
         mounts.allow(Access.HIDDEN, [claims_file().parent])
         mounts.allow(Access.WRITE, self._isolation.show)
