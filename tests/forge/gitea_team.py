@@ -66,6 +66,16 @@ class GiteaPullRequest(PullRequest):
         until(lambda: any(commit in each["body"] for each in self._timeline() if each["type"] == "pull_push"))
         return commit
 
+    def push_to_fork(self, commit: str) -> str:
+        fork = self._team.reader.git_url(self.read()["head"]["repo"]["full_name"])
+        self._team.project.git("push", "--force", fork, f"{commit}:refs/heads/{self.branch}")
+        until(lambda: any(f'{commit}"]' in each["body"] for each in self._timeline()[-1:]))
+        return commit
+
+    def rename_branch(self, name: str) -> None:
+        self._team.call(self._team.author, "PATCH", f"/branches/{self.branch}", {"name": name})
+        self.branch = name
+
     def press_merge(self, by: Account | None = None, **details: Any) -> str:
         """Why Gitea's own button refuses. Empty if it merged."""
 

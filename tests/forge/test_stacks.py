@@ -106,10 +106,7 @@ def test_a_head_that_came_and_went_in_a_short_outage_is_found(team, then):
     top.shows(f"it is built on #{bottom.number} at {team.project.git('rev-parse', f'{top.commit}^')[:10]}")
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea shows that head nowhere")
-
-
-@pytest.mark.parametrize("is_down", [False, pytest.param(True, marks=NO_TRACE)])
+@pytest.mark.parametrize("is_down", [False, True])
 @pytest.mark.parametrize("connected", ["gitea"], indirect=True, scope="module")
 def test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity(team, is_down):
     team.author.call("PATCH", "/user/settings", {"hide_activity": True})

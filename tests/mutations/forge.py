@@ -9,6 +9,7 @@ RULES = "tests/forge/github/test_rules.py::test_"
 STACKS = "tests/forge/test_stacks.py::test_"
 SPENT = "tests/forge/test_spent_requests.py::test_"
 WAYS = "tests/forge/test_gitea_ways.py::test_"
+GAPS = "tests/forge/test_gaps.py::test_"
 NEWER = "tests/forge/test_newer_gitea.py"
 
 # The file, the check's name, its code, what stands there without it, and the test that answers for it.
@@ -262,7 +263,7 @@ LISTED = (
     (
         "forge/claims.py",
         "a past head is learnt",
-        "each.pull.past_heads for",
+        "pull.past_heads for",
         "() for",
         "tests/forge/test_claims.py",
     ),
@@ -325,7 +326,7 @@ LISTED = (
     (
         "forge/claims.py",
         "unseen heads are read from the log of pushes",
-        "_replaced(pull, pushes) for",
+        "_replaced(pulls[number], log) for",
         "() for",
         f"{STACKS}a_head_that_came_and_went_while_the_gate_was_down_is_found_in_the_log_of_pushes[gitea]",
     ),
@@ -334,7 +335,7 @@ LISTED = (
         "git tells what an unreadable pull request holds",
         "await self._commits.covers(head) if head else ()",
         "()",
-        f"{STACKS}a_top_waits_for_a_bottom_that_has_never_been_readable[github]",
+        "tests/forge/test_claims.py",
     ),
     (
         "forge/github/queries.py",
@@ -524,6 +525,27 @@ LISTED = (
         "await self._claims.note_heads(hint.heads)",
         "pass",
         f"{STACKS}a_head_that_came_and_went_in_a_private_fork_is_found_in_a_lost_webhook[github]",
+    ),
+    (
+        "forge/stacks.py",
+        "a commit that may have been another's head waits",
+        "await self._by_claims(pull, covers, doubted, asked_at, None)",
+        "found",
+        f"{GAPS}a_doubt_about_a_private_fork_holds_only_what_may_be_built_on_it",
+    ),
+    (
+        "forge/claims.py",
+        "a failure of the log hides no gap",
+        "await self._keep_past(histories, {}, since)",
+        "await self._add({each.pull.number: each.pull.past_heads for each in histories}, {})",
+        "tests/forge/test_claims.py",
+    ),
+    (
+        "forge/gitea/activity.py",
+        "a renamed branch keeps its pushes",
+        "if earlier := _earlier_name(action, actions):",
+        'if earlier := "":',
+        f"{GAPS}the_log_of_a_renamed_branch_is_read_under_its_earlier_name[2]",
     ),
 )
 

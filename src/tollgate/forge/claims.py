@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError
 from tollgate.forge.batches import read_each
-from tollgate.forge.interface import Commits, Forge, History, Listing, Pull, Push
+from tollgate.forge.gaps import Gaps, Sighting
+from tollgate.forge.interface import Commits, Forge, ForgeError, History, Listing, Making, Pull, Push
 from tollgate.forge.memory import Memory
 
 AT_ONCE = 20
@@ -34,10 +35,11 @@ class Claim(Struct, frozen=True, omit_defaults=True):
     holders: frozenset[int] = frozenset()
     # The one that was seen to hold it before any other did.
     first: int = 0
+    seen: Sighting | None = None
 
-    def joined(self, heads: Set[int], holders: Set[int]) -> "Claim":
+    def joined(self, heads: Set[int], holders: Set[int], seen: Sighting | None = None) -> "Claim":
         first = min(holders) if len(holders) == 1 and not self.holders else self.first
-        return Claim(self.heads | heads, self.holders | holders, first)
+        return Claim(self.heads | heads, self.holders | holders, first, self.seen or seen)
 
 
 class _Progress(Struct, frozen=True):
@@ -55,6 +57,7 @@ class Claims:
     ) -> None:
         """`on_news` takes the pull requests that a listing shows to be worth a look."""
         self._forge, self._commits, self._memory, self._on_news = forge, commits, memory, on_news
+        self._gaps = Gaps(memory, self._was_head)
         self._since: float | None = None
         self._progress = _Progress()
         self._listing, self._writing = asyncio.Lock(), asyncio.Lock()
@@ -78,6 +81,17 @@ class Claims:
             if head in found:
                 found[head] = found[head].joined({number}, {number})
         return {commit: replace(each, holders=each.holders | each.heads) for commit, each in found.items()}
+
+    async def doubts(self, number: int, claims: Mapping[str, Claim]) -> dict[str, set[int]]:
+        """By commit of that pull request, the others that may have had it as their head unseen."""
+        seen = {commit: each.seen for commit, each in claims.items() if each.seen}
+        gaps = (
+            [gap for gap in await self._gaps.all() if any(map(gap.may_hide, seen.values()))] if seen else []
+        )
+        # One that has followed the other to its later head has left the earlier ones behind.
+        later = await self.of(gap.head for gap in gaps)
+        gaps = [gap for gap in gaps if number not in later[gap.head].holders]
+        return {commit: {gap.number for gap in gaps if gap.may_hide(each)} for commit, each in seen.items()}
 
     async def catch_up(self) -> None:
         """Returns once every head that the forge had at the call is known. Callers share a listing."""
@@ -125,11 +139,32 @@ class Claims:
     async def _read_past(self, numbers: Sequence[int]) -> list[History]:
         since, histories = self._log_since(numbers), await self._forge.histories(numbers)
         pulls = [each.pull for each in histories if each.pull.head]
-        heads = {each.pull.number: each.pull.past_heads for each in histories}
-        await self._add(heads, {each.pull.number: each.commits for each in histories})
-        logs = zip(pulls, await self._forge.pushes(pulls, since), strict=True)
-        await self._add({pull.number: _replaced(pull, pushes) for pull, pushes in logs}, {})
+        try:
+            found = await self._forge.pushes(pulls, since)
+        except ForgeError:
+            await self._keep_past(histories, {}, since)
+            raise
+        await self._keep_past(
+            histories, dict(zip((each.number for each in pulls), found, strict=True)), since
+        )
         return histories
+
+    async def _keep_past(
+        self, histories: Sequence[History], logs: Mapping[int, Sequence[Push]], since: float
+    ) -> None:
+        # First, since the heads that are added below would hide a gap.
+        for history in histories:
+            await self._gaps.note(history, logs.get(history.pull.number, ()), since)
+        pulls = {each.pull.number: each.pull for each in histories}
+        await self._add(
+            {number: pull.past_heads for number, pull in pulls.items()},
+            {each.pull.number: each.commits for each in histories},
+            {commit: making for each in histories for commit, making in each.makings.items()},
+        )
+        await self._add({number: _replaced(pulls[number], log) for number, log in logs.items()}, {})
+
+    async def _was_head(self, number: int, commit: str) -> bool:
+        return number in (await self._memory.recall("commit", [commit], Claim))[commit].heads
 
     def _log_since(self, numbers: Iterable[int]) -> float:
         progress = self._progress
@@ -168,7 +203,14 @@ class Claims:
                 await self._add({}, {number: await self._commits.covers(head) if head else ()})
         return unread
 
-    async def _add(self, heads: Mapping[int, Iterable[str]], holdings: Mapping[int, Iterable[str]]) -> None:
+    async def _add(
+        self,
+        heads: Mapping[int, Iterable[str]],
+        holdings: Mapping[int, Iterable[str]],
+        makings: Mapping[str, Making] = {},
+    ) -> None:
+        now = self._forge.clock.latest(time.time()) if makings else 0
+        seen = {commit: Sighting(now, each) for commit, each in makings.items()}
         headed, held = defaultdict[str, set[int]](set), defaultdict[str, set[int]](set)
         for number, commits in heads.items():
             for commit in filter(None, commits):
@@ -179,7 +221,7 @@ class Claims:
                 held[commit].add(number)
         async with self._writing:
             old = await self._memory.recall("commit", held, Claim)
-            new = {each: old[each].joined(headed[each], held[each]) for each in old}
+            new = {each: old[each].joined(headed[each], held[each], seen.get(each)) for each in old}
             await self._memory.keep("commit", {each: new[each] for each in new if new[each] != old[each]})
 
 

@@ -133,10 +133,20 @@ class Push(NamedTuple):
     after: str
 
 
+class Making(Struct, frozen=True):
+    """What a commit says of itself."""
+
+    # The addresses of its author and its committer.
+    by: frozenset[str]
+    at: float
+
+
 class History(NamedTuple):
     pull: Pull
     # Of a long one, the forge may list only some.
     commits: list[str]
+    # By commit. Only from a forge that erases earlier pushes from the timeline.
+    makings: Mapping[str, Making] = {}
 
 
 class Listing(NamedTuple):

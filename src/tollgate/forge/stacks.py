@@ -100,6 +100,46 @@ class Stacks:
         self, pull: Pull, covers: Sequence[str], asked_at: float, queued_as: int | None
     ) -> Beneath:
         claims = await self._claims.of([*covers, *pull.past_heads, pull.head])
+        found = await self._by_claims(pull, covers, claims, asked_at, queued_as)
+        # A doubt withdraws nothing: what was queued before a gap had been seen before it too.
+        if (
+            found.obstacle
+            or queued_as
+            or (doubted := await self._with_doubts(pull, covers, claims)) == claims
+        ):
+            return found
+        if not (worst := await self._by_claims(pull, covers, doubted, asked_at, None)).obstacle:
+            return found
+        other = f"#{worst.number}" if worst.number else "another pull request"
+        why = f"it may be built on {other}, whose earlier commits the forge does not show"
+        return Beneath(
+            obstacle=f"{why}: rebase it to drop any of those, or with --force-rebase to keep all",
+            number=worst.number,
+        )
+
+    async def _with_doubts(
+        self, pull: Pull, covers: Sequence[str], claims: Mapping[str, Claim]
+    ) -> dict[str, Claim]:
+        """As if each commit beneath its head had been the head of those that may have had it so."""
+        doubts = await self._claims.doubts(
+            pull.number, {each: claims[each] for each in covers if each != pull.head}
+        )
+        above = {pull.number, *claims[pull.head].holders}
+        return {
+            commit: claim.joined(numbers, numbers)
+            if (numbers := doubts.get(commit, set()) - above)
+            else claim
+            for commit, claim in claims.items()
+        }
+
+    async def _by_claims(
+        self,
+        pull: Pull,
+        covers: Sequence[str],
+        claims: Mapping[str, Claim],
+        asked_at: float,
+        queued_as: int | None,
+    ) -> Beneath:
         shared = [each for each in covers if claims[each].holders - {pull.number}]
         bringers = await self._service.bringers(shared, queued_as) if shared else {}
         own_heads = [

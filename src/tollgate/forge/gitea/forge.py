@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import Literal, NamedTuple
 
 import aiohttp
@@ -24,6 +25,7 @@ from tollgate.forge.interface import (
     History,
     Judged,
     Listing,
+    Making,
     Pull,
     Push,
     Ruling,
@@ -211,7 +213,8 @@ class GiteaForge:
             async with self._reading:
                 pull = await self.pull(number)
                 try:
-                    return History(pull, await self._list_commits(number) if pull.head else [])
+                    makings = await self._list_commits(number) if pull.head else {}
+                    return History(pull, [*makings], makings)
                 except ForgeRefused:
                     # Gitea may fail for good, once the branch that it was aimed at is gone.
                     if pull.state == "open":
@@ -220,10 +223,10 @@ class GiteaForge:
 
         return await all_of(map(read, numbers))
 
-    async def _list_commits(self, number: int) -> list[str]:
-        path, commits = f"{self._repo}/pulls/{number}/commits?verification=false&files=false", []
-        async for commit in self._api.paged(path, list[wire.Commit], list):
-            commits.append(commit.sha)
+    async def _list_commits(self, number: int) -> dict[str, Making]:
+        path, commits = f"{self._repo}/pulls/{number}/commits?verification=false&files=false", {}
+        async for commit in self._api.paged(path, list[wire.ListedCommit], list):
+            commits[commit.sha] = _making(commit.commit)
             if len(commits) == MOST_COMMITS:
                 break
         return commits
@@ -328,3 +331,11 @@ class GiteaForge:
             # The repository has dependencies switched off.
             await self._api.confirm(error, 404)
         return ""
+
+
+def _making(commit: wire.Signatures) -> Making:
+    by = frozenset(each.email.casefold() for each in (commit.author, commit.committer))
+    try:
+        return Making(by, datetime.fromisoformat(commit.committer.date).timestamp())
+    except ValueError:
+        return Making(by, 0)
