@@ -180,6 +180,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-hand-squash-lands-again](new-hand-squash-lands-again.md): A pull request that was squashed by hand landed again behind its revert
 - [new-hand-squash-then-edit](new-hand-squash-then-edit.md): A pull request that was squashed by hand fails if main then edits its lines
 - [new-hangs-and-scattered-flakes](new-hangs-and-scattered-flakes.md): Flaky hangs, and flakes of many tests, failed good changes
+- [new-heads-in-a-hidden-log](new-heads-in-a-hidden-log.md): A top landed a bottom's unseen head where Gitea's log of pushes lacked it
 - [new-heads-that-came-and-went](new-heads-that-came-and-went.md): A top landed a bottom's commit that had been its head only while the gate was not looking
 - [new-hidden-dependency](new-hidden-dependency.md): A pull request landed though it depended on an open issue that the gate could not read
 - [new-hidden-endings-counted](new-hidden-endings-counted.md): `report` and `trends` counted endings that were not yet shown

@@ -25,6 +25,9 @@ one that of an edited one, and none that of a deleted one. So a deleted `/cancel
 | Voiding the requests on each pull request whose date moved while no webhook came | Not built. It would withdraw good pull requests at each restart, and any later event hides the date. |
 | Voiding them for any comment that was edited unseen | Not built. Typos and bots' comments would withdraw, and the log gives the exact text. |
 | GitHub's `CommentDeletedEvent` | Read in the schema, and not built. It has no text, so tidying away any comment of a reviewer would withdraw the pull request. |
+| Gitea's notifications, with the gate's account watching the repository | Run on 1.25.5. The link to the latest comment turns empty at the deletion, with no text or writer. The next comment replaces it. |
+| The writer's heat map | Run on 1.25.5. It still counts a deleted comment, but only by the quarter of an hour, and for no pull request. |
+| A date on the pull request that no entry of its timeline explains | Run on 1.25.5. A deleted comment leaves one, but so does an edit of the description, and the next comment hides it. |
 | Gitea's log as it is | It shows a comment on a line of the diff like any other, so the gate also looks for it in the timeline. |
 
 That look at the timeline at first let one unreadable pull request pause all landings, as a tester showed. Its `/cancel` now just counts (`test_a_cancel_on_one_that_cannot_be_read_stops_no_other`).

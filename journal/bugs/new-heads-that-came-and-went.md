@@ -14,7 +14,7 @@ Known from the project's own records, as a stated limit. An independent, model-r
 
 Taking heads from webhooks was rejected, since the gate gets none while it is down. The first attempt skipped the log at a gate's first listing, and the test caught that.
 
-A second tester broke the first version in three ways. A bottom that went back to a known head was not read: after a gap, every changed pull request now is. A failed reading was repeated from a later date: the first date is now kept (`tests/forge/test_claims.py`). The third is **open**: Gitea's log leaves out users who hide their activity, and no other call lists pushes. Waiting whenever the log lacks a push was rejected, since the gate could not say for which commit, or until when. `test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity` is expected to fail if the gate is down.
+A second tester broke the first version in three ways. A bottom that went back to a known head was not read: after a gap, every changed pull request now is. A failed reading was repeated from a later date: the first date is now kept (`tests/forge/test_claims.py`). The third stayed open: Gitea's log leaves out users who hide their activity, and no other call lists pushes. Waiting whenever the log lacks a push was rejected, since the gate could not say for which commit, or until when. `test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity` was expected to fail if the gate is down.
 
 A third tester showed that both conditions for reading the log were wrong. The gap had to last two minutes, so a bottom that went back to a known head in a short outage was missed. And the log was skipped if the
 timeline named only known commits. The conditions are gone: the log is read with each history, and a history is read again whenever the list of pull requests can't rule out a force push. On Gitea that is each one that has changed.
@@ -22,9 +22,11 @@ timeline named only known commits. The conditions are gone: the log is read with
 
 Heads are now also taken from webhooks, and from those that GitHub failed to deliver. That covers private forks on GitHub (`test_a_head_that_came_and_went_in_a_private_fork_is_found_in_a_lost_webhook`), and hidden authors on Gitea while the gate is up.
 
-No fix is possible for the rest. In `experiments/gitea_traces.py`, none of the 102 routes that answered the gate named a hidden author's dropped head. The log did for a visible author, and for a site admin.
+The rest can't be learnt. In `experiments/gitea_traces.py`, none of the 102 routes that answered the gate named a hidden author's dropped head. The log did for a visible author, and for a site admin.
 So a top on that head looks like any pull request with two commits of its own, and a safe rule would hold all of those for good. The same tester showed that the log is lost with a branch's old name, if that is renamed while the gate is down.
 Guessing the old name from the commits was rejected: a top's branch can start at the same commit, and the bottom would then own the top's work.
+
+The renamed branch was fixed later, and the rest was narrowed: see [new-heads-in-a-hidden-log](new-heads-in-a-hidden-log.md).
 
 These repairs were measured together with those for erased cancels, forced pushes and a second gate, by `python -m benchmarks.pull_requests --count 6`, in three alternating runs on 32 idle cores.
 

@@ -440,3 +440,19 @@ def test_a_cancel_of_a_tokens_approval_counts_by_the_forges_clock_and_after_a_re
     tollgate("store", "restore", backup, "--replace", "--config", config)
     team.gate.cli("up")
     assert team.api.endings(ids[1]) == ["withdrawn"]
+
+
+def test_a_cancel_of_a_tokens_approval_counts_though_the_forges_clock_is_then_set_forward(
+    github_team, monkeypatch
+):
+    team, now = github_team, model.Clock.now
+    monkeypatch.setattr(model.Clock, "now", lambda clock: now(clock) - 40)
+    team.start(connected=True)
+    team.gate.hold()
+    id = (pull := team.open("cancelled")).approve_by_token()[1]["id"]
+    team.gate.kill("coordinator-1")
+    pull.say("/cancel")
+    monkeypatch.setattr(model.Clock, "now", now)
+    team.gate.cli("up")
+    team.gate.release()
+    assert team.api.endings(id) == ["withdrawn"]
