@@ -31,6 +31,9 @@ class Forge:
             raise ForgeError("500")
         return [History(Pull(number=1, state="open", head="new", events=self.events), ["new", "beneath"])]
 
+    async def outlines(self, numbers):
+        return []
+
     async def pushes(self, pulls, since):
         if self.failing == "pushes" and pulls:
             raise ForgeError("500")

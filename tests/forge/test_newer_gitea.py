@@ -144,12 +144,68 @@ def test_a_cancel_on_one_that_cannot_be_read_stops_no_other(gitea_team, newer):
     team.start(connected=True)
     broken, pull = team.open("broken"), team.open("sound")
     team.catch_up()
-
-    def fail(path):
-        if f"/issues/{broken.number}/timeline" in path:
-            raise ConnectionResetError
-
-    newer.before = fail
+    break_timeline(newer, broken.number)
     broken.say("/cancel")
     pull.review()
     pull.merged()
+
+
+def break_timeline(proxy, number):
+    def fail(path):
+        if f"/issues/{number}/timeline" in path:
+            raise ConnectionResetError
+
+    proxy.before = fail
+
+
+@pytest.mark.parametrize("fate", ["closed", "amended"])
+def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newer, fate):
+    team, newer.version = gitea_team, "1.25.5"
+    team.start(connected=True)
+    team.gate.kill("coordinator-1")
+    bottom = team.open("bottom")
+    top = team.open("top", on=bottom.commit)
+    if fate == "closed":
+        bottom.edit(state="closed")
+    else:
+        head = bottom.push({"fix": "1"})
+        until(lambda: head in str(team.call(team.bot, "GET", "/activities/feeds")))
+    break_timeline(newer, bottom.number)
+    team.gate.cli("up")
+
+    def answer():
+        request = {"commit": top.commit, "key": "top"}
+        status, reply = team.api.send("POST", "/v1/changes", request, team.gate.cluster.token("approver"))
+        return status if status not in (0, 503) or "does not answer" in str(reply) else None
+
+    assert until(answer) == 503
+    newer.before = lambda path: None
+    assert f"it is built on #{bottom.number}" in top.approve_by_token()[1]["error"]
+
+
+@pytest.mark.parametrize("is_on_a_line", [True, False])
+def test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept(gitea_team, newer, is_on_a_line):
+    team, newer.version = gitea_team, "1.25.5"
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("routes")
+    pull.review()
+    change = pull.queued()
+    team.lose_webhooks()
+    break_timeline(newer, pull.number)
+    asked, fail = [], newer.before
+    newer.before = lambda path: asked.append(path) or fail(path)
+    if is_on_a_line:
+        pull.review(
+            event="COMMENT", comments=[{"path": "routes", "new_position": 1, "body": "/cancel is slow"}]
+        )
+    else:
+        comment = pull.say("/cancel")
+    # Each sync begins with this listing, and reads the log after it.
+    asked.clear()
+    until(lambda: sum("/pulls?sort=recentupdate&state=all&page=1&" in each for each in asked) > 3)
+    if not is_on_a_line:
+        pull.delete(comment)
+    newer.before = lambda path: None
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["merged" if is_on_a_line else "withdrawn"]

@@ -703,3 +703,75 @@ def test_a_repeated_webhook_does_not_move_a_head_back(github_team):
     top.review()
     until(lambda: top.status()["description"])
     waits(top, bottom)
+
+
+@pytest.mark.parametrize("fate", ["closed", "retargeted"])
+def test_a_layer_that_goes_releases_no_top_on_an_older_request(team, fate):
+    base = team.project.branch(name := f"beneath-{fate}-layer")
+    layer = team.open(f"{fate}-layer", on=base, base=name)
+    top = team.open(f"on-{fate}-layer", on=layer.commit)
+    top.review()
+    top.shows(f"it is built on #{layer.number}")
+    FATES[fate](layer)
+    layer.edit(state="closed")
+    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
+    assert top.changes() == []
+    seconds_pass(2)
+    top.say("/merge")
+    top.queued()
+
+
+@pytest.mark.parametrize("connected", ["gitea"], indirect=True, scope="module")
+def test_deleting_a_bottom_releases_no_top_on_its_middle_commit(team):
+    middle = team.project.branch("leak", push=False)
+    bottom = team.open("leak", {"leak-rest": "1"}, on=middle)
+    team.catch_up()
+    top = team.open("on-leak", on=middle)
+    top.review()
+    top.shows(f"it is built on #{bottom.number}")
+    team.call(team.owner, "DELETE", f"/issues/{bottom.number}")
+    waits(top, bottom)
+
+
+@pytest.mark.parametrize("fate", ["pushed", "amended", "ignored"])
+def test_a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing(team, fate):
+    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-{fate}")
+    fix = team.open(f"answered-{fate}", base=f"develop-{fate}")
+    fix.review(event="REQUEST_CHANGES")
+    head = fix.push({f"answer-{fate}": "1"}, on=None if fate == "amended" else fix.commit)
+    fix.review(team.owner if fate == "ignored" else None, commit_id=head)
+    fix.merge_by_hand()
+    top = team.open(f"on-answered-{fate}", on=fix.commit if fate == "amended" else head)
+    status, reply = top.approve_by_token()
+    assert status == 201 if fate == "pushed" else "has requested changes" in reply["error"]
+
+
+def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team):
+    whole = team.open("aimed")
+    second = whole.push({"aimed-2": "1"}, on=whole.commit)
+    whole.push({"aimed-3": "1"}, on=second)
+    team.catch_up()
+    part = team.open_at("aimed-part", second)
+    part.review()
+    change = part.queued()
+    whole.edit(base="aimed-part")
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["merged"]
+
+
+def test_one_that_landed_inside_another_is_not_closed_once_that_is_reverted(github_team):
+    team = github_team
+    team.start(method="squash", sync_seconds=3600, connected=True)
+    pull = team.open("reverted")
+    pull.edit(draft=True)
+    pull.review()
+    pull.shows("draft")
+    with team.api_refusing():
+        id = team.api.approve(team.project.branch("top", on=pull.commit))
+        assert team.api.endings(id) == ["merged"]
+        team.gate.cli("revert", id, "--wait")
+        pull.edit(draft=False)
+    team.restart()
+    until(lambda: "draft" not in pull.status()["description"])
+    assert "Merged" not in pull.status()["description"]
+    assert pull.state() == "open"

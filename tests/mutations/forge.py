@@ -333,7 +333,7 @@ LISTED = (
     (
         "forge/claims.py",
         "git tells what an unreadable pull request holds",
-        "await self._commits.covers(head) if head else ()",
+        "await self._commits.covers(head)",
         "()",
         "tests/forge/test_claims.py",
     ),
@@ -354,8 +354,8 @@ LISTED = (
     (
         "forge/stacks.py",
         "a bottom that merges its top is not above it",
-        " and was_theirs)",
-        ")",
+        "(was_theirs and await",
+        "(await",
         f"{STACKS}a_bottom_that_merges_its_top_still_holds_it_back[github-True]",
     ),
     (
@@ -592,8 +592,8 @@ LISTED = (
     (
         "forge/stacks.py",
         "a queued top is not above its bottom",
-        "(pull.head in commits and was_theirs)",
-        "((is_queued or pull.head in commits) and was_theirs)",
+        "await self._holds(history, pull.head)",
+        "(is_queued or await self._holds(history, pull.head))",
         f"{STACKS}a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part",
     ),
     (
@@ -620,8 +620,8 @@ LISTED = (
     (
         "forge/stacks.py",
         "nor does one that has landed without it",
-        'each.kind in ("close", "retarget") and',
-        'pull.state != "merged" and each.kind in ("close", "retarget") and',
+        "return self._was_here(pull) and",
+        'return pull.state != "merged" and self._was_here(pull) and',
         f"{STACKS}nor_does_one_that_its_bottom_dropped_before_it_landed[gitea]",
     ),
     (
@@ -655,9 +655,65 @@ LISTED = (
     (
         "forge/gitea/activity.py",
         "one unreadable /cancel stops no other",
-        "        return True\n",
-        "        raise\n",
+        "return not cancels_in(number, comment, None) or await _is_plain(api, number, comment)",
+        "raise",
         f"{NEWER}::test_a_cancel_on_one_that_cannot_be_read_stops_no_other",
+    ),
+    (
+        "forge/stacks.py",
+        "a layer that goes releases no top",
+        " or other.has_gone_as_a_layer)",
+        ")",
+        f"{STACKS}a_layer_that_goes_releases_no_top_on_an_older_request[github-closed]",
+    ),
+    (
+        "forge/stacks.py",
+        "a deleted bottom keeps its commits",
+        "return not theirs.target or (",
+        "return (",
+        f"{STACKS}deleting_a_bottom_releases_no_top_on_its_middle_commit",
+    ),
+    (
+        "forge/stacks.py",
+        "an answered refusal holds up nothing",
+        "_unanswered(refusals, theirs, commits)",
+        "refusals",
+        f"{STACKS}a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing[gitea-pushed]",
+    ),
+    (
+        "forge/stacks.py",
+        "git tells what a layer holds",
+        "return commit in await self._commits.covers(theirs.head)",
+        "return False",
+        f"{STACKS}a_queued_part_stays_when_the_whole_is_aimed_at_it[gitea]",
+    ),
+    (
+        "forge/reconciler.py",
+        "reverted work is not marked as merged",
+        "None if is_undone or",
+        "None if",
+        f"{STACKS}one_that_landed_inside_another_is_not_closed_once_that_is_reverted",
+    ),
+    (
+        "forge/claims.py",
+        "an unreadable closed one keeps its head",
+        "await self._forge.outlines([*unread])",
+        "()",
+        f"{NEWER}::test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on[closed]",
+    ),
+    (
+        "forge/claims.py",
+        "an unreadable one keeps its past heads",
+        "replaced := _replaced(pull, log)",
+        "replaced := set()",
+        f"{NEWER}::test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on[amended]",
+    ),
+    (
+        "forge/gitea/activity.py",
+        "a line comment cancels nothing in a fault",
+        "await _is_plain(api, number, comment)",
+        "True",
+        f"{NEWER}::test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept[True]",
     ),
 )
 

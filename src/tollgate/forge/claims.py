@@ -66,6 +66,8 @@ class Claims:
         self.first_news: list[int] = []
         # Those whose head has been another's too.
         self._sharing: set[int] = set()
+        # Those that can't be read, and whose log of pushes was read at the last listing.
+        self._outlined: set[int] = set()
         # From the last listing that was acted on.
         self._detours: dict[int, object] = {}
 
@@ -197,11 +199,27 @@ class Claims:
             unread |= {number: heads[number] for number in await self.read(batch)}
             # It may have moved on since it was listed.
             await self._add({number: {heads[number]} for number in batch if number not in unread}, {})
-        # What is built on their commits must wait until they can be read.
-        for number, head in unread.items():
-            with contextlib.suppress(TollgateError):
-                await self._add({}, {number: await self._commits.covers(head) if head else ()})
+        await self._guard(unread)
         return unread
+
+    async def _guard(self, unread: Mapping[int, str]) -> None:
+        """What is built on their commits must wait until they can be read."""
+        heads = {number: {head} for number, head in unread.items()}
+        outlined, self._outlined = self._outlined, set()
+        for pull in await self._forge.outlines([*unread]):
+            # Each part of the log is read once, since one may stay unreadable for good.
+            since = self._since if pull.number in outlined else None
+            heads[pull.number].add(pull.head)
+            await self._add({pull.number: {pull.head}}, {})
+            with contextlib.suppress(ForgeError):
+                (log,) = await self._forge.pushes([pull], since or self._log_since([pull.number]))
+                await self._add({pull.number: (replaced := _replaced(pull, log))}, {})
+                heads[pull.number] |= replaced
+                self._outlined.add(pull.number)
+        for number, own in heads.items():
+            for head in filter(None, own):
+                with contextlib.suppress(TollgateError):
+                    await self._add({}, {number: await self._commits.covers(head)})
 
     async def _add(
         self,

@@ -262,6 +262,9 @@ class Forge(Protocol):
     async def histories(self, numbers: Sequence[int]) -> list[History]:
         """Without the calls that only a ruling needs. Raises if any can't be read."""
 
+    async def outlines(self, numbers: Sequence[int]) -> list[Pull]:
+        """Without events, for those whose history can't be read. Only where a listing may lack a head."""
+
     async def pushes(self, pulls: Sequence[Pull], since: float) -> list[list[Push]]:
         """To the branch of each, oldest first. There are none in a fork that the gate can't read."""
 

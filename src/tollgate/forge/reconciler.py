@@ -220,7 +220,8 @@ class Reconciler:
             with contextlib.suppress(NotFound):
                 change = await self._service.change(id)
                 if pull.head in change.covers and any(self._has_landed(each, change) for each in asked):
-                    return None if self._is_reopened(pull, change) else change
+                    is_undone = pull.state == "open" and await self._commits.is_undone(pull.head)
+                    return None if is_undone or self._is_reopened(pull, change) else change
         return None
 
     def _is_reopened(self, pull: Pull, landed: ChangeView) -> bool:

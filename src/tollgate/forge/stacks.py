@@ -5,11 +5,12 @@ Until then it belongs to each pull request that has had it as its head, whatever
 """
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.claims import AT_ONCE, Claim, Claims
 from tollgate.forge.grounds import Grounds
 from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Event, Forge, GateService, History, Pull
@@ -40,6 +41,8 @@ class _Other(Struct, frozen=True):
     refusals: list[Event]
     # It was closed or retargeted since this one was asked for. That must not release what was taken back.
     has_gone: bool
+    # It was only ever for other branches, and was open for one with no gate since this one was asked for.
+    has_gone_as_a_layer: bool
     # It is a twin of this one, or this one was split off it and is still a part of it.
     is_above: bool
     # Its last head has been this one's too.
@@ -169,8 +172,7 @@ class Stacks:
                 if not is_merged and (obstacle := await self._obstacle(pull, commit, claims[commit], other)):
                     return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending_partner)
                 if other.has_gone and (is_merged or not (was_head or other.is_ready_partner)):
-                    why = f"it is built on #{number}, which was closed or moved since it was asked for"
-                    return Beneath(obstacle=f"{why}: rebase it, or ask again if that work is to land")
+                    return Beneath(obstacle=_ask_again(other.pull))
         merges = tuple(filter(None, (each.pull.merged_as for each in merged_here)))
         return Beneath(tuple(sorted(set(bringers.values()))), covers=tuple(covers), merges=merges)
 
@@ -178,6 +180,8 @@ class Stacks:
         theirs = other.pull
         is_waiting = (theirs.state, theirs.target) == ("open", self._branch) and commit in other.commits
         if await self._belongs_to(other, pull, commit, claim):
+            if other.has_gone_as_a_layer:
+                return _ask_again(theirs)
             if is_waiting:
                 return f"it is built on #{theirs.number}, which must be queued first"
             why = f"it is built on #{theirs.number} at {commit[:10]}, which was never cleared to land"
@@ -195,12 +199,12 @@ class Stacks:
             or (other.is_ready_partner and commit in other.commits)
         ):
             return False
+        # One that was deleted has no target, and no longer shows whether it was refused.
         if theirs.number not in claim.heads:
-            return is_open and theirs.target == self._branch
-        # One that was deleted has no target.
+            return not theirs.target or (is_open and theirs.target == self._branch)
         was_for_branch = theirs.target in (self._branch, "") or self._has_left(theirs)
         is_a_layer = is_open and theirs.target not in self._forge.standing.gated
-        if not (was_for_branch or is_a_layer):
+        if not (was_for_branch or is_a_layer or other.has_gone_as_a_layer):
             return False
         if is_open and theirs.head == commit:
             return True
@@ -234,10 +238,11 @@ class Stacks:
         return _Other(
             pull=theirs,
             commits=commits,
-            has_landed=await self._has_landed(theirs, refusals),
+            has_landed=await self._has_landed(theirs, _unanswered(refusals, theirs, commits)),
             refusals=refusals,
             has_gone=self._has_gone(theirs, asked_at),
-            is_above=pull.head == theirs.head or (pull.head in commits and was_theirs),
+            has_gone_as_a_layer=self._has_gone_as_a_layer(theirs, asked_at),
+            is_above=pull.head == theirs.head or (was_theirs and await self._holds(history, pull.head)),
             was_a_twin=theirs.head in claims and pull.number in claims[theirs.head].heads,
             is_ready_partner=bool(ruling and not ruling.blocker),
             is_pending_partner=bool(ruling and ruling.pending and not ruling.refusal),
@@ -245,6 +250,18 @@ class Stacks:
             and theirs.author != pull.author
             and not await self._forge.may_write(theirs.author),
         )
+
+    async def _holds(self, history: History, commit: str) -> bool:
+        """The forge lists only the commits that its target lacks, so git is asked about a layer."""
+        theirs = history.pull
+        if commit in history.commits or theirs.state != "open" or theirs.target == self._branch:
+            return commit in history.commits
+        try:
+            return commit in await self._commits.covers(theirs.head)
+        except Unavailable:
+            raise
+        except TollgateError:
+            return False
 
     def _awaited_by(self, number: int) -> set[int]:
         awaited = set[int]()
@@ -266,10 +283,20 @@ class Stacks:
         return not refusals and (is_approved or not self._has_left(pull))
 
     def _has_gone(self, pull: Pull, since: float) -> bool:
-        was_here = pull.target == self._branch or self._has_left(pull)
-        return was_here and any(
-            each.kind in ("close", "retarget") and each.at + 1 > since for each in pull.events
-        )
+        return self._was_here(pull) and bool(_departures(pull, since))
+
+    def _has_gone_as_a_layer(self, pull: Pull, since: float) -> bool:
+        gated = self._forge.standing.gated
+        if (
+            self._was_here(pull)
+            or pull.state == "merged"
+            or (pull.state == "open" and pull.target not in gated)
+        ):
+            return False
+        return any((each.left or pull.target) not in gated for each in _departures(pull, since))
+
+    def _was_here(self, pull: Pull) -> bool:
+        return pull.target == self._branch or self._has_left(pull)
 
     def _has_left(self, pull: Pull) -> bool:
         return any(each.left == self._branch for each in pull.events)
@@ -283,6 +310,15 @@ class Stacks:
         while len(self._merged) > MOST_KEPT:
             del self._merged[next(iter(self._merged))]
         return found
+
+
+def _departures(pull: Pull, since: float) -> list[Event]:
+    return [each for each in pull.events if each.kind in ("close", "retarget") and each.at + 1 > since]
+
+
+def _ask_again(theirs: Pull) -> str:
+    why = f"it is built on #{theirs.number}, which was closed or moved since it was asked for"
+    return f"{why}: rebase it, or ask again if that work is to land"
 
 
 def _likely_owners(claim: Claim, pull: Pull, own_heads: Sequence[Claim]) -> list[int]:
@@ -314,10 +350,23 @@ def _refusals(theirs: Pull, pull: Pull) -> list[Event]:
     return found
 
 
+def _unanswered(refusals: Sequence[Event], theirs: Pull, commits: Set[str]) -> list[Event]:
+    """Without those whose writer has since approved a commit that the pull request still has."""
+    last = _last_opinions(theirs).values()
+    content = {
+        each.by for each in last if each.kind == "approval" and each.commit in commits and not each.dismissed
+    }
+    return [each for each in refusals if each.by not in content]
+
+
+def _last_opinions(pull: Pull) -> dict[str, Event]:
+    return {each.by: each for each in pull.events if each.kind in ("approval", "rejection")}
+
+
 def _is_refused(other: _Other, commit: str, claim: Claim) -> bool:
     """A refusal is about the commit that was reviewed, and goes on to the head until it is answered."""
     if other.pull.number not in claim.heads:
         return bool(other.refusals)
-    last = {each.by: each for each in other.pull.events if each.kind in ("approval", "rejection")}
+    last = _last_opinions(other.pull)
     is_head = commit == other.pull.head
     return any(each.commit == commit or (is_head and each == last[each.by]) for each in other.refusals)

@@ -11,7 +11,7 @@ from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.gitea.timeline import Entries
 from tollgate.forge.interface import ForgeError, ForgeRefused, Hint, Push
-from tollgate.forge.webhooks import cancels_in
+from tollgate.forge.webhooks import Comment, cancels_in
 
 _REMARKS = ("comment_pull", "approve_pull_request", "reject_pull_request")
 # Its times are whole seconds.
@@ -37,20 +37,33 @@ async def cancels(api: GiteaApi, since: float) -> list[Hint]:
     for action in await _read(api, "", since):
         number, _, text = action.content.partition("|")
         if action.op_type in _REMARKS and action.comment and number.isdecimal():
-            written = cancels_in(int(number), replace(action.comment, body=text, user=action.act_user), None)
-            if written and await _is_in_timeline(api, number, action.comment.id):
+            comment = replace(action.comment, user=action.act_user)
+            written = cancels_in(int(number), replace(comment, body=text), None)
+            if written and await _is_in_timeline(api, int(number), comment):
                 found.append(Hint(cancels=written))
     return found
 
 
-async def _is_in_timeline(api: GiteaApi, number: str, comment: int) -> bool:
+async def _is_in_timeline(api: GiteaApi, number: int, comment: Comment) -> bool:
     """One on a line of the diff is not, and is no command."""
     try:
         entries = await api.filtered(f"{api.repo}/issues/{number}/timeline", Entries)
     except ForgeError:
         # One pull request that can't be read must not stop the others, and a doubt must not land it.
+        # A review's text that is still a `/cancel` is seen once the timeline can be read.
+        return not cancels_in(number, comment, None) or await _is_plain(api, number, comment)
+    return any(each and each.id == comment.id for each in entries)
+
+
+async def _is_plain(api: GiteaApi, number: int, comment: Comment) -> bool:
+    """This list has no review's text, and no comment on a line."""
+    try:
+        listed = await api.all(f"{api.repo}/issues/{number}/comments", list[wire.Comment])
+    except ForgeError:
+        # If all of Gitea is down, the log is read again later.
+        await api.send("GET", api.repo)
         return True
-    return any(each and each.id == comment for each in entries)
+    return any(each.id == comment.id for each in listed)
 
 
 async def pushes_by_ref(api: GiteaApi, fork: str, since: float) -> dict[str, list[Push]]:

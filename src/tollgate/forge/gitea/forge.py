@@ -1,6 +1,7 @@
 """The forge interface over Gitea's API."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Mapping, Sequence
 from datetime import datetime
@@ -20,6 +21,7 @@ from tollgate.forge.interface import (
     Commits,
     CommitStatus,
     Event,
+    ForgeError,
     ForgeRefused,
     Hint,
     History,
@@ -154,22 +156,7 @@ class GiteaForge:
                 break
         if pull is None:
             return Pull(number=number, state="closed")
-        state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
-        return Pull(
-            number=number,
-            state="merged" if pull.merged else state,
-            title=pull.title,
-            author=pull.user.login if pull.user else "",
-            branch=pull.head.label,
-            target=pull.base.label,
-            head=pull.head.sha,
-            opened_at=pull.created_at.timestamp(),
-            merged_as=pull.merge_commit_sha or "",
-            merged_by=pull.merged_by.login if pull.merged_by else "",
-            fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
-            events=events,
-            reading=_Reading(pull, reviews),
-        )
+        return replace(_outline(pull), events=events, reading=_Reading(pull, reviews))
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
         return await self._ruling(pull, people, await rights.read_protection(self._api, self._branch))
@@ -222,6 +209,13 @@ class GiteaForge:
                     return History(pull, [])
 
         return await all_of(map(read, numbers))
+
+    async def outlines(self, numbers: Sequence[int]) -> list[Pull]:
+        found = []
+        for number in numbers:
+            with contextlib.suppress(ForgeError):
+                found.append(await self._read(number))
+        return [_outline(each) for each in found if each]
 
     async def _list_commits(self, number: int) -> dict[str, Making]:
         path, commits = f"{self._repo}/pulls/{number}/commits?verification=false&files=false", {}
@@ -331,6 +325,23 @@ class GiteaForge:
             # The repository has dependencies switched off.
             await self._api.confirm(error, 404)
         return ""
+
+
+def _outline(pull: wire.PullRequest) -> Pull:
+    state: Literal["open", "closed"] = "open" if pull.state == "open" else "closed"
+    return Pull(
+        number=pull.number,
+        state="merged" if pull.merged else state,
+        title=pull.title,
+        author=pull.user.login if pull.user else "",
+        branch=pull.head.label,
+        target=pull.base.label,
+        head=pull.head.sha,
+        opened_at=pull.created_at.timestamp(),
+        merged_as=pull.merge_commit_sha or "",
+        merged_by=pull.merged_by.login if pull.merged_by else "",
+        fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
+    )
 
 
 def _making(commit: wire.Signatures) -> Making:
