@@ -137,6 +137,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-404-for-everything](new-404-for-everything.md): A proxy's 404 was taken for a lack of rights
 - [new-admin-and-pull-request](new-admin-and-pull-request.md): An admin's approval and a pull request's were confused in silence
 - [new-after-forced-off-main](new-after-forced-off-main.md): A change landed though the one in its `after` had been forced off main
+- [new-answered-review-blocks](new-answered-review-blocks.md): An answered request for changes on another branch blocked that branch from main
 - [new-approval-outlives-withdrawal](new-approval-outlives-withdrawal.md): An approval from before a withdrawal queued the commit again
 - [new-approval-races-landing](new-approval-races-landing.md): An approval went on covering a parent that landed while it was inspected
 - [new-approve-prefers-a-tag](new-approve-prefers-a-tag.md): `approve` took a tag for the branch of the same name
@@ -156,6 +157,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-check-misses-and-crashes](new-check-misses-and-crashes.md): `check` passed a host that requires linear history, and crashed on a mistyped host
 - [new-checkout-keeps-flags](new-checkout-keeps-flags.md): A reused checkout kept a folder's flags and its time
 - [new-clearing-up-times-out](new-clearing-up-times-out.md): A job that had passed was reported as timed out
+- [new-closed-layer-releases-top](new-closed-layer-releases-top.md): Closing a layer that was aimed at another layer released its top
 - [new-companion-holds-good-change](new-companion-holds-good-change.md): A withdrawn change left a broken package in the diffs behind it
 - [new-confirm-ends-freeze](new-confirm-ends-freeze.md): Confirming changes ended a freeze, and a dry run's restore got stuck
 - [new-control-runs-other-tests](new-control-runs-other-tests.md): Three controls that ran other tests than their suspect's
@@ -164,6 +166,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-deadly-change-on-one-machine](new-deadly-change-on-one-machine.md): A change that always took the same machine down was retried for ever
 - [new-deep-retry-deposes-leaders](new-deep-retry-deposes-leaders.md): The retry of a deep stack deposed leader after leader
 - [new-down-meets-reused-id](new-down-meets-reused-id.md): `down` failed on a busy machine
+- [new-deleted-bottom-releases-top](new-deleted-bottom-releases-top.md): Deleting a refused bottom released a top on its middle commit
 - [new-drain-after-failover](new-drain-after-failover.md): A drain just after a failover was told that its machine did not exist
 - [new-dry-run-copies-lfs](new-dry-run-copies-lfs.md): A dry run copied a fork's LFS content to the origin
 - [new-duplicate-stays-green](new-duplicate-stays-green.md): An open duplicate kept the green status of a squash that was reverted
@@ -201,6 +204,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-later-changes-owe-a-push](new-later-changes-owe-a-push.md): After a restore, one good change after another paused the gate
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
 - [new-leader-may-not-push](new-leader-may-not-push.md): A leader that could fetch but not push kept leading
+- [new-line-comment-in-a-fault](new-line-comment-in-a-fault.md): A comment on a line of the diff withdrew a change while its timeline could not be read
 - [new-lock-in-the-home](new-lock-in-the-home.md): A lock in the home kept no other job out
 - [new-move-forgotten-across-trees](new-move-forgotten-across-trees.md): A moved file that one tree had lost was never followed again
 - [new-mutual-wait-loop](new-mutual-wait-loop.md): Pull requests that waited for each other put the gate in a hot loop
@@ -231,6 +235,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-retry-after-a-commit-came-and-went](new-retry-after-a-commit-came-and-went.md): `retry` brought back a commit that had landed and been forced off after the change ended
 - [new-retry-skips-failed-test](new-retry-skips-failed-test.md): A retry landed a broken change
 - [new-revert-key-taken](new-revert-key-taken.md): An approval could pass for a revert
+- [new-reverted-carrier](new-reverted-carrier.md): A pull request whose work had been reverted was marked as merged
 - [new-review-before-rewind](new-review-before-rewind.md): A review from before a forced push brought back what that push removed
 - [new-revision-lost-in-push](new-revision-lost-in-push.md): A failure's last explanation could be missing after a restore
 - [new-rewritten-squash](new-rewritten-squash.md): A child lost its edit after its parent's squash was amended or put back
@@ -257,12 +262,14 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-undo-approved-during-landing](new-undo-approved-during-landing.md): An undo that is approved while its parent lands was missing from a diff
 - [new-undone-squash-unnoticed](new-undone-squash-unnoticed.md): A branch was merged without squashed work that main had undone
 - [new-unit-variables-and-old-confirm](new-unit-variables-and-old-confirm.md): Jobs inherited the unit's settings, and `--confirm` ended an old leader's freeze
+- [new-unreadable-bottom-moved-on](new-unreadable-bottom-moved-on.md): A top landed the commit of an unreadable bottom that had been closed or amended
 - [new-unreadable-calls](new-unreadable-calls.md): Turns at a port were off in silence if the worker could not read its job's memory
 - [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node
 - [new-up-cannot-mend](new-up-cannot-mend.md): `up` could not mend a gate that had no leader
 - [new-upgraded-dry-run-keeps-nothing](new-upgraded-dry-run-keeps-nothing.md): An upgraded dry run kept no copy of the commits that it had queued
 - [new-verdict-names-innocent-partner](new-verdict-names-innocent-partner.md): A verdict named an innocent change as the partner
 - [new-verdict-starves-in-long-queue](new-verdict-starves-in-long-queue.md): In a queue of thousands, the first change was never failed
+- [new-whole-aimed-at-its-part](new-whole-aimed-at-its-part.md): Aiming the whole at its split-off part withdrew the part
 - [new-widened-diffs](new-widened-diffs.md): Three faults of the diff that shows every file
 - [new-widest-control-by-status](new-widest-control-by-status.md): One outage failed a good change if the job selects only modified files
 - [new-withdrawal-in-outage](new-withdrawal-in-outage.md): A withdrawal during an outage forgot a failure

@@ -1,0 +1,13 @@
+# An answered request for changes on another branch blocked that branch from main
+
+Found by an independent, model-run tester of the forges.
+
+**How it showed.** A fix for a release branch got a request for changes, a further commit and the same reviewer's approval, and was merged. The pull request from that branch into main was refused for good.
+
+**Cause.** A merge into another branch cleared nothing while any commit had been refused, even if the reviewer had approved the correction.
+
+**Fix.** For such a merge, a refusal is answered if its writer's last review approves a commit that the pull request still has. A refused commit that was amended away stays refused.
+
+**Test.** `test_a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing` in `tests/forge/test_stacks.py`.
+
+**Cost.** None.
