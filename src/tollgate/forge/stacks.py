@@ -241,7 +241,7 @@ class Stacks:
             has_landed=await self._has_landed(theirs, _unanswered(refusals, theirs, commits)),
             refusals=refusals,
             has_gone=self._has_gone(theirs, asked_at),
-            has_gone_as_a_layer=self._has_gone_as_a_layer(theirs, asked_at),
+            has_gone_as_a_layer=self._has_gone_as_a_layer(theirs, pull, asked_at),
             is_above=pull.head == theirs.head or (was_theirs and await self._holds(history, pull.head)),
             was_a_twin=theirs.head in claims and pull.number in claims[theirs.head].heads,
             is_ready_partner=bool(ruling and not ruling.blocker),
@@ -285,15 +285,17 @@ class Stacks:
     def _has_gone(self, pull: Pull, since: float) -> bool:
         return self._was_here(pull) and bool(_departures(pull, since))
 
-    def _has_gone_as_a_layer(self, pull: Pull, since: float) -> bool:
+    def _has_gone_as_a_layer(self, theirs: Pull, pull: Pull, since: float) -> bool:
         gated = self._forge.standing.gated
-        if (
-            self._was_here(pull)
-            or pull.state == "merged"
-            or (pull.state == "open" and pull.target not in gated)
-        ):
+        is_a_layer = theirs.state == "open" and theirs.target not in gated
+        if is_a_layer or theirs.state == "merged" or self._was_here(theirs):
             return False
-        return any((each.left or pull.target) not in gated for each in _departures(pull, since))
+        # Within one second the request came first only if it has had to wait.
+        has_waited = self.held.get(pull.number) == theirs.number
+        return any(
+            (each.left or theirs.target) not in gated and (each.at > since or has_waited)
+            for each in _departures(theirs, since)
+        )
 
     def _was_here(self, pull: Pull) -> bool:
         return pull.target == self._branch or self._has_left(pull)
