@@ -6,12 +6,13 @@
 
 **Cause.** The gate looks for commits that add a deleted file again, and compared each merge with each of its parents. Against its old side, a merge of main adds every file that main has gained. Past 200 such files the gate looks for no excuse.
 
-**Fix.** Such a file matters only if it was then moved. If more than 50 seem to have been added again, the gate first keeps those that some commit has renamed.
+**Fix.** A commit brings a file back only if one of its ancestors has removed it.
 
-**A failed attempt.** The first fix counted a merge only if its merge base had the file. An independent, model-run tester of that fix broke it both ways. A cherry-pick of the files still failed the child. And a branch that was built on the squashed commit which added them could keep and move them unseen, since its real merge base lacks them.
+**Two failed attempts.** The first fix counted a merge only if its merge base had the file. An independent, model-run tester of that fix broke it both ways. A cherry-pick of the files still failed the child. And a branch that was built on the squashed commit which added them could keep and move them unseen, since its real merge base lacks them.
+The second kept, among over 50 files, only those that some commit had renamed. A third tester broke that both ways too: a move by a copy and a later deletion went unseen, and a parent's own move counted. Both attempts had used a sign of the order of events in place of the order itself.
 
-**Tests.** `test_a_queued_branch_that_merged_main_has_not_added_mains_files_again` and `test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back`. Both testers' scripts hold.
+**Tests.** `test_a_queued_branch_that_merged_main_has_not_added_mains_files_again` and `test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back`, with the two tests after it. All three testers' scripts hold.
 
-**Cost.** In that case, one more walk, and a search for renames in each commit that removes such a file. It was not timed.
+**Cost.** If any commit seems to add such a file, two more walks of the history since the fork. It was not timed.
 
 **Dropped unbuilt.** Git's combined diff lists only what differs from every parent, so it would miss a merge that keeps a file which one side had deleted.

@@ -50,9 +50,8 @@ class Parent:
         onto = leader.merger.start_from(main.history)
         for each in queued:
             onto = await leader.merged(onto, each, main.history)
-        return bool(
-            await UndoneWork(leader.mirror, leader.merger).objection(commit, {self.commit}, main, onto)
-        )
+        undone, forks = UndoneWork(leader.mirror, leader.merger), {self.commit}
+        return bool(await undone.objection(commit, forks, main, onto, forks.intersection(queued)))
 
 
 @pytest.fixture
@@ -269,6 +268,27 @@ async def test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come
     kept = host.git("commit-tree", tree, "-p", adder, "-p", host.main, "-m", "Merge main")
     moved = host.commit(kept, dict.fromkeys(vendored) | {f"new/{path}": vendored[path] for path in vendored})
     assert await parent.is_undone(moved)
+
+
+async def test_so_have_many_that_a_queued_change_moves_in_two_commits(parent, host):
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(60)}
+    await parent.land(vendored, dict.fromkeys(vendored))
+    parent.push(vendored)
+    copied = host.commit(host.main, {f"new/{path}": vendored[path] for path in vendored})
+    assert await parent.is_undone(host.commit(copied, dict.fromkeys(vendored)))
+
+
+async def test_a_parent_may_move_and_delete_many_files_beside_a_merge_of_main(parent, host):
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    branch = host.commit(host.main, {"other": "other\n"})
+    parent.push(vendored)
+    tree = host.tree(host.commit(branch, vendored))
+    neighbour = host.git("commit-tree", tree, "-p", branch, "-p", host.main, "-m", "Merge main")
+    attic = host.commit(
+        host.main, dict.fromkeys(vendored) | {f"old/{path}": vendored[path] for path in vendored}
+    )
+    parent.commit = host.commit(attic, {f"old/{path}": None for path in vendored})
+    assert not await parent.is_undone(neighbour, parent.commit)
 
 
 async def test_a_deleted_file_that_a_merge_itself_adds_has_come_back(parent, host):

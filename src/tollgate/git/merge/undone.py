@@ -8,6 +8,7 @@ All else counts as undone, as does all that is past a limit. Once the branch has
 
 import os
 from collections.abc import Collection, Set
+from functools import reduce
 from itertools import product
 
 from tollgate.base.wording import listed
@@ -25,13 +26,13 @@ from tollgate.runtime.turns import Turns
 # For one change: the files of that work that others have edited, and the comparisons that may excuse them.
 MOST_FILES = 2000
 MOST_STEPS = 200
-FEW_FILES = MOST_STEPS // 4
 REMEMBERED = 100
 # Even the longest then fit on a command line.
 PATHS_A_COMMAND = 400
 
 # By path.
 Files = dict[bytes, Versions]
+_NO_PATHS: Set[bytes] = frozenset()
 
 
 class UndoneWork:
@@ -132,16 +133,21 @@ class UndoneWork:
         if not paths:
             return set()
         between = self._mirror.ancestry.between
-        commits = [*await between([main.commit], [since]), *await between(onto.heads, [main.history])]
-        added = set[bytes]().union(*(await self._by_commit(commits, paths, "A")).values())
-        if len(added) <= FEW_FILES:
-            return added
-        # Too many to trace one by one. But a merge of main seems to add them all, and only a move matters.
-        removals = await self._by_commit(commits, added, "D")
-        steps = [(parent, commit) for commit in removals for parent in self._objects.parents_of(commit)]
-        if len(steps) > MOST_STEPS:
-            return added
-        return added & {path for step in steps for path in await renames_between(self._mirror, *step)}
+        queued = await between(onto.heads, [main.history])
+        commits = [*await between([main.commit], [since]), *queued]
+        if not (additions := await self._by_commit(commits, paths, "A")):
+            return set()
+        # Against its old side, a merge of main adds every newer file. Only one that was removed comes back.
+        graph = await between([main.commit, *queued], [since])
+        removals = await self._by_commit([*graph], set[bytes]().union(*additions.values()), "D")
+        # By commit: the paths that it or its ancestors have removed. Most share their parent's set.
+        removed, back, turns = dict[str, Set[bytes]](), set[bytes](), Turns()
+        for commit, parents in reversed(graph.items()):
+            earlier = reduce(_union, (removed[each] for each in parents if each in removed), _NO_PATHS)
+            back |= earlier & additions.get(commit, _NO_PATHS)
+            removed[commit] = _union(earlier, removals.get(commit, _NO_PATHS))
+            await turns.take()
+        return back
 
     async def _by_commit(self, commits: list[str], paths: Set[bytes], status: str) -> dict[str, set[bytes]]:
         """Those of `paths` that have this status in a commit's diff with any of its parents."""
@@ -273,6 +279,11 @@ class _Excuses:
 
     def _file_in(self, commit: str, path: bytes) -> Entry:
         return _file(_files_in(self._mirror, commit).entry(path))
+
+
+def _union(one: Set[bytes], other: Set[bytes]) -> Set[bytes]:
+    """Either of them itself, if it holds the other."""
+    return one if one is other or one >= other else other if other >= one else one | other
 
 
 def _take_ancestors(graph: dict[str, list[str]], commit: str) -> set[str]:
