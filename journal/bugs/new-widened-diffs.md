@@ -22,3 +22,23 @@
 **Tests.** `test_a_file_that_the_change_deletes_is_hidden_and_one_that_it_moves_is_not`, and the case `b/recent` of the test of modified files.
 
 **Cost.** None was measured. A package that is rewritten as it moves still counts as deleted.
+
+## And a third
+
+An independent, model-run tester of the core showed that each of those two fixes let a good release fail again, with no fault at all.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| The release deleted a news file that had just landed. | The middle control added the last landings after the hiding, and showed the file again. | The hiding comes last. |
+| The release moved its news file to an archive. | A moved file was no longer hidden. | It is hidden until the suspect has failed with every file. So main must pass without it first, and the controls of the proof still run its tests. |
+
+**Tests.** `test_nor_one_that_deletes_or_moves_the_news_of_the_last_landing` and `test_a_control_of_every_file_shows_what_its_suspect_moves_only_once_that_has_failed_so` failed before the fixes.
+
+**Cost.** Such a release pauses the gate until it is rebased.
+
+## A fix of a red main is never widened
+
+The same tester showed this, and it is open. A fix failed behind a change that added a broken package, and the job failed for that package's missing folder. The fix could pass only with every file, which it gets only once main has passed that.
+
+**Dropped unbuilt.** A promoted change could get every file without that pass. But an outage makes main red too, and a failure then leaves the change owing every package, which is the first bug above.
+`test_a_fix_of_a_red_main_lands_though_the_job_fails_for_its_borrowed_files` is expected to fail.

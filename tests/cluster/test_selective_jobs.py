@@ -216,6 +216,28 @@ def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
     assert api.change(second)["state"] == "queued"
 
 
+@pytest.mark.parametrize("kept", [{}, {"b/first.md": "Recent\n"}], ids=["deletes", "moves"])
+def test_nor_one_that_deletes_or_moves_the_news_of_the_last_landing(gate, project, kept):
+    gate.job += f"; ! {CHANGED} | grep -q ^a/ || {CHANGED} --diff-filter=d | grep -q ^news/"
+    api = gate.up()
+    recent = project.branch("recent", {"news/first.md": "Recent\n"})
+    assert api.endings(api.approve(recent)) == ["merged"]
+    lacking = project.branch("lacking", {"a/test.sh": "true # edited\n"}, on=recent)
+    project.git("checkout", "--quiet", recent)
+    project.git("rm", "--quiet", "news/first.md")
+    release = project.branch("release", {"b/old": "1.0\n"} | kept, on=recent)
+    gate.cli("pause")
+    gate.hold()
+    first, second = api.approve(lacking), api.approve(release)
+    gate.chain_builds(2)
+    gate.release()
+    until(lambda: any(each["state"] == "failed" for each in api.get(f"/v1/changes/{second}/story")["builds"]))
+    gate.cli("withdraw", first)
+    gate.cli("resume")
+    until(lambda: api.status()["main_health"] == "red" or api.change(second)["state"] != "queued")
+    assert api.change(second)["state"] == "queued"
+
+
 def test_a_change_that_does_not_merge_leaves_no_files_in_later_diffs(gate, project, tmp_path):
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")

@@ -13,7 +13,7 @@ from tests.coordinator.rig import FakePool, until
 from tests.git.rig import run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging.job_bases import JobBases
-from tollgate.core.model import ALL_FILES, Build, Probe
+from tollgate.core.model import ALL_FILES, Build, Debt, Probe
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
 
@@ -411,3 +411,20 @@ async def test_every_diff_of_a_random_queue_shows_what_it_must(site, jobs, seed)
                 lost = jobs.diffs[build] & jobs.files[step["build"]] - jobs.diffs[step["build"]]
                 assert not lost, (build, step)
     assert failed and landed
+
+
+@pytest.mark.parametrize("has_failed_so", [False, True])
+async def test_a_control_of_every_file_shows_what_its_suspect_moves_only_once_that_has_failed_so(
+    site, jobs, has_failed_so
+):
+    """Before that, main must pass without them. After it, their tests must run, since they may be down."""
+    leader = (await site.elect()).leader
+    change = await site.approve(site.host.commit(site.host.main, {"a/test": None, "g/test": FILES["a/test"]}))
+    build, state = await jobs.of(change), jobs.state
+    control = replace(build, id=0, kind="main", subject=change.id, purpose="control", also=(ALL_FILES,))
+    tree, assembler = state.root.tree, leader._assembler
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(state.debts, change.id, Debt(spans=(ALL_FILES,) * has_failed_so))
+        base = await assembler._base_for_job(control, tree)
+    diff = run_git(assembler._mirror.git_dir, "diff", "--name-only", "--no-renames", base, tree).split()
+    assert ("a/test" in diff, "b/test" in diff) == (has_failed_so, True)

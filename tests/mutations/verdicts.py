@@ -10,6 +10,7 @@ LISTED = {
             "self._beyond(span.new, span.old, main)",
             "self._since_fork(span.new, span.old)",
         ),
+        ("a proof's controls show a moved file", "and_moves=not has_failed_so", "and_moves=True"),
         ("a late scout shows what has landed in it", "filter(self._mirror.has, ended)", "()"),
         ("a landing shows all that its changes touch", "if mirror.has(each.commit):", "if False:"),
         (

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Awaitable, Callable, Hashable
 from typing import NamedTuple
 
-from tollgate.core.model import ALL_FILES, Build, Probe, Span
+from tollgate.core.model import ALL_FILES, Build, Debt, Probe, Span
 from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge import selection
@@ -57,16 +57,18 @@ class JobBases:
             )
         if widest_on:
             made = await self._widened(build, widest_on, made, tree)
-        if subject and ALL_FILES in build.also:
-            # The suspect's own build lacks these, and the job may want one, such as a news file.
-            made = self._made[build.id] = await selection.write_hiding_deletions(
-                objects, self.moves, made, tree, subject.commit, fork, at
-            )
         if subject and build.with_landed:
-            # Last, so that each file keeps the status which the suspect's own diff gives it.
+            # After the suspect's, so that each file keeps the status which the suspect's own diff gives it.
             landed = await self._landed_between(before, build.base, main)
             made = self._made[build.id] = await selection.write_showing(
                 objects, self.moves, made, tree, landed, [], at
+            )
+        if subject and ALL_FILES in build.also:
+            # The suspect's own build lacks these, and the job may want one, such as a news file. So it gets
+            # every file only if main passes without them. After a failure, a moved file's tests must run.
+            has_failed_so = ALL_FILES in self._state.debts.get(subject.id, Debt()).spans
+            made = self._made[build.id] = await selection.write_hiding_deletions(
+                objects, self.moves, made, tree, subject.commit, fork, at, and_moves=not has_failed_so
             )
         return made
 

@@ -203,14 +203,22 @@ async def write_base(
 
 
 async def write_hiding_deletions(
-    objects: Objects, moves: Moves, base: str, tree: str, change: str, fork: str, at: float
+    objects: Objects,
+    moves: Moves,
+    base: str,
+    tree: str,
+    change: str,
+    fork: str,
+    at: float,
+    *,
+    and_moves: bool = False,
 ) -> str:
-    """A child of `base` that does not show the files which the commit `change` deletes and does not move."""
+    """A child of `base` that does not show the files which the commit `change` deletes, or also moves."""
     tested, own = (Folders(objects, bytes.fromhex(each)) for each in (tree, objects.tree_of(change)))
     edits = dict[bytes, Entry]()
     async for edit in _changed_files(objects, fork, change):
         if not edit.new.id and (entry := _file(tested.entry(edit.path))).id:
-            moved = await moves.follow(edit._replace(new=edit.old), fork, own)
+            moved = edit if and_moves else await moves.follow(edit._replace(new=edit.old), fork, own)
             edits |= {edit.path: entry} if moved.path == edit.path else {}
     return await _write_child(objects, base, edits, "all that a change leaves", at) if edits else base
 
