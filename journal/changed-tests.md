@@ -137,4 +137,4 @@ Their messages were lost. The old and new form of each ran 500 times beside othe
 - `test_the_container_dies_with_its_build` failed twice in its new form, and never in its old. The guessed repair read every process of the machine, and so met [a fault that `down` had too](bugs/new-down-meets-reused-id.md).
 - `test_reading_goes_on_after_the_death_of_its_git` never failed. Either old form would fail if a child ended between the listing and the look at it, but no run showed that. The tests of git, the workers, the pool and the store leave no child behind but idle reapers.
 
-So the first failures are still unexplained. Both tests, and two more with the same listing, now use `descendants_with`, which passes over any process that has ended.
+So the first failures are still unexplained. Both tests, and two more with the same listing, now use `descendants_with`, which passes over any process that has ended. The two then passed 500 of 500 runs each, 24 at once.

@@ -18,3 +18,5 @@ An empty `~/.cache` for those builds lost on paper. It holds installed browsers 
 **Open, and why no fix covers every tool.** A replayed pass looks like any other, so only a tree that has never passed can show that the tests work. The gate knows no such tree to be good, and would have to make one.
 A new file defeats only a cache that is keyed by the whole tree. An edit of the suspect's files defeats the rest, so the smallest was tried on one of this project's files: `ruff format --check` refuses it with a last line break added, and with it removed.
 A job that refuses the edit, with a broken suspect, gives the same results as a cache in an outage, with a good one. So that control would pause the gate at each broken change, for any job with a formatter. The second case of the last test is expected to fail.
+
+Switches for more tools were weighed on paper, and not added. A cache in the checkout, or in the home outside its shared folders, already ends with the job. For the rest, each switch would need a trial with the real tool, and no list closes the bug.
