@@ -224,6 +224,20 @@ async def test_work_that_the_tree_lacks_or_has_undone_still_shows(leader, host, 
     assert run_git(leader.mirror.git_dir, "show", f"{made}:b/deep/lib.py") == "1"
 
 
+@pytest.mark.parametrize(("was", "now"), [("app/conf", "app/conf/first"), ("app/conf/first", "app/conf")])
+@pytest.mark.parametrize("has_landed", [True, False])
+async def test_what_has_taken_a_files_place_shows_for_it(leader, host, was, now, has_landed):
+    before = host.commit(host.first, {was: "1"})
+    work = host.commit(before, {was: "2" if has_landed else None})
+    host.set_main(host.commit(host.commit(work if has_landed else before, {was: None}), {now: "other"}))
+    main, objects = await leader.origin.read_main(), leader.mirror.objects
+    await leader.mirror.require([work])
+    touched = await touched_between(objects, before, work)
+    groups = ([touched._replace(landed_as=work)], []) if has_landed else ([], [touched])
+    made = await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, *groups, 10**9)
+    assert shown(leader, made, main.tree) == [f"A {now}"]
+
+
 async def test_an_edit_of_a_file_that_main_has_moved_shows_under_its_new_name(leader, host):
     change = host.commit(host.first, {"src/lines.txt": LINES + "more\n"})
     host.set_main(

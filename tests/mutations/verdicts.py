@@ -39,6 +39,7 @@ LISTED = {
         ("a new file at the top shows itself", 'chosen if b"/" in path else', "chosen if path else"),
     ],
     ("git/merge/selection.py", "tests/git/test_selection.py"): [
+        ("what blocks a path shows for it", "path, entry = blocker, ABSENT", "return"),
         ("a neighbour comes from the fork", "StandIns(objects, fork)", "StandIns(objects, tested)"),
         ("a file that differs keeps its status", " if start.entry(path) == tested.entry(path)", ""),
         ("the widest base keeps what is modified", ".write_edited(kept)", ".write_edited({})"),

@@ -452,6 +452,20 @@ def test_so_do_two_of_which_the_first_has_failed_behind_another_change(begin, po
     gate.expect(merged="AFG")
 
 
+def test_and_a_stack_of_them_whose_first_pass_showed_too_little(begin):
+    gate = begin("classic", max_carry=1)
+    for name in "XY":
+        gate.pushes_to_main(name, effect="breaks")
+    gate.approve("A")
+    gate.approve("F", repairs="X")
+    gate.fails("AF")
+    gate.withdraw("A")
+    gate.approve("G", on="F", repairs="Y")
+    gate.passes("FG")
+    gate.play()
+    gate.expect(merged="FG", withdrawn="A")
+
+
 def test_in_a_pool_of_one_build_the_fix_gets_its_turn(begin):
     gate = red_for_a(begin, workers=2)
     gate.approve("F", repairs="X")

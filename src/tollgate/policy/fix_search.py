@@ -61,8 +61,10 @@ class FixSearch(Idle):
             if not (candidate := state.child(front[-1] if front else state.root, id)):
                 return
             front.append(candidate)
-            passed = state.passed(candidate)
-            if passed and planner.may_land_together(state.queue[: len(front)]) and self._can_land(passed):
+            passes = [each for each in state.chain_builds(candidate) if each.state == "passed"]
+            may_land = passes and planner.may_land_together(state.queue[: len(front)])
+            # The first may show too little to carry the others.
+            if may_land and (passed := next(filter(self._can_land, passes), None)):
                 planner.land([passed])
                 return
 

@@ -23,11 +23,13 @@ class Folders:
         nearest, id = self.folders_to(folder)[0]
         return self._listing(id).get(name) if nearest == folder else ABSENT
 
-    def is_blocked(self, path: bytes) -> bool:
-        """Whether it is a folder, or a file has the name of a folder above it."""
+    def blocker(self, path: bytes) -> bytes | None:
+        """A file in it if it is a folder, or the file that has the name of a folder above it."""
         nearest, id = self.folders_to(path)[0]
+        if nearest == path:
+            return next((file for file, _ in self.files_in(path, id)), path)
         name, slash, _ = path.removeprefix(nearest).lstrip(b"/").partition(b"/")
-        return nearest == path or bool(slash and self._listing(id).get(name).id)
+        return posixpath.join(nearest, name) if slash and self._listing(id).get(name).id else None
 
     def folders_to(self, folder: bytes) -> list[tuple[bytes, bytes]]:
         """The path and id of each folder on the way to this one that the tree has, deepest first."""

@@ -72,7 +72,9 @@ async def write_showing(
     turns = Turns()
 
     async def reveal(path: bytes, entry: Entry | None) -> None:
-        if entry and path not in shown and not edits.get(path, ABSENT).id and not start.is_blocked(path):
+        if entry and path not in shown and (blocker := tested.blocker(path)):
+            path, entry = blocker, ABSENT
+        if entry and path not in shown and not edits.get(path, ABSENT).id and not start.blocker(path):
             edits[path] = entry
         await turns.take()
 
@@ -103,7 +105,7 @@ async def write_showing(
                     changed.path, _twin(objects, present, changed) if _file(changed.old).id else ABSENT
                 )
             elif not kept:
-                await reveal(changed.path, _as_deleted(tested, changed))
+                await reveal(changed.path, _as_deleted(changed))
     return await _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
 
 
@@ -121,12 +123,10 @@ def _as_it_was(tested: Folders, changed: Difference, *, has_landed: bool) -> Ent
     if (present := _file(tested.entry(changed.path))).id:
         return new if old == present else old
     # Whatever deleted an edited file shows it.
-    return None if old.id and new.id and not has_landed else _as_deleted(tested, changed)
+    return None if old.id and new.id and not has_landed else _as_deleted(changed)
 
 
-def _as_deleted(tested: Folders, changed: Difference) -> Entry | None:
-    if tested.is_blocked(changed.path):
-        return None
+def _as_deleted(changed: Difference) -> Entry:
     return changed.new if _file(changed.new).id else changed.old
 
 
