@@ -26,6 +26,7 @@ def purge(host, commit):
 async def push(site, *tips):
     """From outside, each once the gate has stored the one before, and told the fence."""
     leader = site.current.leader
+    await until(lambda: leader.engine.state.main)
     for tip in tips:
         site.host.set_main(tip)
         await until(lambda tip=tip: leader.engine.state.main == tip and leader._outbox.is_empty)
@@ -301,6 +302,22 @@ async def test_a_restore_does_not_bar_the_retry_of_what_was_approved_anew_after_
     await catch_up_from(site, backup)
 
     assert await retry(site, anew.id)
+
+
+async def test_a_restore_sees_that_main_has_lost_a_landing_that_followed_a_push(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await push(site, pushed := host.change("Pushed"))
+    sibling = await site.approve(host.change("C", secret := host.change("Secret", pushed)))
+    await withdraw(site, change := await site.approve(host.change("B", secret)))
+    backup, site.farm.held = await take_backup(site), False
+    await site.verdict(sibling.id)
+    await restore_into(site, backup)
+    host.set_main(pushed)
+    await lead_until_caught_up(site)
+
+    with pytest.raises(Conflict, match=f"bring back commit {secret[:12]}"):
+        await retry(site, change.id)
 
 
 async def test_a_restore_sees_that_main_has_lost_a_commit_for_the_second_time(site):
