@@ -135,6 +135,29 @@ def test_a_child_that_moves_the_file_may_take_the_work_back(tmp_path):
     assert breaches(tmp_path, at("a", MINE), child=at("b", OLD), landed=at("b", OLD)) == []
 
 
+@pytest.mark.parametrize("way", ["pushed", "in one landing", "never back"])
+def test_a_deleted_file_that_came_back_and_was_moved_is_cause_for_a_refusal(tmp_path, way):
+    story = Story(tmp_path, "squash")
+    story.files = story.files | at("a", OLD)
+    story.move_main(start := story.commit(story.files, story.main))
+    story.first = start
+    story.merge(parent := story.approve({"a": None}))
+    child = story.approve(on=parent)
+    story.last("approved")["approval"]["covers"] = [story.commits[child]]
+    if way == "in one landing":
+        story.first = story.main
+        back = story.approve(at("a", OLD))
+        moved = story.approve(at("b", OLD), on=back)
+        story.record("promoted", changes=[back, moved], urgent=False)
+        story.land(story.build(back, moved), back, moved)
+    else:
+        for name in "ab" if way == "pushed" else "b":
+            story.files = story.files | at(name, OLD)
+            story.move_main(story.commit(story.files, story.main))
+    story.reject(child, story.conflict(child), note="its parent has been undone")
+    assert [breach.check for breach in story.audit().breaches] == ["conflict"] * (way == "never back")
+
+
 @pytest.mark.parametrize("first", range(0, SEEDS, AT_ONCE))
 async def test_no_seeded_story_raises_a_false_alarm(tmp_path, first):
     host = Host(tmp_path / "origin.git")

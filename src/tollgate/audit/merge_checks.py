@@ -142,9 +142,14 @@ class MergeChecks:
     def _has_edited_squashed_work(self, main: str, commit: str) -> bool:
         """The gate refuses where it can't tell an edit from an undoing, so any edit of those files counts."""
         real, grafted = (each.merge_bases(main, commit) for each in (self._plain, self._grafted))
-        edits = self._plain.squashed_work.edits
+        work, changes = self._plain.squashed_work, self._history.changes
+        # A file may have come back and been moved within one landing, which only its changes show.
+        merged = self._approved.intersection(
+            self._history.commit_of(id) for id in changes if changes[id].merged_as
+        )
         return any(
-            edits(fork, squashed).keys() & edits(squashed, main).keys()
+            work.edits(fork, squashed).keys() & work.edits(squashed, main).keys()
+            or work.came_back(fork, squashed, [main, *merged])
             for fork in real
             for squashed in set(grafted).difference(real)
         )

@@ -72,12 +72,20 @@ class SquashedWork:
                 found.update(places or [path])
         return found
 
+    def came_back(self, base: str, approved: str, tips: Iterable[str]) -> bool:
+        """Whether `tips` hold a commit that adds a file which `approved` has deleted since `base`."""
+        deleted = {path for path, (_, wanted) in self.edits(base, approved).items() if not wanted.exists}
+        return bool(deleted and deleted & self._added(self._list_commits(approved, *tips), "-m"))
+
+    def _added(self, commits: bytes, *options: str) -> set[str]:
+        names = ("--no-commit-id", "--name-only", "--diff-filter=A")
+        return set(_fields(self._git.run("diff-tree", "--stdin", "-r", "-z", *names, *options, feed=commits)))
+
     def _back_elsewhere(self, deleted: set[str], span: _Span) -> Iterator[str]:
         """The files that were put back and then moved. A mere look-alike is not one."""
         if not deleted:
             return
-        options = ("--no-commit-id", "-z", "--name-only", "--diff-filter=A")
-        for path in deleted.intersection(_fields(self._log([], span.base, span.landing, *options))):
+        for path in deleted & self._added(self._between(span.base, span.landing)):
             alike = self._renames(f"{span.landing} {span.base}\n".encode())
             for name in self._moved_to(path, span):
                 if (path, name) in alike and not self._file(span.approved, name):
@@ -139,16 +147,16 @@ class SquashedWork:
         return set(zip(fields[1::3], fields[2::3], strict=True))
 
     def _log(self, paths: Iterable[str], base: str, tip: str, *options: str) -> bytes:
-        """What each commit between them did to those files, or else to all."""
+        """What each commit between them did to those files."""
         names = (f":(literal){path}" for path in paths)
         return self._git.run(
             "diff-tree", "--stdin", "-r", *options, "--", *names, feed=self._between(base, tip)
         )
 
-    def _list_commits(self, base: str, tip: str) -> bytes:
+    def _list_commits(self, base: str, *tips: str) -> bytes:
         """Git's own `A..B` goes by dates."""
         older = set(self._git.lines("rev-list", base, "--"))
-        ids = self._git.lines("rev-list", "--topo-order", tip, "--")
+        ids = self._git.lines("rev-list", "--topo-order", "--stdin", feed="\n".join([*tips, ""]).encode())
         return "".join(f"{id}\n" for id in ids if id not in older).encode()
 
 
