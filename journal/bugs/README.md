@@ -141,6 +141,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-approval-outlives-withdrawal](new-approval-outlives-withdrawal.md): An approval from before a withdrawal queued the commit again
 - [new-approval-races-landing](new-approval-races-landing.md): An approval went on covering a parent that landed while it was inspected
 - [new-approve-prefers-a-tag](new-approve-prefers-a-tag.md): `approve` took a tag for the branch of the same name
+- [new-audit-file-back-and-moved](new-audit-file-back-and-moved.md): `audit` called a right refusal a breach, after a deleted file came back and was moved
 - [new-audit-forgotten-rewind](new-audit-forgotten-rewind.md): After a restore, `audit` called an earlier forced push a breach
 - [new-audit-moved-and-edited-work](new-audit-moved-and-edited-work.md): `audit` passed work that was dropped from a moved file or an edited line
 - [new-audit-of-a-dry-run](new-audit-of-a-dry-run.md): `audit` blamed a dry run for the live gate's landings
@@ -228,6 +229,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
 - [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
+- [new-remark-hides-deleted-line](new-remark-hides-deleted-line.md): A long comment hid that a deleted line was back, and the child landed
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
 - [new-restore-garbles-figures](new-restore-garbles-figures.md): A restore garbled waits, projects and trends
 - [new-restore-guess-blames](new-restore-guess-blames.md): A restore failed a good change for a landing that no build of it had shown

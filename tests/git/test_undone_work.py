@@ -97,6 +97,17 @@ UNDONE = {
         "a/- feature two",
     ],
     "a deletion, in other words": ["a/check(user)/b", "a/b", "a/check(users)/b"],
+    "a deletion, with a long remark": [
+        "a/check(user)/b",
+        "a/b",
+        "a/check(user)  # needed, as the incident showed/b",
+    ],
+    "a deletion, edited and remarked on": [
+        "a/retry(3)/b",
+        "a/b",
+        "a/retry(3)  # again/b",
+        "a/retry(5)  # again, and more often/b",
+    ],
     "a file, for a note": [
         None,
         "def pay():/    charge()",
@@ -111,6 +122,12 @@ KEPT = {
     "a line in the place of a deleted one": ["a/check(user)/b", "a/b", "a/import os/b"],
     "a function, when the one above it goes": ["a//old/x//z", "a//old/x//mine/y//z", "a//mine/y//z"],
     "a deleted function, when another comes": ["a//legacy/x//z", "a//z", "a//notify/y//z"],
+    "another line there, with a remark": ["a/check(user)/b", "a/b", "a/import os  # for the paths/b"],
+    "a like neighbour with a remark is edited": [
+        "a/import ab/import ac  # for all the paths/b",
+        "a/import ac  # for all the paths/b",
+        "a/import ac  # for all the names/b",
+    ],
     "a deleted line that new code has too": ["a/try:/b/c", "a/b/c", "a/b/c/def run():/try:/serve()"],
     "a mended line, while others come and go": [
         "a/b/c",
@@ -135,6 +152,13 @@ async def test_what_became_of_a_files_lines(parent, story):
     await parent.land(before, edit)
     parent.push(*later)
     assert await parent.is_undone() == (story in UNDONE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its last form is compared")
+async def test_a_deleted_line_that_was_put_back_and_then_written_over_is_undone(parent):
+    await parent.land({"f": "a\ncheck(user)\nb\n"}, {"f": "a\nb\n"})
+    parent.push({"f": "a\ncheck(user)\nb\n"}, {"f": "a\nallow_only(staff)\nb\n"})
+    assert await parent.is_undone()
 
 
 @pytest.mark.parametrize("then", [[], [{"f": "theirs\n"}]], ids=["as it is", "written over"])

@@ -31,6 +31,9 @@ MUTATIONS = {
         "all(got.exists and self._lacks(",
     ): AUDIT,
     Mutation("audit/lines.py", "undone words are found", "if new in rewritten and", "if False and"): AUDIT,
+    Mutation("git/merge/rewrites.py", "a remark hides no line", ", (_bare(new), _bare(replaced))):", ",):"): [
+        "tests/git/test_undone_work.py"
+    ],
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""

@@ -26,6 +26,7 @@ LIKE_DELETED, LIKE_INSERTED = 0.6, 0.7
 # A line without one, such as a blank or a brace, says nothing by itself.
 _NAME = re.compile(rb"[\w\x80-\xff]")
 _WORD = re.compile(rb"\w+|\S")
+_REMARK = re.compile(rb"(?<=\S)\s+(?:#|//|/\*|-- ).*")
 
 Lines = list[bytes]
 Words = list[bytes]
@@ -140,10 +141,16 @@ def _revives(diffs: Diffs, before: Lines, edited: Lines, later: Lines) -> bool:
         replaced = edited[gone.start : gone.stop]
         if _size(new) * _size(deleted + replaced) > MOST_PASSAGE_BYTES**2:
             return True
-        for line in filter(_NAME.search, new):
-            if _likeness(line, deleted) > max(LIKE_DELETED, _likeness(line, replaced)):
-                return True
+        # A long remark would make a line unlike itself.
+        for lines, others in ((new, replaced), (_bare(new), _bare(replaced))):
+            for line in filter(_NAME.search, lines):
+                if _likeness(line, deleted) > max(LIKE_DELETED, _likeness(line, others)):
+                    return True
     return len(places) > MOST_PASSAGES
+
+
+def _bare(lines: Lines) -> Lines:
+    return [_REMARK.sub(b"", line) for line in lines]
 
 
 def _count_rewritten(diffs: Diffs, before: Lines, edited: Lines, later: Lines) -> int:

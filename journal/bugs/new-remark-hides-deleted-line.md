@@ -1,0 +1,18 @@
+# A long comment hid that a deleted line was back
+
+**Found by** the [teller's stories](../undone-work.md#options), at seed 70,866: one of 444 undone ones.
+
+**How it showed.** Under `squash`, a parent deleted a line, and someone put it back with a comment. The child landed, and the line stayed. This was shown on real git, but not on a running gate.
+
+**Cause.** A line in the old place counts as back if it is like the deleted one, and a long comment made it unlike.
+
+**Fix.** The lines are compared a second time, without their trailing comments.
+
+**Test.** Four stories with a remark in `test_what_became_of_a_files_lines`. The two undone ones failed before the fix.
+
+**Cost.** A second comparison of those lines. On 7,331 pairs of edits in this project's history, no answer changed.
+
+**A failed attempt.** Stripping only the new line refused a good child whose neighbouring line had its comment edited.
+
+**Still open.** A line that is put back and then rewritten beyond recognition passes for someone's own, since only its last form is compared. Finding it means tracing each commit for every deletion
+that has new lines in its place, and refusing once that takes too many steps. That was not tried. `test_a_deleted_line_that_was_put_back_and_then_written_over_is_undone` is expected to fail.
