@@ -13,3 +13,5 @@ A maximum can't be taken back, so a period with other verdicts may show a hidden
 **Test.** `test_an_ending_is_not_shown_while_the_origin_lacks_it`.
 
 **Cost.** A report passes the queue's ids to its two queries. Not measured.
+
+An independent, model-run tester of that fix found two gaps. `tollgate_queued` left out hidden endings, so it was 0 while `status` said 3. And the backlog counted one once a snapshot had archived it. Both now go by the number of hidden endings, as `status` does. The same test checks the gauge, and the tester's script checked the archived case.

@@ -58,6 +58,14 @@ def test_the_queues_earlier_lengths_are_worked_out_from_the_counts():
     assert [each.queued for each in trend.periods] == [1, 4, 2, 3, 3]
 
 
+def test_the_backups_own_period_follows_what_came_back_in_it():
+    trend = Trend(period_seconds=LONGEST_PERIOD_SECONDS)
+    trend.add_approval(0, 1)
+    trend.add_approval(1, None)
+    trend.caught_up(LONGEST_PERIOD_SECONDS, 2)
+    assert [each.queued for each in trend.periods] == [2, 2]
+
+
 def test_endings_from_the_past_go_into_their_own_periods():
     trend, seconds = Trend(period_seconds=LONGEST_PERIOD_SECONDS), LONGEST_PERIOD_SECONDS
     trend.add_approval(9 * seconds, 1)

@@ -3,7 +3,7 @@
 import bisect
 import copy
 import itertools
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec import Struct, field
 
@@ -32,12 +32,20 @@ class Period(Struct, gc=False):
     # The queue's length at the end. None if it did not change, or if an older release kept the period.
     queued: int | None = None
 
+    @property
+    def ended(self) -> int:
+        return self.merged + self.failed + self.withdrawn
+
     def add(self, later: "Period") -> None:
         self.approved += later.approved
         self.merged += later.merged
         self.failed += later.failed
         self.withdrawn += later.withdrawn
-        self.queued = self.queued if later.queued is None else later.queued
+        if later.queued is not None:
+            self.queued = later.queued
+        elif self.queued is not None:
+            # A restore brings back only the counts.
+            self.queued = max(0, self.queued + later.approved - later.ended)
         self.wait_seconds_sum += later.wait_seconds_sum
         self.wait_seconds_max = max(self.wait_seconds_max, later.wait_seconds_max)
         self.worker_seconds += later.worker_seconds
@@ -97,10 +105,10 @@ class Trend(Struct):
     def long_run_seconds(self) -> float:
         return (runs := self.sorted_runs)[int(LONG_RUN_SHARE * len(runs))]
 
-    def since(self, at: float, without: Collection[Change] = ()) -> Period:
-        """The sum of the period that holds `at`, and all later ones, but for those endings."""
+    def since(self, at: float) -> Period:
+        """The sum of the period that holds `at`, and all later ones."""
         total = Period(int(at // self.period_seconds) * self.period_seconds)
-        for period in self.periods_without(without) if without else self.periods:
+        for period in self.periods:
             if period.start >= total.start:
                 total.add(period)
         return total
@@ -111,12 +119,11 @@ class Trend(Struct):
         # An older release's periods count no approvals.
         first = next(each.start for each in self.periods if each.approved or each.queued is not None)
         for period in reversed(self.periods):
-            ended = period.merged + period.failed + period.withdrawn
             if period.queued is not None:
                 queued = period.queued
-            elif period.start >= first and (period.approved or ended):
+            elif period.start >= first and (period.approved or period.ended):
                 period.queued = queued
-            queued = max(0, queued - period.approved + ended)
+            queued = max(0, queued - period.approved + period.ended)
 
     def add_approval(self, at: float, queued: int | None) -> None:
         self._add(Period(int(at), approved=1, queued=queued))

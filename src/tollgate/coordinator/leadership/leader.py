@@ -301,7 +301,7 @@ class Leader:
             "paused": bool(store_trouble or engine.view.pauses.current),
             "store_up": not store_trouble,
             "main_red": state.health == "red",
-            "queued": len(state.queue),
+            "queued": len(state.queue) + len(state.unsaved),
             "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
             "stalled": bool(self._stall()),
             "window": engine.view.policy.window,

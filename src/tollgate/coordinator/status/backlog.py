@@ -32,9 +32,9 @@ def backlog(gate: GateView, forecast: Forecast, now: float, stalled: bool = Fals
     if not state.queue:
         return None
     window = max(WINDOW_RUNS * trend.long_run_seconds, LEAST_WINDOW_SECONDS, trend.period_seconds)
-    hidden = [state.changes[id] for id in state.unsaved if id in state.changes]
-    recent, latest = trend.since(now - window, hidden), trend.since(now - window / 2)
-    seconds, ended = now - recent.start, recent.merged + recent.failed + recent.withdrawn
+    recent, latest = trend.since(now - window), trend.since(now - window / 2)
+    # An ending is not shown until the origin has it.
+    seconds, ended = now - recent.start, max(0, recent.ended - len(state.unsaved))
     direction = _direction(recent.approved, ended)
     facts = f"{recent.approved:,} approved and {ended:,} ended in the last {duration(seconds)}"
     # What would be approved in as long again. A burst that has ended says nothing about that.
