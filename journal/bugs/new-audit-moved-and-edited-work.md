@@ -27,3 +27,5 @@ that did so would report right landings. `test_a_deleted_line_that_is_back_with_
 
 **A failed attempt.** The first rule for words asked only that two words be neighbours again, in any lines of the passage. On 7,109 pairs of edits in this project's history it took many a reformatted line for an undoing, and fired twice
 where the gate lands. Lines are now paired only where their number is unchanged, and no such alarm is left there.
+
+An independent, model-run tester of this fix found a false alarm. A file that the parent had only moved counted as deleted, so moving it back and on looked like an undoing. `test_a_file_that_the_parent_moved_may_be_moved_back_and_on` failed before the repair.

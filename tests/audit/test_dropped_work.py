@@ -171,3 +171,7 @@ async def test_no_seeded_story_raises_a_false_alarm(tmp_path, first):
             if not story.onto and work.dropped(base, story.parent, story.main.commit):
                 assert story.fate not in ("kept", "moved"), (seed, story.told)
                 assert await undone.objection(story.child, {story.parent}, story.main), (seed, story.told)
+
+
+def test_a_file_that_the_parent_moved_may_be_moved_back_and_on(tmp_path):
+    assert breaches(tmp_path, at("b", OLD), at("a", OLD), at("c", OLD)) == []

@@ -73,7 +73,7 @@ async def test_an_ending_is_not_shown_while_the_origin_lacks_it(site, ending):
 
 
 @pytest.mark.usefixtures("impatient")
-async def test_nor_is_it_counted_in_the_backlog_or_the_metrics(site):
+async def test_nor_is_it_counted_in_the_backlog_or_the_metrics(site, monkeypatch):
     async def counted():
         backlog = (await site.ask(lambda service: service.status())).backlog
         return backlog.ended_per_hour > 0, b'changes_total{state="withdrawn"} 1' in leader._metrics.render({})
@@ -84,6 +84,7 @@ async def test_nor_is_it_counted_in_the_backlog_or_the_metrics(site):
     with pytest.raises(Unavailable):
         await site.current.service.withdraw(change.id)
     assert await counted() == (False, False)
+    monkeypatch.setattr(leader.pool, "summary", list)
     assert leader.readings(None)["queued"] == 2
 
     site.host.hook("pre-receive", "exit 0")

@@ -85,7 +85,8 @@ class SquashedWork:
         """The files that were put back and then moved. A mere look-alike is not one."""
         if not deleted:
             return
-        for path in deleted & self._added(self._between(span.base, span.landing)):
+        moved = {old for old, _ in self._renames(f"{span.approved} {span.base}\n".encode())}
+        for path in (deleted - moved) & self._added(self._between(span.base, span.landing)):
             alike = self._renames(f"{span.landing} {span.base}\n".encode())
             for name in self._moved_to(path, span):
                 if (path, name) in alike and not self._file(span.approved, name):
