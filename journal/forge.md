@@ -96,3 +96,9 @@ followed, and its message names the new address. A repository without an issue t
 Gitea keeps every status. Setting each position at each landing costs 80,200 statuses for a queue of 400. Setting
 one again only when it is off by a fifth cost 8,293 (`tests/forge/test_ticker.py`). The runs above set 5 or 6 for
 each pull request.
+
+## Removing the forges' checks
+
+Every entry of `tests/mutations/forge.py` has been run once, on the test that it names. Of the first 74, two went unnoticed, one only crashed the gate, and one changed only a message.
+Three of the entries that were then added for later tests went unnoticed too. Webhooks cover one of those checks while the gate is up, so its entry names a test with the gate down.
+Another check, that a late `/cancel` inside a top is not confirmed, has no test that notices it. The others have new tests, or a corrected entry, and are noticed.

@@ -230,6 +230,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
 - [new-remark-hides-deleted-line](new-remark-hides-deleted-line.md): A long comment hid that a deleted line was back, and the child landed
+- [new-reopened-stale-ref](new-reopened-stale-ref.md): On Gitea a reopened bottom did not hold what was pushed while it was closed
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
 - [new-restore-garbles-figures](new-restore-garbles-figures.md): A restore garbled waits, projects and trends
 - [new-restore-guess-blames](new-restore-guess-blames.md): A restore failed a good change for a landing that no build of it had shown

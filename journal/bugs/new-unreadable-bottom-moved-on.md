@@ -6,7 +6,7 @@ Found by an independent, model-run tester of the forges.
 
 **Cause.** For one that can't be read, the gate guarded only the head in the listing. Gitea's listing has none for a closed one, and the log of pushes was read only after the timeline.
 
-**Fix.** On Gitea the gate reads such a pull request without its timeline, and takes its true head and the heads in the log. What is built on those waits until it can be read. If that reading fails too, only the listed head is guarded: pausing for it would let one pull request stop all.
+**Fix.** On Gitea the gate reads such a pull request without its timeline, and takes its true head and the heads in the log. What is built on those waits until it can be read. If that reading fails too, only the listed head is guarded: pausing for it would let one pull request stop all. That case is **still open**, with an expected failure.
 
 **Test.** `test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on` in `tests/forge/test_newer_gitea.py`.
 

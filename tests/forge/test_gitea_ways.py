@@ -369,6 +369,14 @@ def forge_of(team, tokens, session):
     return open_forge(config, Tokens(tokens), session)
 
 
+async def test_a_listing_gives_no_head_for_one_that_is_closed(gitea_team, tmp_path):
+    closed, still_open = gitea_team.open("closed"), gitea_team.open("open")
+    closed.edit(state="closed")
+    async with client_session() as session:
+        listing = await forge_of(gitea_team, tmp_path, session).updated(0)
+    assert listing.heads == {closed.number: "", still_open.number: still_open.commit}
+
+
 async def test_a_close_between_two_pages_hides_no_open_pull_request(gitea_team, tmp_path, monkeypatch):
     team, get = gitea_team, GiteaApi.get
     pulls = [team.open(f"listed-{number}") for number in range(7)]
@@ -526,3 +534,55 @@ def test_a_command_for_a_branch_with_no_gate_gets_one_answer_that_names_every_ga
         assert len(stray.comments()) == 1 and not any("Not queued" in each for each in theirs.comments())
     finally:
         other.gate.down()
+
+
+def reopened_at(team, name, on=None):
+    """Gitea's own ref for it stays at the first head."""
+    pull = team.open(name)
+    pull.edit(state="closed")
+    pull.commit = team.project.branch(name, {f"{name}-again": "1"}, on=on)
+    until(lambda: pull.commit in str(team.call(team.bot, "GET", "/activities/feeds")))
+    seconds_pass(2)
+    pull.edit(state="open")
+    return pull
+
+
+@on_gitea
+def test_what_was_pushed_while_a_bottom_was_closed_is_its_own_once_it_is_reopened(team):
+    bottom = reopened_at(team, "revived", on=(middle := team.project.branch("revived-middle", push=False)))
+    bottom.review(event="REQUEST_CHANGES", commit_id=bottom.commit)
+    top = team.open("on-revived", on=middle)
+    assert f"it is built on #{bottom.number}" in top.approve_by_token()[1].get("error", "")
+
+
+@on_gitea
+def test_one_that_was_amended_while_it_was_closed_is_not_told_that_a_push_was_left_out(team):
+    pull = reopened_at(team, "amended-closed")
+    pull.say(f"/merge {pull.commit}")
+    team.gate.release()
+    pull.shows("Merged as")
+    seconds_pass(2)
+    pull.say("/merge")
+    pull.is_told("the pull request is merged")
+    # The answer comes first, so this is the look after that.
+    pull.say("/merge")
+    until(lambda: sum("the pull request is merged" in each for each in pull.comments()) == 2)
+    assert not any("**not** landed" in each for each in pull.comments())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea lists its earlier commits")
+def test_what_was_pushed_to_a_closed_bottom_in_a_fork_is_its_own_once_it_is_reopened(gitea_team):
+    team = gitea_team
+    team.start(connected=True)
+    team.gate.hold()
+    bottom = team.open_from_fork("revived")
+    fork = bottom.read()["head"]["repo"]["full_name"]
+    bottom.edit(state="closed")
+    head = team.project.branch(
+        "revived", on=(middle := team.project.branch("middle", push=False)), push=False
+    )
+    team.project.git("push", "--force", team.reader.git_url(fork), "revived")
+    until(lambda: head in str(team.reader.call("GET", f"/repos/{fork}/activities/feeds")))
+    seconds_pass(2)
+    bottom.edit(state="open")
+    assert team.open("top", on=middle).approve_by_token()[0] == 409

@@ -158,19 +158,25 @@ def break_timeline(proxy, number):
     proxy.before = fail
 
 
-@pytest.mark.parametrize("fate", ["closed", "amended"])
+NOT_SHOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list lacks a closed one's head")
+
+
+@pytest.mark.parametrize("fate", ["closed", "amended", pytest.param("unshown", marks=NOT_SHOWN)])
 def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newer, fate):
     team, newer.version = gitea_team, "1.25.5"
     team.start(connected=True)
     team.gate.kill("coordinator-1")
     bottom = team.open("bottom")
     top = team.open("top", on=bottom.commit)
-    if fate == "closed":
+    if fate != "amended":
         bottom.edit(state="closed")
     else:
         head = bottom.push({"fix": "1"})
         until(lambda: head in str(team.call(team.bot, "GET", "/activities/feeds")))
     break_timeline(newer, bottom.number)
+    if fate == "unshown":
+        fail = newer.before
+        newer.before = lambda path: fail(f"{path.replace('/pulls/', '/issues/')}/timeline")
     team.gate.cli("up")
 
     def answer():

@@ -546,6 +546,16 @@ def test_two_that_have_merged_each_other_go_once_both_are_approved(team):
 
 
 @on_one_forge
+def test_a_bottom_that_is_opened_after_its_top_was_queued_stops_it_unless_it_may_land(team):
+    commit = team.project.branch("unasked-bottom")
+    (top := team.open("on-unasked", on=commit)).review()
+    change = top.queued()
+    team.propose("unasked-bottom", commit)
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["withdrawn"]
+
+
+@on_one_forge
 def test_a_ring_of_three_goes_once_all_are_approved(team):
     pulls = [team.open(f"ring-{number}") for number in range(3)]
     for pull, merged in zip(pulls, [each.commit for each in (*pulls[1:], pulls[0])], strict=True):

@@ -440,7 +440,7 @@ LISTED = (
         "a ring waits until each may land",
         "bool(ruling and not ruling.blocker)",
         "is_partner",
-        f"{STACKS}two_that_have_merged_each_other_go_once_both_are_approved[github]",
+        f"{STACKS}a_bottom_that_is_opened_after_its_top_was_queued_stops_it_unless_it_may_land",
     ),
     (
         "forge/claims.py",
@@ -549,9 +549,9 @@ LISTED = (
     ),
     (
         "forge/reporter.py",
-        "a late /cancel is not confirmed inside a top",
-        "if outcome.elsewhere or outcome.carrier or",
-        "if outcome.elsewhere or",
+        "whoever came too late inside a top is told",
+        "outcome.carrier or outcome.latest or",
+        "outcome.latest or",
         f"{CLEARANCE}a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled",
     ),
     (
@@ -580,7 +580,7 @@ LISTED = (
         "any change may be a detour",
         "{number: (at, at < since) for number, at in dates.items()}",
         "{}",
-        f"{STACKS}a_head_that_came_and_went_in_a_short_outage_is_found[gitea-nothing]",
+        f"{STACKS}a_head_is_found_though_the_bottom_went_back_to_one_that_was_known[gitea]",
     ),
     (
         "forge/gaps.py",
@@ -608,7 +608,7 @@ LISTED = (
         "a closed one has no claim on its branch",
         'pull.head.sha if pull.state == "open" else ""',
         "pull.head.sha",
-        f"{STACKS}a_closed_pull_request_has_no_claim_on_what_is_later_pushed_to_its_branch[gitea]",
+        f"{WAYS}a_listing_gives_no_head_for_one_that_is_closed",
     ),
     (
         "forge/stacks.py",
@@ -714,6 +714,20 @@ LISTED = (
         "await _is_plain(api, number, comment)",
         "True",
         f"{NEWER}::test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept[True]",
+    ),
+    (
+        "forge/gitea/forge.py",
+        "a stale list of commits is not trusted",
+        "if is_reopened and pull.head not in found:",
+        "if False:",
+        f"{WAYS}what_was_pushed_while_a_bottom_was_closed_is_its_own_once_it_is_reopened",
+    ),
+    (
+        "forge/reporter.py",
+        "a stale head is not said to be left out",
+        " and not self._shows_an_older_head(pull, change)",
+        "",
+        f"{WAYS}one_that_was_amended_while_it_was_closed_is_not_told_that_a_push_was_left_out",
     ),
 )
 

@@ -65,6 +65,7 @@ class Reporter:
         pull, queued = outcome.pull, change.state == "queued"
         has_landed = outcome.carrier or (outcome.latest and outcome.latest.state == "merged")
         leaves_out = change.state == "merged" and change.commit != pull.head and not has_landed
+        leaves_out = leaves_out and not self._shows_an_older_head(pull, change)
         if self._forge.terse:
             due = change.state == "failed" or leaves_out
         else:
@@ -88,6 +89,16 @@ class Reporter:
             # The partner that it fails with may be found, or ruled out, after the verdict.
             elif self._messages.cause(story) not in said.text:
                 await self._forge.edit_comment(said, text)
+
+    def _shows_an_older_head(self, pull: Pull, change: ChangeView) -> bool:
+        """Once it is merged, Gitea forgets a push that came while it was closed."""
+        last = next((each for each in reversed(pull.events) if each.kind == "push"), None)
+        if pull.state == "open" or not last or last.commit != pull.head:
+            return False
+        approved_at = self._forge.clock.latest(change.approved_at)
+        return any(
+            each.kind == "close" and each.at <= approved_at for each in pull.events[pull.events.index(last) :]
+        )
 
     def _overtaken(self, outcome: Outcome, change: ChangeView) -> CommitStatus | None:
         pull = outcome.pull

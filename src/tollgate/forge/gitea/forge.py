@@ -15,7 +15,7 @@ from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.gitea import activity, code_owners, issues, rights, rules, settings, timeline, wire
-from tollgate.forge.gitea.api import PAGE, GiteaApi
+from tollgate.forge.gitea.api import PAGE, GiteaApi, segment
 from tollgate.forge.interface import (
     CONTEXT,
     Commits,
@@ -200,7 +200,7 @@ class GiteaForge:
             async with self._reading:
                 pull = await self.pull(number)
                 try:
-                    makings = await self._list_commits(number) if pull.head else {}
+                    makings = await self._commits_of(pull) if pull.head else {}
                     return History(pull, [*makings], makings)
                 except ForgeRefused:
                     # Gitea may fail for good, once the branch that it was aimed at is gone.
@@ -217,8 +217,22 @@ class GiteaForge:
                 found.append(await self._read(number))
         return [_outline(each) for each in found if each]
 
-    async def _list_commits(self, number: int) -> dict[str, Making]:
-        path, commits = f"{self._repo}/pulls/{number}/commits?verification=false&files=false", {}
+    async def _commits_of(self, pull: Pull) -> dict[str, Making]:
+        found = await self._list_commits(f"pulls/{pull.number}/commits?")
+        is_reopened = pull.state == "open" and any(each.kind == "close" for each in pull.events)
+        if is_reopened and pull.head not in found:
+            # That list misses what was pushed while it was closed, if it was reopened through the API.
+            try:
+                found = await self._list_commits(
+                    f"commits?sha={pull.head}&not={segment(pull.target)}&stat=false&"
+                )
+            except ForgeRefused as error:
+                # The head is only in a fork.
+                await self._api.confirm(error, 404)
+        return found
+
+    async def _list_commits(self, query: str) -> dict[str, Making]:
+        path, commits = f"{self._repo}/{query}verification=false&files=false", {}
         async for commit in self._api.paged(path, list[wire.ListedCommit], list):
             commits[commit.sha] = _making(commit.commit)
             if len(commits) == MOST_COMMITS:
