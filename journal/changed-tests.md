@@ -138,3 +138,5 @@ Their messages were lost. The old and new form of each ran 500 times beside othe
 - `test_reading_goes_on_after_the_death_of_its_git` never failed. Either old form would fail if a child ended between the listing and the look at it, but no run showed that. The tests of git, the workers, the pool and the store leave no child behind but idle reapers.
 
 So the first failures are still unexplained. Both tests, and two more with the same listing, now use `descendants_with`, which passes over any process that has ended. The two then passed 500 of 500 runs each, 24 at once.
+
+`test_an_error_in_archiving_is_shown_and_ends_no_term` timed out once in a full run. It waited for a snapshot, which only new records bring on, and the last one had begun just before its change ended. With that window widened, it failed 22 of 40 runs. It now makes records while it waits, and passed 40 of 40. What it asserts is the same.

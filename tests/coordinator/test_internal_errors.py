@@ -89,7 +89,11 @@ async def test_an_error_in_archiving_is_shown_and_ends_no_term(site, monkeypatch
     monkeypatch.setattr(snapshots, "change_rows", lambda *_: 1 / 0)
     leader = await site.elect()
     await site.verdict((await site.approve(site.host.change("A"))).id)
-    await notice(site, "stops archiving")
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        # Only new records bring a snapshot on, and the last may have begun just before A ended.
+        while "stops archiving" not in " ".join((await site.ask(lambda service: service.status())).notices):
+            await site.ask(lambda service: service.pause("for a moment"))
+            await site.ask(lambda service: service.resume())
     assert (await site.verdict((await site.approve(site.host.change("B"))).id)).state == "merged"
     assert not leader.task.done()
 
