@@ -52,3 +52,14 @@ Rule 2 costs nearly all the rest: 58 to 78 minutes of p99 on `field`, 35 on `qui
 The simulator itself has become slower: a day of `hard` takes it three to five times as long as in 0.3.0, on a loaded machine.
 
 `hard` with seed 202, which [had stalled](bugs/new-flaky-controls-put-proofs-in-turn.md), had a p99 of 139 minutes in 0.3.0, 711 at 53d508d, 197 at fdd2a57, and 214 at 376eba0.
+
+## The last fixes on real processes
+
+A short `field` day on the new seed 9404, with 84 changes and none that failed, ran three times on each commit in turn, on a machine that ran nothing else.
+
+| Commit | p99 wait, minutes | p50 wait, minutes | p99 acknowledgement, seconds |
+| --- | --- | --- | --- |
+| 9aff087 | 70.1, 69.7, 70.1 | 58.0, 56.4, 57.7 | 0.59, 0.59, 0.64 |
+| 5edbca1 | 70.0, 70.0, 70.0 | 57.8, 57.8, 58.3 | 0.69, 0.67, 0.64 |
+
+That day has no outside push, restore or selective job, so it shows only that the common path is no slower.

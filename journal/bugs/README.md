@@ -186,6 +186,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-hangs-and-scattered-flakes](new-hangs-and-scattered-flakes.md): Flaky hangs, and flakes of many tests, failed good changes
 - [new-heads-in-a-hidden-log](new-heads-in-a-hidden-log.md): A top landed a bottom's unseen head where Gitea's log of pushes lacked it
 - [new-heads-that-came-and-went](new-heads-that-came-and-went.md): A top landed a bottom's commit that had been its head only while the gate was not looking
+- [new-helper-hides-system-python](new-helper-hides-system-python.md): A credential helper in a virtual environment hid the system's Python from jobs
 - [new-hidden-dependency](new-hidden-dependency.md): A pull request landed though it depended on an open issue that the gate could not read
 - [new-hidden-endings-counted](new-hidden-endings-counted.md): `report` and `trends` counted endings that were not yet shown
 - [new-holes-in-lost-history](new-holes-in-lost-history.md): `retry` could still bring back a commit that was forced off main

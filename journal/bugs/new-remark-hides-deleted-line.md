@@ -16,3 +16,6 @@
 
 **Still open.** A line that is put back and then rewritten beyond recognition passes for someone's own, since only its last form is compared. Finding it means tracing each commit for every deletion
 that has new lines in its place, and refusing once that takes too many steps. That was not tried. `test_a_deleted_line_that_was_put_back_and_then_written_over_is_undone` is expected to fail.
+
+**What a tester of this fix found.** An independent, model-run tester showed that a line which had a long comment when it was deleted, and comes back without it, is still missed. The fix also refuses 4 of that tester's 13 good children, such as one beside a new `import re  # noqa` where `import os` was.
+Dropping the deleted line's comment too would refuse more, so both are left, as `test_a_deleted_line_that_is_back_without_its_long_comment_is_undone` and `test_another_import_with_a_comment_may_take_the_place_of_a_deleted_one`, which are expected to fail. The fix stays, since a refusal that says what to do is less harmful than a wrong landing.

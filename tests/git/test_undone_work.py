@@ -295,7 +295,7 @@ async def test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come
 
 
 async def test_so_have_many_that_a_queued_change_moves_in_two_commits(parent, host):
-    vendored = {f"vendor/{number}": f"{number}\n" for number in range(60)}
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS // 2 + 1)}
     await parent.land(vendored, dict.fromkeys(vendored))
     parent.push(vendored)
     copied = host.commit(host.main, {f"new/{path}": vendored[path] for path in vendored})
@@ -313,6 +313,43 @@ async def test_a_parent_may_move_and_delete_many_files_beside_a_merge_of_main(pa
     )
     parent.commit = host.commit(attic, {f"old/{path}": None for path in vendored})
     assert not await parent.is_undone(neighbour, parent.commit)
+
+
+TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are too many to trace")
+
+
+@pytest.mark.parametrize("count", [1, pytest.param(MOST_STEPS // 2 + 1, marks=TOO_MANY)])
+async def test_deleted_files_that_an_older_branch_picks_have_come_back(parent, host, count):
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(count)}
+    picked = host.commit(host.main, vendored, "Pick them")
+    await parent.land(vendored, dict.fromkeys(vendored))
+    moved = host.commit(
+        picked, dict.fromkeys(vendored) | {f"new/{path}": vendored[path] for path in vendored}
+    )
+    assert await parent.is_undone(picked, moved)
+
+
+@TOO_MANY
+async def test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_them(parent, host):
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    parent.push(vendored)
+    neighbour = host.commit(host.commit(host.main, dict.fromkeys(vendored)), vendored | {"other": "other\n"})
+    parent.commit = host.commit(host.main, dict.fromkeys(vendored))
+    assert not await parent.is_undone(neighbour, parent.commit)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deleted line's comment counts as its text")
+async def test_a_deleted_line_that_is_back_without_its_long_comment_is_undone(parent):
+    await parent.land({"f": "a\nDEBUG = True  # TODO: remove before the release\nb\n"}, {"f": "a\nb\n"})
+    parent.push({"f": "a\nDEBUG = True\nb\n"})
+    assert await parent.is_undone()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is like the deleted line")
+async def test_another_import_with_a_comment_may_take_the_place_of_a_deleted_one(parent):
+    await parent.land({"f": "a\nimport os\nb\n"}, {"f": "a\nb\n"})
+    parent.push({"f": "a\nimport re  # noqa: F401, kept for the plug-ins\nb\n"})
+    assert not await parent.is_undone()
 
 
 async def test_a_deleted_file_that_a_merge_itself_adds_has_come_back(parent, host):

@@ -135,11 +135,12 @@ class UndoneWork:
         between = self._mirror.ancestry.between
         queued = await between(onto.heads, [main.history])
         commits = [*await between([main.commit], [since]), *queued]
-        if not (additions := await self._by_commit(commits, paths, "A")):
-            return set()
-        # Against its old side, a merge of main adds every newer file. Only one that was removed comes back.
+        additions = await self._by_commit(commits, paths, "A")
+        if len(added := set[bytes]().union(*additions.values())) <= MOST_STEPS // 2:
+            return added
+        # Too many to trace. Against its old side a merge of main adds every newer file, so look at the order.
         graph = await between([main.commit, *queued], [since])
-        removals = await self._by_commit([*graph], set[bytes]().union(*additions.values()), "D")
+        removals = await self._by_commit([*graph], added, "D")
         # By commit: the paths that it or its ancestors have removed. Most share their parent's set.
         removed, back, turns = dict[str, Set[bytes]](), set[bytes](), Turns()
         for commit, parents in reversed(graph.items()):

@@ -24,7 +24,13 @@ def files_named_in(text: str) -> set[Path]:
     """They may not exist yet. A helper script counts with the files that it names in turn."""
     in_scripts = (path for script in _scripts_run_by(text) for path in _names_in(script))
     named = {*_names_in(text), *(path for path in in_scripts if not is_public(path))}
-    return {path for path in named if not str(path).startswith(_SYSTEM_FOLDERS)}
+    return {path for path in named if not (str(path).startswith(_SYSTEM_FOLDERS) or _is_system_program(path))}
+
+
+def _is_system_program(path: Path) -> bool:
+    """Hiding a link hides its target, and a virtual environment's Python leads to the one that jobs use."""
+    target = os.path.realpath(path)
+    return target.startswith(("/usr/bin/", "/usr/local/bin/", "/bin/")) and os.access(target, os.X_OK)
 
 
 def secret_variables_in(text: str) -> set[str]:
