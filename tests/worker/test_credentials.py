@@ -153,3 +153,19 @@ async def test_a_job_of_another_account_gets_its_own_credentials_and_not_the_wor
             folder, f"{command}; echo $FORGE_PASSWORD", isolation=Isolation(user="nobody")
         )
     assert output == "its own\n[user]\nname = shared\n\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker makes those folders as root")
+async def test_a_job_can_write_its_cache_though_the_worker_has_the_same_home(monkeypatch):
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        (folder := Path(name)).chmod(0o755)
+        (theirs := folder / "theirs").mkdir()
+        account = pwd.struct_passwd((*pwd.getpwnam("nobody")[:5], str(theirs), "/bin/sh"))
+        os.chown(theirs, account.pw_uid, account.pw_gid)
+        monkeypatch.setattr(pwd, "getpwnam", lambda _: account)
+        monkeypatch.setenv("HOME", str(theirs))
+        monkeypatch.delenv("XDG_CACHE_HOME", raising=False)
+        command = "touch ~/.cache/new 2>&- && echo written || echo refused"
+        output = await output_of(folder, command, isolation=Isolation(user="nobody"))
+    assert output == "written\n"
