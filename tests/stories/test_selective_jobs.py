@@ -248,6 +248,16 @@ def test_after_a_push_only_they_and_the_changes_ahead_of_them_show_those_tests(g
     assert ["A" in diff(gate, start(gate, name)) for name in "BCDH"] == [True, True, False, False]
 
 
+def test_a_second_push_adds_what_has_landed_since_the_first(gate):
+    start(gate, "ABC")
+    gate.fails("ABC")
+    land_a(gate)
+    gate.pushes_to_main("X")
+    assert land(gate, passed(gate, "B"))
+    gate.pushes_to_main("Y")
+    assert diff(gate, start(gate, "C")) == {"A", "B", "C"}
+
+
 def test_so_a_pass_on_top_of_them_does_not_land_them(gate):
     start(gate, "AB")
     gate.fails("AB")
