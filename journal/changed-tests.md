@@ -140,3 +140,33 @@ Their messages were lost. The old and new form of each ran 500 times beside othe
 So the first failures are still unexplained. Both tests, and two more with the same listing, now use `descendants_with`, which passes over any process that has ended. The two then passed 500 of 500 runs each, 24 at once.
 
 `test_an_error_in_archiving_is_shown_and_ends_no_term` timed out once in a full run. It waited for a snapshot, which only new records bring on, and the last one had begun just before its change ended. With that window widened, it failed 22 of 40 runs. It now makes records while it waits, and passed 40 of 40. What it asserts is the same.
+
+## The last review
+
+An independent, model-run tester of the fixes wrote this.
+
+I read every change to an existing test in `tests` and `verification` from 9aff087 up to 5edbca1, and wrote none of them. No test was deleted, and `verification` is unchanged. The judgments come from reading, unless a row says that something was run. New tests are not judged.
+
+| Change | Judgment |
+| --- | --- |
+| The mutation "a second push keeps them too" moved to `apply_debts.py`, and now names only `tests/stories/test_selective_jobs.py`. | It follows a fix, but is **weaker**. When it was run, that file did not notice it, so the mutation run exits 1. The simulation's storms do notice it, so the entry should name them, or get a story. |
+| The mutation "what landed before a push is shown" moved to `apply_debts.py`. | It follows the same fix. It was run, and a story notices it. |
+| Seven other mutations quote changed source. | They follow the code, and each still removes the same check. The two that were run are noticed: "a past head is learnt" and "git tells what an unreadable pull request holds". |
+| Three mutations of the forges name another test: those of the forge's clock, of a ring, and of an unreadable pull request. | They are as strict, and the old tests remain. Only the last was run. It now names a unit test in place of a whole gate. |
+| The restored plots' queue lengths no longer have to be exactly `[1]`. | It follows the fix that restores earlier lengths. Each length must match the counts, and the last must be 1. |
+| Two tests of twins go through borrowed files, and no longer through `as_twins`. | They follow the fix that removed that option. Their assertions are the same. |
+| A story replaced seed 940205. | It is as strict for its subject, since it asserts the voiding itself, and that has a new mutation. It no longer plays that seed's other faults. |
+| The simulator's referee, which lies outside `tests`, accepts a conflict for a commit that main has lost, and reads a failed build's diff from any of its offers. | The first follows the gate's documented rule, and the referee now also forbids such a landing. The second lets it judge a build for which it found no run before. |
+| The longest wait after outages is under 7 runs again in four of six cases. | It is stricter. Both cases of the long outage keep 7.1, which is still weaker than the earlier 7. Only the one without a selective job has a strict expected failure at 7. |
+| The test of an error in archiving pauses and resumes the gate while it waits for the notice. | It has the same assertions and time limit, with a slightly easier workload. It no longer asks that one ending alone brings on a snapshot, which was a race. |
+| The retry after a loss that no leader saw is no longer an expected failure. | It is stricter. It plays three ways, and checks the refusal's words. |
+| A head that came and went while the gate was down, by an author who hides her activity, is no longer an expected failure. | It is stricter, and follows a fix. |
+| The retry with older commits back gains two cases with a new leader. | It is stricter. It also asks that an unrelated retry works, unless the host has purged the lost history. |
+| The failure from before an upgrade gains a case in which the first change is withdrawn. | It is stricter. Its old snapshot also clears `newest_endings`. |
+| The stories of undone work gain two undone cases and two kept ones, and their helper says when the parent itself is queued. | They are stricter. No earlier case queues the parent, so those are unchanged. |
+| The expected failure for stand-ins gains a lint of changed files. | It is as strict. It records one more form of a known issue, and the older cases are unchanged. |
+| Four tests find child processes with `descendants_with`. | They are as strict, and their assertions keep their meaning. Three now look at all descendants, and the container's test also matches the argument of `sleep`. |
+| Helpers in the tests of the pool, the store, `up` and git over HTTP take `FileNotFoundError` for a process that has ended. | They follow the fix of `down`. No assertion changed. |
+| The steps of a take-over and the breaking of a timeline became helpers. The audit's story can leave a file out, and the fake forge has `outlines`. | They are as strict. The existing tests' assertions are the same. |
+
+The mutation in the first row now names the storms again. After this review, one new test of moved files grew from 60 files to 101, to stay above a new limit. Nobody else checked that.

@@ -50,8 +50,10 @@ LISTED = {
         ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
         ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
         ("what landed before a push is shown", "state.queue[: last + 1] if spans else ()", "()"),
-        ("a second push keeps them too", "debts.merged(debt.spans, spans)", "debts.merged(spans)"),
         ("a withdrawn change stays owed", "if not has_landed and any(", "if False and any("),
+    ],
+    ("core/apply_debts.py", "tests/simulation"): [
+        ("a second push keeps them too", "debts.merged(debt.spans, spans)", "debts.merged(spans)"),
     ],
     ("core/apply_debts.py", DIFFS): [
         ("a pushed part of a change stays owed", "if state.debts and state.main:", "if False:"),
