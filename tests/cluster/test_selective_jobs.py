@@ -196,8 +196,8 @@ def test_the_files_of_such_a_change_fail_no_other_that_needs_no_news(gate, proje
     gate.check_promises()
 
 
-def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
-    """No diff of its tree that shows them can pass, so the gate pauses."""
+def state_of_a_release_behind_a_broken_change(gate, project):
+    """It deletes the last news file. No diff of its tree that shows the other's files can pass."""
     gate.job += f"; ! {CHANGED} | grep -q ^a/ || {CHANGED} --diff-filter=d | grep -q ^news/"
     api = gate.up()
     lacking = project.branch("lacking", {"a/test.sh": "true # edited\n"})
@@ -213,7 +213,18 @@ def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
     gate.cli("resume")
     assert api.endings(first) == ["failed"]
     until(lambda: api.status()["main_health"] == "red" or api.change(second)["state"] != "queued")
-    assert api.change(second)["state"] == "queued"
+    return api.change(second)["state"]
+
+
+def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
+    assert state_of_a_release_behind_a_broken_change(gate, project) == "queued"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it can't pass what it owes, so the gate pauses"
+)
+def test_such_a_release_lands(gate, project):
+    assert state_of_a_release_behind_a_broken_change(gate, project) == "merged"
 
 
 @pytest.mark.parametrize("kept", [{}, {"b/first.md": "Recent\n"}], ids=["deletes", "moves"])
