@@ -6,7 +6,7 @@ Found by an independent, model-run tester of the forges.
 
 **Cause.** A merge into another branch cleared nothing while any commit had been refused, even if the reviewer had approved the correction.
 
-**Fix.** For such a merge, a refusal is answered if its writer's last review approves a commit that the pull request still has. A refused commit that was amended away stays refused.
+**Fix.** For such a merge, a refusal is answered if its writer's last review approves the head that was merged. The first version took any commit of the pull request, and a tester showed that approving an earlier one then cleared the refused one (`test_approving_an_earlier_commit_answers_no_request_for_changes`). A refused commit that was amended away stays refused.
 
 **Test.** `test_a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing` in `tests/forge/test_stacks.py`.
 

@@ -18,14 +18,15 @@ A commit beneath another pull request's head is then treated as one of the misse
 
 The doubt is a second pass of the usual rules, made only if the first finds nothing, so it can release nothing. It is not made for a queued change, so it withdraws nothing.
 
-**Test.** `tests/forge/test_gaps.py`, on a real Gitea, and the last four tests of `tests/forge/test_claims.py`. `test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity` is no longer expected to fail.
+**Test.** `tests/forge/test_gaps.py`, on a real Gitea, and the tests of doubts of `tests/forge/test_claims.py`. `test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity` is no longer expected to fail.
 
 **Cost.** No calls to the forge, and none for GitHub. On Gitea, about 80 more bytes in the store for each commit, and one more read of the store for each check of a pull request with several commits. Older releases ignore the new fields.
 After a gap, an innocent pull request of several commits by the same person may have to be rebased and approved again.
 
-**Still open** in two cases, for which `tests/forge/test_gaps.py` has an expected failure.
+**Still open** in three cases. The first two have expected failures, in `tests/forge/test_gaps.py` and `tests/forge/test_claims.py`.
 
 | Case | Why it was left |
 | --- | --- |
 | The bottom goes back to a known head, and is then amended | That looks like one plain amendment. Doubting each of those would hold good work all the time, in any team that uses private forks. |
+| An author who hides her activity opens the bottom, pushes to it and retargets it, all unseen and outside a fork | The first version doubted this. A tester showed that a branch which was pushed earlier leaves the same empty log, so innocent work was held with no hidden log at all. A public fork can still cause that hold. |
 | No commit that the bottom keeps is by the dropped commit's author or committer | Without that test, one gap would hold every pull request of several commits that anybody had begun by then. Anyone who may fork could cause one. |

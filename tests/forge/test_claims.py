@@ -91,11 +91,11 @@ class ErasingForge(Forge):
 
     def __init__(self, *events):
         super().__init__()
-        self.events, self.log = events, []
+        self.events, self.log, self.opened_at = events, [], 0
         self.clock = SimpleNamespace(latest=lambda _: self.now)
 
     async def histories(self, numbers):
-        pulls = {1: Pull(number=1, state="open", head="new", events=self.events)}
+        pulls = {1: Pull(number=1, state="open", head="new", events=self.events, opened_at=self.opened_at)}
         pulls[2] = Pull(number=2, state="open", head="top")
         commits = {1: ["new"], 2: ["top", "dropped"]}
         making = Making(frozenset({"ann"}), 10)
@@ -135,6 +135,18 @@ async def test_erased_pushes_leave_a_doubt_unless_the_log_has_them(failing, is_l
 async def test_a_change_of_target_erases_pushes_too():
     events = (Event(id="1", kind="retarget", at=150), Event(id="2", kind="push", at=150, commit="new"))
     assert await doubts_after(ErasingForge(*events)) == {1}
+
+
+LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both logs are empty")
+
+
+@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=LOOKS_THE_SAME)])
+async def test_one_that_was_opened_and_retargeted_unseen_leaves_a_doubt_only_if_its_log_is_hidden(is_hidden):
+    forge = ErasingForge(
+        Event(id="1", kind="retarget", at=150), Event(id="2", kind="push", at=150, commit="new")
+    )
+    forge.opened_at = 140
+    assert await doubts_after(forge) == ({1} if is_hidden else set())
 
 
 async def test_there_is_no_doubt_if_the_replaced_head_or_the_commit_was_seen_before():

@@ -756,6 +756,19 @@ def test_a_request_for_changes_that_was_answered_on_another_branch_holds_up_noth
     assert status == 201 if fate == "pushed" else "has requested changes" in reply["error"]
 
 
+@on_one_forge
+def test_approving_an_earlier_commit_answers_no_request_for_changes(team):
+    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-earlier")
+    fix = team.open("earlier", base="develop-earlier")
+    refused = fix.push({"refused": "1"}, on=fix.commit)
+    fix.review(event="REQUEST_CHANGES", commit_id=refused)
+    fix.review(commit_id=fix.commit)
+    fix.merge_by_hand()
+    assert "has requested changes" in team.open("on-earlier", on=refused).approve_by_token()[1].get(
+        "error", ""
+    )
+
+
 def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team):
     whole = team.open("aimed")
     second = whole.push({"aimed-2": "1"}, on=whole.commit)

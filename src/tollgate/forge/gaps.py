@@ -49,7 +49,7 @@ class Gaps:
         return (await self._memory.recall("progress", ["gaps"], _Row))["gaps"].gaps
 
     async def note(self, history: History, log: Sequence[Push], since: float) -> None:
-        number, erasure = history.pull.number, _last_erasure(history.pull)
+        number, erasure = history.pull.number, _last_erasure(history.pull, since)
         if not (history.makings and erasure and erasure.at >= since):
             return
         people = frozenset(each for making in history.makings.values() for each in making.by)
@@ -67,11 +67,13 @@ class Gaps:
                 await self._memory.keep("progress", {"gaps": _Row(new)})
 
 
-def _last_erasure(pull: Pull) -> Push | None:
+def _last_erasure(pull: Pull, since: float) -> Push | None:
     """With the head that it found."""
     head = pull.head
+    # A newer one's branch may have been pushed before `since`, so an empty log is no sign of a hidden one.
+    is_telling = pull.opened_at < since or bool(pull.fork)
     for event in reversed(pull.events):
-        if event.kind == "retarget" or (event.kind == "push" and event.before):
+        if (event.kind == "retarget" and is_telling) or (event.kind == "push" and event.before):
             return Push(event.at, event.before or head, head)
         if event.kind == "push":
             head = event.commit

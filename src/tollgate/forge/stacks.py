@@ -5,7 +5,7 @@ Until then it belongs to each pull request that has had it as its head, whatever
 """
 
 import time
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -238,7 +238,7 @@ class Stacks:
         return _Other(
             pull=theirs,
             commits=commits,
-            has_landed=await self._has_landed(theirs, _unanswered(refusals, theirs, commits)),
+            has_landed=await self._has_landed(theirs, _unanswered(refusals, theirs)),
             refusals=refusals,
             has_gone=self._has_gone(theirs, asked_at),
             has_gone_as_a_layer=self._has_gone_as_a_layer(theirs, pull, asked_at),
@@ -352,12 +352,10 @@ def _refusals(theirs: Pull, pull: Pull) -> list[Event]:
     return found
 
 
-def _unanswered(refusals: Sequence[Event], theirs: Pull, commits: Set[str]) -> list[Event]:
-    """Without those whose writer has since approved a commit that the pull request still has."""
-    last = _last_opinions(theirs).values()
-    content = {
-        each.by for each in last if each.kind == "approval" and each.commit in commits and not each.dismissed
-    }
+def _unanswered(refusals: Sequence[Event], theirs: Pull) -> list[Event]:
+    """Without those whose writer has since approved the pull request's head."""
+    approvals = (each for each in _last_opinions(theirs).values() if each.kind == "approval")
+    content = {each.by for each in approvals if each.commit == theirs.head and not each.dismissed}
     return [each for each in refusals if each.by not in content]
 
 
