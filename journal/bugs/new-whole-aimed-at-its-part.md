@@ -11,3 +11,5 @@ Found by an independent, model-run tester of the forges.
 **Test.** `test_a_queued_part_stays_when_the_whole_is_aimed_at_it` in `tests/forge/test_stacks.py`.
 
 **Cost.** A fetch of the whole's head, in that case only.
+
+**Still open** if the whole is then closed, as a tester of the fix showed. The test is expected to fail for that. Asking git about a closed one too is the likely fix, and there was no time left to try it.

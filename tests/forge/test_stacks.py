@@ -769,15 +769,28 @@ def test_approving_an_earlier_commit_answers_no_request_for_changes(team):
     )
 
 
-def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team):
-    whole = team.open("aimed")
-    second = whole.push({"aimed-2": "1"}, on=whole.commit)
-    whole.push({"aimed-3": "1"}, on=second)
+ONLY_IF_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="git is asked only while it is open"
+)
+
+
+@pytest.mark.parametrize(
+    ("connected", "is_closed"),
+    [("gitea", False), ("github", False), pytest.param("gitea", True, marks=ONLY_IF_OPEN)],
+    indirect=["connected"],
+    scope="module",
+)
+def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team, is_closed):
+    whole = team.open(name := f"aimed-{is_closed}")
+    second = whole.push({f"{name}-2": "1"}, on=whole.commit)
+    whole.push({f"{name}-3": "1"}, on=second)
     team.catch_up()
-    part = team.open_at("aimed-part", second)
+    part = team.open_at(f"{name}-part", second)
     part.review()
     change = part.queued()
-    whole.edit(base="aimed-part")
+    whole.edit(base=part.branch)
+    if is_closed:
+        whole.edit(state="closed")
     team.gate.release()
     assert team.api.endings(change["id"]) == ["merged"]
 

@@ -685,7 +685,7 @@ LISTED = (
         "git tells what a layer holds",
         "return commit in await self._commits.covers(theirs.head)",
         "return False",
-        f"{STACKS}a_queued_part_stays_when_the_whole_is_aimed_at_it[gitea]",
+        f"{STACKS}a_queued_part_stays_when_the_whole_is_aimed_at_it[gitea-False]",
     ),
     (
         "forge/reconciler.py",
