@@ -402,3 +402,13 @@ On the new code the trials found a verdict that named an innocent partner, and a
 and `job_base` for builds that nobody had read, or that a restore had lost. The recorder now reads every chain build.
 
 The suite runs the new stories once under squash, in about 30 s, and the forge's in about 75 s.
+
+## After the last fixes
+
+An independent, model-run tester wrote this. Both of its finds under squash are among the known issues.
+
+An independent checker judged five runs of one to three minutes of load, each on nine servers and 36 or 48 workers on one machine: two on bf33b5a, two on 238965e and one on b024503. Three used merge and two used squash. They held 12,626 requests, 101 faults (kills, pauses, partitions and bad disks among them), 5 restores, 10 pushes to main from outside and 11 retries. Of 475 acknowledged approvals, 363 merged, 78 failed and 34 were withdrawn, and no promise was found broken. The checker flagged only that event indexes skip at a restore, which the manual documents, so it now allows that.
+
+Two runs of a fuzzer for jobs that select by diff, on 5edbca1 and 238965e, also held. Two more load runs, on 5edbca1, hit the time limit and were not judged. In one, the checker kept the origin down while it waited for a withdrawal, which the manual says gets 503. In the other, the queue was still draining slowly behind several broken changes, as a known issue describes, and a store member logged two tracebacks.
+
+On bf33b5a, the fix 077f7e1 refused 4 of 13 hand-made good children that had landed before it, and a fifth was refused both before and after it. A child also still landed wrongly in 5 of 6 hand-made cases where its parent's deleted line was back, because the deleted line itself had a comment, or the new comment was in a form that the gate does not know. Forges, upgrades, wrong clocks, full disks, a second gate and policies other than the default were left out.

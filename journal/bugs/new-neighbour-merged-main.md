@@ -6,13 +6,14 @@
 
 **Cause.** The gate looks for commits that add a deleted file again, and compared each merge with each of its parents. Against its old side, a merge of main adds every file that main has gained. Past 200 such files the gate looks for no excuse.
 
-**Fix.** Up to 100 such files are traced one by one, as before. Among more, a commit brings a file back only if one of its ancestors has removed it.
+**Fix.** A merge brings a file back only if one of its ancestors has removed it. The same goes for other commits, if they add more than 100 such files.
 
 **Two failed attempts.** The first fix counted a merge only if its merge base had the file. An independent, model-run tester of that fix broke it both ways. A cherry-pick of the files still failed the child. And a branch that was built on the squashed commit which added them could keep and move them unseen, since its real merge base lacks them.
 The second kept, among over 50 files, only those that some commit had renamed. A third tester broke that both ways too: a move by a copy and a later deletion went unseen, and a parent's own move counted. Both attempts had used a sign of the order of events in place of the order itself.
 
 **Open.** At first the rule of ancestors applied to any number of files. A fourth tester showed that a queued branch which is older than the files can pick them, and lands after their removal without descending from it. The limit of 100 narrows that, and `test_deleted_files_that_an_older_branch_picks_have_come_back` is expected to fail above it.
-That tester also found that a branch ahead which deleted and restored over 200 files fails a good child (`test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_them`, expected to fail). The full fix for both is to compare main after each queued change in turn. It was not built.
+A fifth showed that the limit must not cover merges: a stack that moved a file and then rewrote it failed beside any merge of main (`test_a_stack_may_move_and_rewrite_a_file_beside_a_merge_of_main`). No tester has tried that last repair.
+The fourth also found that a branch ahead which deleted and restored over 200 files fails a good child (`test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_them`, expected to fail). The full fix for both is to compare main after each queued change in turn. It was not built.
 
 **Tests.** `test_a_queued_branch_that_merged_main_has_not_added_mains_files_again` and `test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back`, with the two tests after it. All three testers' scripts hold.
 

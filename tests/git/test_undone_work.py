@@ -315,6 +315,18 @@ async def test_a_parent_may_move_and_delete_many_files_beside_a_merge_of_main(pa
     assert not await parent.is_undone(neighbour, parent.commit)
 
 
+async def test_a_stack_may_move_and_rewrite_a_file_beside_a_merge_of_main(parent, host):
+    branch = host.commit(host.main, {"other": "other\n"})
+    parent.push({"a": LINES})
+    tree = host.tree(host.commit(branch, {"a": LINES}))
+    neighbour = host.git("commit-tree", tree, "-p", branch, "-p", host.main, "-m", "Merge main")
+    mover = host.commit(host.main, {"a": None, "b": LINES})
+    await parent.leader.land(mover)
+    parent.commit = host.commit(mover, {"b": "written anew\n"})
+    await parent.leader.land(parent.commit)
+    assert not await parent.is_undone(neighbour)
+
+
 TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are too many to trace")
 
 

@@ -136,13 +136,17 @@ class UndoneWork:
         queued = await between(onto.heads, [main.history])
         commits = [*await between([main.commit], [since]), *queued]
         additions = await self._by_commit(commits, paths, "A")
-        if len(added := set[bytes]().union(*additions.values())) <= MOST_STEPS // 2:
+        if not (added := set[bytes]().union(*additions.values())):
             return added
-        # Too many to trace. Against its old side a merge of main adds every newer file, so look at the order.
+        # Against its old side a merge of main adds every newer file, so a merge must follow the removal.
+        # So must any commit, if the files are too many to trace.
+        plain = (paths for commit, paths in additions.items() if len(self._objects.parents_of(commit)) < 2)
+        if len(back := set[bytes]().union(*plain)) > MOST_STEPS // 2:
+            back.clear()
         graph = await between([main.commit, *queued], [since])
         removals = await self._by_commit([*graph], added, "D")
         # By commit: the paths that it or its ancestors have removed. Most share their parent's set.
-        removed, back, turns = dict[str, Set[bytes]](), set[bytes](), Turns()
+        removed, turns = dict[str, Set[bytes]](), Turns()
         for commit, parents in reversed(graph.items()):
             earlier = reduce(_union, (removed[each] for each in parents if each in removed), _NO_PATHS)
             back |= earlier & additions.get(commit, _NO_PATHS)
