@@ -11,3 +11,5 @@ Found by an independent, model-run tester of the forges.
 **Test.** `test_a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing` in `tests/forge/test_stacks.py`.
 
 **Cost.** None.
+
+**Open.** An independent, model-run tester of the last repair showed that one more push after the approval revives the request, since only an approval of the head answers it. `test_a_push_after_the_answer_does_not_revive_a_request_for_changes` is expected to fail. Accepting an approval of any listed commit that descends from the refused one may fix it. That was not built, since the last loosening of this rule let a refused commit land.

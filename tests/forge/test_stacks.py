@@ -769,6 +769,19 @@ def test_approving_an_earlier_commit_answers_no_request_for_changes(team):
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an approval of the head is an answer")
+@on_one_forge
+def test_a_push_after_the_answer_does_not_revive_a_request_for_changes(team):
+    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-later")
+    fix = team.open("later", base="develop-later")
+    fix.review(event="REQUEST_CHANGES", commit_id=fix.commit)
+    mended = fix.push({"mended": "1"}, on=fix.commit)
+    fix.review(commit_id=mended)
+    last = fix.push({"polished": "1"}, on=mended)
+    fix.merge_by_hand()
+    assert team.open("on-later", on=last).approve_by_token()[1].get("error") is None
+
+
 ONLY_IF_OPEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="git is asked only while it is open"
 )
