@@ -412,3 +412,8 @@ An independent checker judged five runs of one to three minutes of load, each on
 Two runs of a fuzzer for jobs that select by diff, on 5edbca1 and 238965e, also held. Two more load runs, on 5edbca1, hit the time limit and were not judged. In one, the checker kept the origin down while it waited for a withdrawal, which the manual says gets 503. In the other, the queue was still draining slowly behind several broken changes, as a known issue describes, and a store member logged two tracebacks.
 
 On bf33b5a, the fix 077f7e1 refused 4 of 13 hand-made good children that had landed before it, and a fifth was refused both before and after it. A child also still landed wrongly in 5 of 6 hand-made cases where its parent's deleted line was back, because the deleted line itself had a comment, or the new comment was in a form that the gate does not know. Forges, upgrades, wrong clocks, full disks, a second gate and policies other than the default were left out.
+
+## The outside cases after the last fixes
+
+On 5edbca1, 154 of the 169 cases that outside testers wrote for 0.3.0 hold as they are. Two show bugs 8 and 14, which are known issues. The other 13 meet a new refusal or a changed procedure, and hold as adapted copies, each of which still shows its bug on 0.3.0. Only their adapter has read those copies.
+The copy for bug 62 could not tell in one of its two runs. On a loaded machine, `up` of 0.1.0 gave up waiting for its leader after the roll-back. Its logs were not kept, so the cause is unknown.
