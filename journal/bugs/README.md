@@ -220,6 +220,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-one-refusal-stops-a-machine](new-one-refusal-stops-a-machine.md): One restarted worker could stop all of its machine's
 - [new-operator-undone-with-a-rename](new-operator-undone-with-a-rename.md): An undone operator went unseen beside a renamed word
 - [new-out-of-memory](new-out-of-memory.md): A job that was killed for its neighbours' memory had failed its tests
+- [new-outage-pauses-for-ended-change](new-outage-pauses-for-ended-change.md): An outage of the forge paused the gate for a change that had ended
 - [new-outage-taken-for-a-run](new-outage-taken-for-a-run.md): After an outage in a new gate's first run, the policy slept for hours
 - [new-owed-file-becomes-folder](new-owed-file-becomes-folder.md): A retry skipped its failed test once a file had become a folder
 - [new-part-reaches-main](new-part-reaches-main.md): A change's paths shrank when part of it reached main

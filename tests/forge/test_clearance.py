@@ -107,6 +107,16 @@ def test_a_forge_that_is_down_is_a_pause_which_an_urgent_change_passes(new_team)
     assert team.api.endings(routine.id) == ["merged"]
 
 
+def test_an_outage_pauses_nothing_for_a_change_that_has_ended(github_team):
+    (pull,) = queue(team := github_team, "stopped")
+    with team.api_refusing():
+        team.gate.release()
+        paused(team, "the forge can't clear pull requests")
+        team.api.ask("DELETE", f"/v1/changes/{pull.id}")
+        assert team.api.endings(team.api.approve(team.project.branch("by-an-admin"))) == ["merged"]
+        assert team.api.status()["paused"] is None
+
+
 def test_an_admins_retry_stays_tied_to_the_pull_request(new_team):
     team = new_team
     team.start(connected=True)

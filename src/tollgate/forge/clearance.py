@@ -68,7 +68,7 @@ class Clearance:
         # By change id: why it may not land now, and since when it has been pending.
         self._holds: dict[int, str] = {}
         self._held_since: dict[int, float] = {}
-        # An outage is over once the forge answers for the changes that it stopped.
+        # An outage is over once the forge answers for the changes that it stopped, or they have ended.
         self._outage, self._stopped = "", list[int]()
         self._has_refusal = asyncio.Event()
 
@@ -114,7 +114,9 @@ class Clearance:
             return
         held = [await self._service.change(id) for id in {*self._holds, *self._stopped}]
         began = time.monotonic()
-        answer = await self._ask([each for each in held if each.state == "queued"], reads_main=True)
+        queued = [each for each in held if each.state == "queued"]
+        # An outage must not pause the gate for changes that have ended.
+        answer = await self._ask(queued, reads_main=True) if queued else _Answer()
         if not (answer.outage or answer.unread):
             self._answer_seconds = max(self._answer_seconds, 2 * (time.monotonic() - began))
         self._hold(held, answer, may_pause=bool(self._outage))
