@@ -15,6 +15,7 @@ FORGES = ("gitea", "github")
 OWN_TEAMS = {"new_team", "gitea_team", "github_team"}
 # For a story that tries only the shared code. The stand-in is the quicker.
 on_one_forge = pytest.mark.parametrize("connected", ["github"], indirect=True)
+SPOILT_ITS_GATE = pytest.StashKey[bool]()
 
 
 @pytest.hookimpl(trylast=True)
@@ -37,6 +38,26 @@ def pytest_collection_modifyitems(config, items):
         own = alone[runner::runners] + sharing[first:end]
         dealt += [*own, *itertools.islice(others, max(0, share - len(own)))]
     items[:] = [*dealt, *others]
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = yield
+    if report.failed and call.when != "teardown" and (team := item.funcargs.get("connected")):
+        item.stash[SPOILT_ITS_GATE] = True
+        report.sections.append(("The shared gate's status", str(team.api.send("GET", "/v1/status"))))
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item):
+    """A story that fails may leave its gate or its forge in any state, so the next one gets new ones."""
+    try:
+        return (yield)
+    finally:
+        if SPOILT_ITS_GATE in item.stash:
+            # Pytest has no public way to end a module's fixtures early.
+            item.session._setupstate.teardown_exact(item.session)
 
 
 @pytest.fixture(scope="session")
@@ -82,10 +103,12 @@ def connected(request, tmp_path_factory):
 
 
 @pytest.fixture
-def team(connected):
+def team(connected, request):
     """Shared by a module. Its jobs are held until the test releases them."""
     connected.gate.hold()
     yield connected
+    if SPOILT_ITS_GATE in request.node.stash:
+        return
     # The gate would go on looking at each one that waits.
     connected.close_pulls()
     for change in connected.api.get("/v1/changes")["changes"]:

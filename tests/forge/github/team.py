@@ -174,8 +174,10 @@ class GitHubTeam(Team):
     @contextlib.contextmanager
     def api_refusing(self) -> Iterator[None]:
         self.server.api_is_down = True
-        yield
-        self.server.api_is_down = False
+        try:
+            yield
+        finally:
+            self.server.api_is_down = False
 
     def lose_webhooks(self) -> None:
         self.server.loses_webhooks = True
