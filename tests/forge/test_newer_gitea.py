@@ -1,7 +1,9 @@
 """Rules of releases that can't be installed here: a real Gitea 1.25, behind a proxy that speaks of them."""
 
 import http.client
+import itertools
 import json
+import re
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -139,6 +141,21 @@ def test_a_later_push_that_has_landed_too_is_not_said_to_be_left_out(gitea_team,
     assert not any("**not** landed" in each for each in pull.comments())
 
 
+@pytest.mark.parametrize("failing", ["/(pulls|issues)/{}", "/(pulls?|issues)/{}"], ids=["pull", "ref"])
+def test_a_closed_one_that_is_not_shown_does_not_claim_later_work_on_its_branch(gitea_team, newer, failing):
+    team, newer.version = gitea_team, "1.25.5"
+    team.start(connected=True)
+    team.gate.kill("coordinator-1")
+    old = team.open("reused")
+    old.edit(state="closed")
+    later = team.project.branch("reused", {"later": "1"})
+    pull = team.open("on-later", on=later)
+    break_paths(newer, failing.format(old.number))
+    team.gate.cli("up")
+    pull.review()
+    pull.merged()
+
+
 def test_a_cancel_on_one_that_cannot_be_read_stops_no_other(gitea_team, newer):
     team, newer.version = gitea_team, "1.25.5"
     team.start(connected=True)
@@ -151,18 +168,28 @@ def test_a_cancel_on_one_that_cannot_be_read_stops_no_other(gitea_team, newer):
 
 
 def break_timeline(proxy, number):
+    break_paths(proxy, f"/issues/{number}/timeline")
+
+
+def break_paths(proxy, pattern):
     def fail(path):
-        if f"/issues/{number}/timeline" in path:
+        if re.search(pattern, path):
             raise ConnectionResetError
 
     proxy.before = fail
 
 
-NOT_SHOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list lacks a closed one's head")
+NO_HEAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list lacks a closed one's head")
 
 
-@pytest.mark.parametrize("fate", ["closed", "amended", pytest.param("unshown", marks=NOT_SHOWN)])
-def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newer, fate):
+@pytest.mark.parametrize(
+    ("fate", "failing"),
+    [
+        *itertools.product(["closed", "amended"], ["timeline", "pull"]),
+        pytest.param("closed", "ref", marks=NO_HEAD),
+    ],
+)
+def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newer, fate, failing):
     team, newer.version = gitea_team, "1.25.5"
     team.start(connected=True)
     team.gate.kill("coordinator-1")
@@ -173,10 +200,8 @@ def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newe
     else:
         head = bottom.push({"fix": "1"})
         until(lambda: head in str(team.call(team.bot, "GET", "/activities/feeds")))
-    break_timeline(newer, bottom.number)
-    if fate == "unshown":
-        fail = newer.before
-        newer.before = lambda path: fail(f"{path.replace('/pulls/', '/issues/')}/timeline")
+    paths = {"timeline": "/issues/{}/timeline", "pull": "/(pulls|issues)/{}", "ref": "/refs/pull/{}/"}
+    break_paths(newer, paths[failing].format(bottom.number))
     team.gate.cli("up")
 
     def answer():

@@ -73,6 +73,8 @@ class GiteaForge:
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
         self._commits, self.clock = commits, self._api.clock
         self.heads: dict[int, str] = {}
+        # As last listed, until it is clear that they can be read.
+        self._listed: dict[int, wire.PullRequest] = {}
         self._judging, self._reading = asyncio.Semaphore(JUDGED_AT_ONCE), asyncio.Semaphore(self.at_once)
 
     @property
@@ -133,7 +135,7 @@ class GiteaForge:
             if pull.updated_at.timestamp() < (since or 0) or len(found) == most:
                 break
             self._note_head(pull.number, pull)
-            found[pull.number] = pull
+            found[pull.number] = self._listed[pull.number] = pull
         return found
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
@@ -211,10 +213,15 @@ class GiteaForge:
         return await all_of(map(read, numbers))
 
     async def outlines(self, numbers: Sequence[int]) -> list[Pull]:
+        self._listed = {number: self._listed[number] for number in numbers if number in self._listed}
         found = []
         for number in numbers:
-            with contextlib.suppress(ForgeError):
+            try:
                 found.append(await self._read(number))
+            except ForgeError:
+                if listed := self._listed.get(number):
+                    with contextlib.suppress(ForgeError):
+                        found.append(await self._with_own_head(listed))
         return [_outline(each) for each in found if each]
 
     async def _commits_of(self, pull: Pull) -> dict[str, Making]:
@@ -291,12 +298,17 @@ class GiteaForge:
         if pull is None:
             # With pull requests switched off, every one of them answers 404.
             await self._api.send("GET", f"{self._repo}/pulls?limit=1")
-        elif pull.state != "open":
-            # Gitea gives the branch's present head, though the branch may have gone on to other work.
-            path = f"{self._repo}/git/refs/pull/{number}/head"
+        else:
+            pull = await self._with_own_head(pull)
+        self._note_head(number, pull)
+        return pull
+
+    async def _with_own_head(self, pull: wire.PullRequest) -> wire.PullRequest:
+        """For a closed one Gitea gives the branch's present head, which may have gone on to other work."""
+        if pull.state != "open":
+            path = f"{self._repo}/git/refs/pull/{pull.number}/head"
             for ref in await self._api.find(path, list[wire.Ref]) or ():
                 pull.head.sha = ref.object.sha
-        self._note_head(number, pull)
         return pull
 
     def _note_head(self, number: int, pull: wire.PullRequest | None) -> None:
