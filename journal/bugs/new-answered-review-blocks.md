@@ -12,4 +12,4 @@ Found by an independent, model-run tester of the forges.
 
 **Cost.** None.
 
-**Open.** An independent, model-run tester of the last repair showed that one more push after the approval revives the request, since only an approval of the head answers it. `test_a_push_after_the_answer_does_not_revive_a_request_for_changes` is expected to fail. Accepting an approval of any listed commit that descends from the refused one may fix it. That was not built, since the last loosening of this rule let a refused commit land.
+**A later push revived the request**, as an independent, model-run tester of the last repair showed, since only an approval of the head answered it. The approved commit may now be any that the merged head holds, and git must show that it is a correction. If the head holds the refused commit, the approved one must hold it too. If the refused commit was amended away, the approved one must not be beneath it. Where git can't tell, the request stands. The tests are `test_a_push_after_the_answer_does_not_revive_a_request_for_changes` and `tests/forge/test_answers.py`. It costs up to two walks of history for each such request, and a fetch of the commits that the gate lacks.

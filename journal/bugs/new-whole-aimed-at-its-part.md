@@ -6,10 +6,8 @@ Found by an independent, model-run tester of the forges.
 
 **Cause.** The gate asked the forge's list of commits whether the whole still held the part. That list leaves out what the target has.
 
-**Fix.** For an open pull request with another target, git answers.
+**Fix.** For a pull request with another target, git answers, unless it is merged. The first version asked only about an open one, and a tester of the fix showed that closing the whole then withdrew the part.
 
 **Test.** `test_a_queued_part_stays_when_the_whole_is_aimed_at_it` in `tests/forge/test_stacks.py`.
 
 **Cost.** A fetch of the whole's head, in that case only.
-
-**Still open** if the whole is then closed, as a tester of the fix showed. The test is expected to fail for that. Asking git about a closed one too is the likely fix, and there was no time left to try it.

@@ -771,7 +771,6 @@ def test_approving_an_earlier_commit_answers_no_request_for_changes(team):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an approval of the head is an answer")
 @on_one_forge
 def test_a_push_after_the_answer_does_not_revive_a_request_for_changes(team):
     team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-later")
@@ -784,14 +783,9 @@ def test_a_push_after_the_answer_does_not_revive_a_request_for_changes(team):
     assert team.open("on-later", on=last).approve_by_token()[1].get("error") is None
 
 
-ONLY_IF_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="git is asked only while it is open"
-)
-
-
 @pytest.mark.parametrize(
     ("connected", "is_closed"),
-    [("gitea", False), ("github", False), pytest.param("gitea", True, marks=ONLY_IF_OPEN)],
+    [("gitea", False), ("github", False), ("gitea", True)],
     indirect=["connected"],
     scope="module",
 )

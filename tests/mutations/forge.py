@@ -676,8 +676,8 @@ LISTED = (
     (
         "forge/stacks.py",
         "an answered refusal holds up nothing",
-        "_unanswered(refusals, theirs)",
-        "refusals",
+        "await self._is_answered(each, pull)",
+        "False",
         f"{STACKS}a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing[gitea-pushed]",
     ),
     (

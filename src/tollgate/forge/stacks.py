@@ -238,7 +238,7 @@ class Stacks:
         return _Other(
             pull=theirs,
             commits=commits,
-            has_landed=await self._has_landed(theirs, _unanswered(refusals, theirs)),
+            has_landed=await self._has_landed(theirs, refusals),
             refusals=refusals,
             has_gone=self._has_gone(theirs, asked_at),
             has_gone_as_a_layer=self._has_gone_as_a_layer(theirs, pull, asked_at),
@@ -254,14 +254,18 @@ class Stacks:
     async def _holds(self, history: History, commit: str) -> bool:
         """The forge lists only the commits that its target lacks, so git is asked about a layer."""
         theirs = history.pull
-        if commit in history.commits or theirs.state != "open" or theirs.target == self._branch:
+        if commit in history.commits or theirs.state == "merged" or theirs.target == self._branch:
             return commit in history.commits
+        return commit in (await self._covers(theirs.head) or ())
+
+    async def _covers(self, commit: str) -> Sequence[str] | None:
+        """None if git can't tell, as for a commit that was purged."""
         try:
-            return commit in await self._commits.covers(theirs.head)
+            return await self._commits.covers(commit)
         except Unavailable:
             raise
         except TollgateError:
-            return False
+            return None
 
     def _awaited_by(self, number: int) -> set[int]:
         awaited = set[int]()
@@ -280,7 +284,24 @@ class Stacks:
         # Another branch may have no rules, so being moved there and merged is no way round this one's.
         approvals = [each for each in pull.events if each.kind == "approval" and each.commit == pull.head]
         is_approved = any([await self._forge.may_write(each.by) for each in approvals if not each.dismissed])
-        return not refusals and (is_approved or not self._has_left(pull))
+        is_answered = all([await self._is_answered(each, pull) for each in refusals])
+        return is_answered and (is_approved or not self._has_left(pull))
+
+    async def _is_answered(self, refusal: Event, pull: Pull) -> bool:
+        """Whether its writer's last review approves the head, or a correction that the head is built on."""
+        last = _last_opinions(pull)[refusal.by]
+        if last.kind != "approval" or last.dismissed:
+            return False
+        if last.commit == pull.head:
+            return True
+        merged = await self._covers(pull.head) or ()
+        if last.commit not in merged:
+            return False
+        if refusal.commit in merged:
+            return refusal.commit in (await self._covers(last.commit) or ())
+        # It was amended away. Approving a commit that was already beneath it says nothing of it.
+        refused = await self._covers(refusal.commit)
+        return refused is not None and last.commit not in refused
 
     def _has_gone(self, pull: Pull, since: float) -> bool:
         return self._was_here(pull) and bool(_departures(pull, since))
@@ -350,13 +371,6 @@ def _refusals(theirs: Pull, pull: Pull) -> list[Event]:
         if review.kind == "rejection" and not (is_lifted or is_overruled):
             found.append(review)
     return found
-
-
-def _unanswered(refusals: Sequence[Event], theirs: Pull) -> list[Event]:
-    """Without those whose writer has since approved the pull request's head."""
-    approvals = (each for each in _last_opinions(theirs).values() if each.kind == "approval")
-    content = {each.by for each in approvals if each.commit == theirs.head and not each.dismissed}
-    return [each for each in refusals if each.by not in content]
 
 
 def _last_opinions(pull: Pull) -> dict[str, Event]:

@@ -1,0 +1,48 @@
+"""Which approval answers a request for changes, on a pull request that is then merged into another branch."""
+
+import pytest
+
+
+@pytest.fixture
+def fix(github_team):
+    """Its second commit, `refused`, has a request for changes."""
+    team = github_team
+    team.start(connected=True)
+    team.gate.hold()
+    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop")
+    fix = team.open("fix", base="develop")
+    fix.refused = fix.push({"refused": "1"}, on=fix.commit)
+    fix.review(event="REQUEST_CHANGES", commit_id=fix.refused)
+    return fix
+
+
+def amend(team, fix):
+    """With a commit that is never its head, which only a merge with no open request can clear."""
+    return fix.push({"amended": "1"}, on=team.project.branch("middle", on=fix.commit, push=False))
+
+
+def refusal_on(team, commit):
+    return team.open(f"on-{commit[:10]}", on=commit).approve_by_token()[1].get("error", "")
+
+
+def test_an_approved_amendment_is_an_answer_after_a_push_but_clears_no_refused_commit(github_team, fix):
+    amended = amend(github_team, fix)
+    fix.review(commit_id=amended)
+    last = fix.push({"last": "1"}, on=amended)
+    fix.merge_by_hand()
+    assert "has requested changes" in refusal_on(github_team, fix.refused)
+    assert refusal_on(github_team, last) == ""
+
+
+def test_a_correction_that_was_dropped_is_no_answer(github_team, fix):
+    fix.review(commit_id=fix.push({"mended": "1"}, on=fix.refused))
+    last = fix.push({"last": "1"}, on=fix.refused)
+    fix.merge_by_hand()
+    assert "has requested changes" in refusal_on(github_team, last)
+
+
+def test_approving_a_commit_beneath_one_that_is_then_amended_is_no_answer(github_team, fix):
+    fix.review(commit_id=fix.commit)
+    last = amend(github_team, fix)
+    fix.merge_by_hand()
+    assert "has requested changes" in refusal_on(github_team, last)
