@@ -208,6 +208,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-leader-may-not-push](new-leader-may-not-push.md): A leader that could fetch but not push kept leading
 - [new-line-comment-in-a-fault](new-line-comment-in-a-fault.md): A comment on a line of the diff withdrew a change while its timeline could not be read
 - [new-lock-in-the-home](new-lock-in-the-home.md): A lock in the home kept no other job out
+- [new-merge-of-main-undoes-parent](new-merge-of-main-undoes-parent.md): Under squash, a top undid its landed parent after a merge of main
 - [new-move-forgotten-across-trees](new-move-forgotten-across-trees.md): A moved file that one tree had lost was never followed again
 - [new-mutual-wait-loop](new-mutual-wait-loop.md): Pull requests that waited for each other put the gate in a hot loop
 - [new-mypy-fails-on-python-3-15](new-mypy-fails-on-python-3-15.md): `scripts/test` ran no test on Python 3.15
@@ -231,6 +232,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
 - [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
+- [new-reland-loses-author](new-reland-loses-author.md): Under squash, work that lands again loses its author and message
 - [new-remark-hides-deleted-line](new-remark-hides-deleted-line.md): A long comment hid that a deleted line was back, and the child landed
 - [new-reopened-stale-ref](new-reopened-stale-ref.md): On Gitea a reopened bottom did not hold what was pushed while it was closed
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
@@ -246,6 +248,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-revision-lost-in-push](new-revision-lost-in-push.md): A failure's last explanation could be missing after a restore
 - [new-rewritten-squash](new-rewritten-squash.md): A child lost its edit after its parent's squash was amended or put back
 - [new-roll-back-drops-approval](new-roll-back-drops-approval.md): A roll-back dropped a parent that was approved again
+- [new-same-resolution-called-undone](new-same-resolution-called-undone.md): Under squash, a child that resolved a conflict as its parent did is refused
 - [new-search-misses-full-ref](new-search-misses-full-ref.md): `search` missed a ref as `show` prints it
 - [new-second-approval-withdraws](new-second-approval-withdraws.md): On Gitea, a second approval withdrew what a `/merge` in the first had queued
 - [new-second-review-race](new-second-review-race.md): On Gitea, approving twice could withdraw the pull request

@@ -1,0 +1,12 @@
+# Under squash, a child that resolved a conflict as its parent did is refused
+
+**Found by** an independent, model-run tester of the core, on real processes.
+
+**How it showed.** A parent and its child each merge main, and resolve the same conflict alike. The child also edits another line of that file. Once the parent is squashed, the child is refused with 409, or fails as a `conflict`, for work that was "undone".
+Nothing was undone, and `git merge` is clean. Merging main again gets it through.
+
+**Cause.** The child has two bases, the parent's first commit and the old main. `Merger.fork_of` merges them and keeps the conflict markers, which then count as squashed work that main lacks.
+
+**Fix.** None yet.
+
+**Test.** `test_a_child_may_resolve_a_conflict_with_main_as_its_parent_did` is expected to fail.
