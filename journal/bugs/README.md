@@ -168,6 +168,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-deep-retry-deposes-leaders](new-deep-retry-deposes-leaders.md): The retry of a deep stack deposed leader after leader
 - [new-down-meets-reused-id](new-down-meets-reused-id.md): `down` failed on a busy machine
 - [new-deleted-bottom-releases-top](new-deleted-bottom-releases-top.md): Deleting a refused bottom released a top on its middle commit
+- [new-dial-given-up](new-dial-given-up.md): A store member logged a traceback when another gave up a dial
 - [new-drain-after-failover](new-drain-after-failover.md): A drain just after a failover was told that its machine did not exist
 - [new-dry-run-copies-lfs](new-dry-run-copies-lfs.md): A dry run copied a fork's LFS content to the origin
 - [new-duplicate-stays-green](new-duplicate-stays-green.md): An open duplicate kept the green status of a squash that was reverted

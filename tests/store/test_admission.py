@@ -12,6 +12,8 @@ from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
 
 from tests.store.rig import NAMES, eventually
+from tollgate.base.config import Security
+from tollgate.local.ports import reserve_url
 from tollgate.runtime import net
 from tollgate.store.etcd import Header, MemberError
 from tollgate.store.guard import peers, tunnel
@@ -105,6 +107,28 @@ async def test_a_tunnel_opens_only_between_two_current_starts(mouth):
     with pytest.raises(aiohttp.WSServerHandshakeError, match="503"):
         await dial()
     assert etcd.empty()
+
+
+async def test_a_dial_that_is_given_up_as_it_is_answered_logs_no_error(mouth, monkeypatch, caplog):
+    tunnels, _, etcd = mouth
+    prepare = web.WebSocketResponse.prepare
+
+    async def as_the_connection_closes(socket, request):
+        # As the event loop does when it reads the caller's end. aiohttp hears of it one turn later.
+        request.transport.close()
+        return await prepare(socket, request)
+
+    monkeypatch.setattr(web.WebSocketResponse, "prepare", as_the_connection_closes)
+    # aiohttp's server for tests cancels a handler whose caller has gone, and a member's does not.
+    app, url = web.Application(middlewares=[net.json_errors]), reserve_url()
+    app.router.add_get(tunnel.PATH, tunnels.accept)
+    async with net.serve(app, url, Security()), tunnels.opened("a1"), aiohttp.ClientSession() as session:
+        with pytest.raises(aiohttp.ClientConnectionError):
+            await session.ws_connect(url + tunnel.PATH, params={"name": "b", "from": "b1", "to": "a1"})
+        reader, writer = await etcd.get()
+        with contextlib.closing(writer):
+            assert await reader.read() == b""
+    assert not [record for record in caplog.records if record.exc_info]
 
 
 @pytest.mark.parametrize("way", ["in", "out"])

@@ -60,9 +60,14 @@ class Tunnels:
         except OSError:
             raise Unavailable("etcd is starting") from None
         socket = web.WebSocketResponse(compress=False, timeout=0.5)
-        with contextlib.closing(writer), contextlib.suppress(*BROKEN):
-            await socket.prepare(request)
-            await _splice(socket, reader, writer, allowed)
+        with contextlib.closing(writer):
+            try:
+                await socket.prepare(request)
+            except OSError:
+                # aiohttp can't close a socket whose handshake was cut short, and would log a traceback.
+                raise Unavailable("the caller has hung up") from None
+            with contextlib.suppress(*BROKEN):
+                await _splice(socket, reader, writer, allowed)
         return socket
 
     def _allowed(self, ours: str, name: str, theirs: str) -> bool:
