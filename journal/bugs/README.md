@@ -265,6 +265,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-stray-with-reused-id](new-stray-with-reused-id.md): A stray process could outlive the search for it
 - [new-token-refused-for-twin](new-token-refused-for-twin.md): A token's approval was refused as nobody's head
 - [new-too-late-untold](new-too-late-untold.md): A `/cancel` that came during the push got no answer
+- [new-too-many-steps-to-trace](new-too-many-steps-to-trace.md): A good child is refused after a wide move or edit of its parent's files
 - [new-tree-fits-nowhere](new-tree-fits-nowhere.md): A change that fitted on no disk held the queue
 - [new-twin-control](new-twin-control.md): One outage failed a good change under a job that selects by status or by lines
 - [new-twin-objections](new-twin-objections.md): A `/cancel` on a closed twin, or a dismissed request for changes on a twin, did not count

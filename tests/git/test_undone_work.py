@@ -350,6 +350,22 @@ async def test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_
     assert not await parent.is_undone(neighbour, parent.commit)
 
 
+@pytest.mark.parametrize("count", [1, pytest.param(MOST_STEPS + 1, marks=TOO_MANY)])
+async def test_the_folder_of_a_parents_files_may_be_moved(parent, count):
+    files = {f"old/{number}": f"{number}\n" for number in range(count)}
+    await parent.land({}, files)
+    parent.push(dict.fromkeys(files) | {f"new/{path}": files[path] for path in files})
+    assert not await parent.is_undone()
+
+
+@pytest.mark.parametrize("count", [1, pytest.param(MOST_STEPS // 3 + 1, marks=TOO_MANY)])
+async def test_a_parents_line_may_be_written_over_in_each_of_its_files(parent, count):
+    first, second, third = ({f"{n}": f"{n}\nlimit = {limit}\n" for n in range(count)} for limit in "123")
+    await parent.land(first, second)
+    parent.push(third)
+    assert not await parent.is_undone()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deleted line's comment counts as its text")
 async def test_a_deleted_line_that_is_back_without_its_long_comment_is_undone(parent):
     await parent.land({"f": "a\nDEBUG = True  # TODO: remove before the release\nb\n"}, {"f": "a\nb\n"})
