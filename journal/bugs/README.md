@@ -250,6 +250,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-rewritten-squash](new-rewritten-squash.md): A child lost its edit after its parent's squash was amended or put back
 - [new-roll-back-drops-approval](new-roll-back-drops-approval.md): A roll-back dropped a parent that was approved again
 - [new-same-resolution-called-undone](new-same-resolution-called-undone.md): Under squash, a child that resolved a conflict as its parent did is refused
+- [new-roots-folders-in-the-jobs-home](new-roots-folders-in-the-jobs-home.md): A root worker left folders in the job account's home that jobs could not write in
 - [new-search-misses-full-ref](new-search-misses-full-ref.md): `search` missed a ref as `show` prints it
 - [new-second-approval-withdraws](new-second-approval-withdraws.md): On Gitea, a second approval withdrew what a `/merge` in the first had queued
 - [new-second-review-race](new-second-review-race.md): On Gitea, approving twice could withdraw the pull request

@@ -12,4 +12,4 @@
 
 **Cost.** None was measured. A link to any other file under `/usr` is still hidden, since it may be a secret.
 
-**Left as it is.** That tester also ran `up` as root with `job_user`, and with `HOME` left at the job account's home, as `sudo -E` does. The folders that the worker makes there then belong to root, and jobs can't write in them. No fix was tried, and `test_a_job_can_write_its_cache_though_the_worker_has_the_same_home` is expected to fail.
+That tester also found [root's folders in the job account's home](new-roots-folders-in-the-jobs-home.md).

@@ -155,9 +155,11 @@ async def test_a_job_of_another_account_gets_its_own_credentials_and_not_the_wor
     assert output == "its own\n[user]\nname = shared\n\n"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker makes those folders as root")
-async def test_a_job_can_write_its_cache_though_the_worker_has_the_same_home(monkeypatch):
+@pytest.fixture
+def shared_home(monkeypatch):
+    """The home of the jobs' account, which is the worker's HOME too."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can run a job as another account")
     with tempfile.TemporaryDirectory(dir="/tmp") as name:
         (folder := Path(name)).chmod(0o755)
         (theirs := folder / "theirs").mkdir()
@@ -165,7 +167,26 @@ async def test_a_job_can_write_its_cache_though_the_worker_has_the_same_home(mon
         os.chown(theirs, account.pw_uid, account.pw_gid)
         monkeypatch.setattr(pwd, "getpwnam", lambda _: account)
         monkeypatch.setenv("HOME", str(theirs))
-        monkeypatch.delenv("XDG_CACHE_HOME", raising=False)
-        command = "touch ~/.cache/new 2>&- && echo written || echo refused"
-        output = await output_of(folder, command, isolation=Isolation(user="nobody"))
-    assert output == "written\n"
+        for kind in ("CACHE", "CONFIG", "STATE"):
+            monkeypatch.delenv(f"XDG_{kind}_HOME", raising=False)
+        yield theirs
+
+
+MADE_AS_ROOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker makes it as root")
+
+
+@pytest.mark.parametrize(
+    "name", [".cache", *(pytest.param(name, marks=MADE_AS_ROOT) for name in (".config", ".local", ".ssh"))]
+)
+async def test_a_job_can_write_its_folders_though_the_worker_has_the_same_home(shared_home, name):
+    command = f"mkdir -p ~/{name}/new 2>&- && echo written || echo refused"
+    assert await output_of(shared_home.parent, command, isolation=Isolation(user="nobody")) == "written\n"
+
+
+async def test_it_cannot_replace_the_folder_of_the_workers_cached_passwords_there(shared_home):
+    (cache := shared_home / ".cache").mkdir()
+    shutil.chown(cache, "nobody")
+    command = "mv ~/.cache/git ~/.cache/moved; mkdir -p ~/.cache/git/credential; touch ~/.cache/new"
+    await output_of(shared_home.parent, command, isolation=Isolation(user="nobody"))
+    assert (cache / "new").exists()
+    assert (cache / "git/credential").stat().st_uid == 0

@@ -32,7 +32,7 @@ def home_of(user: str | None) -> Path:
 def give_own_home(mounts: Mounts, user: str | None) -> None:
     home = home_of(user)
     homes = {home} if user else {each.resolve() for each in account_homes()}
-    _prepare(home, user)
+    prepare_home(user)
     mounts.guard(homes)
     mounts.keep_on_disk(home)
     mounts.guard(_linked_settings(home))
@@ -65,8 +65,9 @@ def _linked_settings(home: Path) -> list[Path]:
     return [link for link in links if link.is_file() or link.is_dir()]
 
 
-def _prepare(home: Path, user: str | None) -> None:
+def prepare_home(user: str | None) -> None:
     """As that account, since earlier releases let its jobs leave links there."""
+    home = home_of(user)
     has_cargo = any(os.path.lexists(home / name) for name in CACHES if name.startswith(".cargo/"))
     for command, names in (("mkdir", [".cache"]), ("touch", CARGO_LOCKS if has_cargo else [])):
         if home.is_dir() and (missing := [home / name for name in names if not os.path.lexists(home / name)]):

@@ -36,7 +36,7 @@ from tollgate.worker.checkout.slots import SCRATCH, Slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
-from tollgate.worker.sandbox.home import give_own_home, home_of, own_places
+from tollgate.worker.sandbox.home import give_own_home, home_of, own_places, prepare_home
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
@@ -100,6 +100,9 @@ class Sandbox:
             return
         self._bwrap = _find_bubblewrap()
         self._capabilities = _root_capabilities() if os.geteuid() == 0 else []
+        if self.user:
+            # The worker's HOME may be that account's, and it would then make the caches as root.
+            prepare_home(self.user)
         self._credentials = Credentials(origin)
         self._own_programs = own_programs(self._bwrap)
         self._programs = None if self.user else account_programs()

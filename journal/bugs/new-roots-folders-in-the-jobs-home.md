@@ -1,0 +1,18 @@
+# A root worker left folders in the job account's home that jobs could not write in
+
+**Found by** an independent, model-run tester of the fixes.
+
+**How it showed.** `up` ran as root with `job_user`, and with `HOME` left at the job account's home, as `sudo -E` does. Jobs could not write in `~/.cache`.
+
+**Cause.** The worker makes the folders in which git and ssh look for credentials, so that it can hide them, and each role keeps a list under `~/.local/state`. Their missing parents are made as root too.
+
+**Fix, for the cache only.** The worker first makes `~/.cache` as the job's account. The folder of git's credential cache in it is now hidden from jobs, which also keeps them from renaming its parents. A `~/.cache` that already belongs to root stays so.
+
+**A failed attempt.** With the first half alone, a job renamed `~/.cache/git` for good and made its own `git/credential`, where the gate's git looks for the socket that takes its passwords. That was already possible wherever the account had a `~/.cache` before the worker started.
+
+**Tests.** `test_a_job_can_write_its_folders_though_the_worker_has_the_same_home[.cache]` and `test_it_cannot_replace_the_folder_of_the_workers_cached_passwords_there`. Both failed before the fix.
+
+**Cost.** With such a `HOME`, jobs can't use git's credential cache at its default place.
+
+**Open.** The first test is expected to fail for `~/.config`, `~/.local` and `~/.ssh`. Two fixes were considered and not built, since neither is plainly safe. Root's git reads settings from `~/.config`, so giving that to the account would let jobs plant some wherever `show_to_jobs` lists it.
+Switching to root's own home would change the credentials that a running gate uses, and lose its list of the stopped gates to hide.
