@@ -14,5 +14,6 @@
 **Cost.** A pin has one more number, and an ending up to eight paths. Not timed. Pins and endings of earlier releases have neither.
 
 **Open.** An independent check of the record saw an approval's time come back 78 ms early. `test_a_change_that_comes_back_has_the_very_time_of_its_approval` is expected to fail. The pin must be pushed before the approval is recorded, so it can't hold that later time. Recording the pin's time instead was not built: the forges compare it with the times of a `/cancel` and of reviews.
+A second reading left it so. That needs no new format, but three of the reporter's comparisons would then put a close or a `/cancel` that came during the push after the approval. Pushing the pin again with the true time would double an approval's pushes, and a restore between the two would still show the bug.
 
 An independent, model-run tester of the worked-back lengths found that the backup's own period kept its old length. It now follows the counts too (`test_the_backups_own_period_follows_what_came_back_in_it`).
