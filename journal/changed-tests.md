@@ -170,3 +170,16 @@ I read every change to an existing test in `tests` and `verification` from 9aff0
 | The steps of a take-over and the breaking of a timeline became helpers. The audit's story can leave a file out, and the fake forge has `outlines`. | They are as strict. The existing tests' assertions are the same. |
 
 The mutation in the first row now names the storms again. After this review, one new test of moved files grew from 60 files to 101, to stay above a new limit. Nobody else checked that.
+
+## From 5edbca1 to de9e0c6
+
+An independent, model-run reader who wrote none of these changes found that none weakens a check. No test was deleted. New tests are not judged.
+
+| Change | Judgment |
+| --- | --- |
+| The test of files that are moved in two commits has 101 files in place of 60. | It is as strict, and stays above the limit, which rose to 100. It was also run with 60, and passes. |
+| The test of a release that deletes the last news file became a helper with two tests. | Its steps and assertions are the same. The second test is a new expected failure. |
+| The test of a queued part gains a case in which the whole is closed. | Both earlier cases keep their assertion. The mutation that names it was run, and is noticed. |
+| The mutation "an answered refusal holds up nothing" quotes changed source. | It removes the same check. It was run, and is noticed. |
+| The mutation "a second push keeps them too" names the simulation. | It is stricter. It was applied, and both a storm and the new story notice it. |
+| The fake forge of the claims has a time of opening. | It is 0 in the earlier tests, so they judge what they did. |
