@@ -151,8 +151,10 @@ class GiteaTeam(Team):
     @contextlib.contextmanager
     def api_refusing(self) -> Iterator[None]:
         (token := self.gate.folder / "tokens" / "gitea").write_text("revoked")
-        yield
-        token.write_text(self._token)
+        try:
+            yield
+        finally:
+            token.write_text(self._token)
 
     def lose_webhooks(self) -> None:
         for hook in self.call(self.owner, "GET", "/hooks"):
@@ -164,6 +166,16 @@ class GiteaTeam(Team):
 
     def call(self, who: Account, method: str, path: str, body: Any = None) -> Any:
         return who.call(method, f"/repos/{self.repo}{path}", body)
+
+    def wait_until_logged(self, commit: str, fork: str = "") -> None:
+        """The log of activity is late. Within a second it lists the oldest first, so any page may have it."""
+        who, path = self.reader if fork else self.bot, f"/repos/{fork or self.repo}/activities/feeds"
+
+        def is_logged() -> bool:
+            pages = (who.call("GET", f"{path}?page={number}") for number in itertools.count(1))
+            return any(commit in str(page) for page in itertools.takewhile(bool, pages))
+
+        until(is_logged)
 
     def protect(self, **rules: Any) -> None:
         self.call(self.owner, "PATCH", "/branch_protections/main", rules)

@@ -59,10 +59,7 @@ def test_the_log_of_a_renamed_branch_is_read_under_its_earlier_name(team, pushes
     top = team.open("top", on=bottom.commit)
     innocent = team.open("innocent", on=commit(team, "innocent-first"))
     heads = [bottom.commit, *(bottom.push({"attempt": str(each)}) for each in range(pushes_before))]
-    # The log is late.
-    until(
-        lambda: heads[-1] in str([team.call(team.bot, "GET", f"/activities/feeds?page={n}") for n in "123"])
-    )
+    team.wait_until_logged(heads[-1])
     bottom.rename_branch("renamed")
     seconds_pass(2)
     for attempt in range(pushes_before, 2):

@@ -541,7 +541,7 @@ def reopened_at(team, name, on=None):
     pull = team.open(name)
     pull.edit(state="closed")
     pull.commit = team.project.branch(name, {f"{name}-again": "1"}, on=on)
-    until(lambda: pull.commit in str(team.call(team.bot, "GET", "/activities/feeds")))
+    team.wait_until_logged(pull.commit)
     seconds_pass(2)
     pull.edit(state="open")
     return pull
@@ -582,7 +582,7 @@ def test_what_was_pushed_to_a_closed_bottom_in_a_fork_is_its_own_once_it_is_reop
         "revived", on=(middle := team.project.branch("middle", push=False)), push=False
     )
     team.project.git("push", "--force", team.reader.git_url(fork), "revived")
-    until(lambda: head in str(team.reader.call("GET", f"/repos/{fork}/activities/feeds")))
+    team.wait_until_logged(head, fork)
     seconds_pass(2)
     bottom.edit(state="open")
     assert team.open("top", on=middle).approve_by_token()[0] == 409

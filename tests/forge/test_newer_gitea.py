@@ -199,7 +199,7 @@ def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newe
         bottom.edit(state="closed")
     else:
         head = bottom.push({"fix": "1"})
-        until(lambda: head in str(team.call(team.bot, "GET", "/activities/feeds")))
+        team.wait_until_logged(head)
     paths = {"timeline": "/issues/{}/timeline", "pull": "/(pulls|issues)/{}", "ref": "/refs/pull/{}/"}
     break_paths(newer, paths[failing].format(bottom.number))
     team.gate.cli("up")
