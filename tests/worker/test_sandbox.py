@@ -383,6 +383,22 @@ def test_a_worker_starts_though_another_gates_files_move_just_then(tmp_path, mon
     assert (tmp_path / "elsewhere").exists()
 
 
+def test_a_worker_starts_though_a_deleted_folder_is_not_yet_marked_as_such(tmp_path, monkeypatch):
+    (hidden := tmp_path / "neighbour").mkdir()
+    stage, readlink = _Mounter.stage, Path.readlink
+
+    def delete_and_stage(mounter, folder):
+        hidden.rmdir()
+        # Holds open the moment in which the kernel refuses mounts, and still gives the plain path.
+        Path.readlink = lambda link: Path(str(readlink(link)).removesuffix(" (deleted)"))
+        stage(mounter, folder)
+
+    monkeypatch.setattr(Path, "readlink", readlink)
+    monkeypatch.setattr(_Mounter, "stage", delete_and_stage)
+    Sandbox(Isolation(hide=(hidden,)), tmp_path / "worker", tmp_path / "tokens").check()
+    assert not hidden.exists()
+
+
 async def test_a_job_cannot_change_the_gates_python_through_the_cache_that_it_came_from(
     tmp_path, home, monkeypatch
 ):

@@ -105,7 +105,8 @@ class _Mounter:
             try:
                 getattr(self, action)(path, *filter(None, [text]))
             except FileNotFoundError:
-                if action == "stage" or self._still_exists(path):
+                # The kernel refuses mounts on what is being deleted a moment before it marks the path.
+                if action == "stage" or (self._still_exists(path) and self._original(path).stat().st_nlink):
                     raise
         for path in self._sealed:
             with contextlib.suppress(FileNotFoundError):
