@@ -369,6 +369,27 @@ def forge_of(team, tokens, session):
     return open_forge(config, Tokens(tokens), session)
 
 
+@pytest.mark.parametrize("outage", ["no pull requests", "no access"])
+async def test_an_outage_that_ends_just_after_its_404_deletes_no_pull_request(
+    gitea_team, tmp_path, monkeypatch, outage
+):
+    team, confirm = gitea_team, GiteaApi.confirm
+    pull = team.open("patient")
+
+    async def end_the_outage_first(*arguments):
+        team.call(team.owner, "PATCH", "", {"has_pull_requests": True})
+        team.grant(team.bot, "admin")
+        await confirm(*arguments)
+
+    monkeypatch.setattr(GiteaApi, "confirm", end_the_outage_first)
+    if outage == "no access":
+        team.call(team.owner, "DELETE", "/collaborators/gate")
+    else:
+        team.call(team.owner, "PATCH", "", {"has_pull_requests": False})
+    async with client_session() as session:
+        assert (await forge_of(team, tmp_path, session).pull(pull.number)).state == "open"
+
+
 async def test_a_listing_gives_no_head_for_one_that_is_closed(gitea_team, tmp_path):
     closed, still_open = gitea_team.open("closed"), gitea_team.open("open")
     closed.edit(state="closed")

@@ -83,12 +83,21 @@ class GiteaApi:
     async def get(self, path: str, kind: type[T]) -> T:
         return _decode(await self.send("GET", path), kind, path)
 
-    async def find(self, path: str, kind: type[T]) -> T | None:
+    async def find(self, path: str, kind: type[T], within: str = "") -> T | None:
         """None if there is no such thing."""
-        try:
-            return await self.get(path, kind)
-        except ForgeRefused as error:
-            await self.confirm(error, 404)
+        reply = await self.look_up(path, 404, within=within)
+        return None if reply is None else _decode(reply, kind, path)
+
+    async def look_up(self, path: str, *codes: int, within: str = "") -> bytes | None:
+        """None if it is refused with one of these codes, while the repository and `within` answer."""
+        # An outage may end between a refusal and the answer that confirms it.
+        for _ in range(2):
+            try:
+                return await self.send("GET", path)
+            except ForgeRefused as error:
+                await self.confirm(error, *codes)
+            if within:
+                await self.send("GET", within)
         return None
 
     async def confirm(self, refusal: ForgeRefused, *codes: int) -> None:

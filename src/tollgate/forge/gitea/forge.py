@@ -294,11 +294,9 @@ class GiteaForge:
                 raise
 
     async def _read(self, number: int) -> wire.PullRequest | None:
-        pull = await self._api.find(f"{self._repo}/pulls/{number}", wire.PullRequest)
-        if pull is None:
-            # With pull requests switched off, every one of them answers 404.
-            await self._api.send("GET", f"{self._repo}/pulls?limit=1")
-        else:
+        # With pull requests switched off, every one of them answers 404, and so does their list.
+        pulls = f"{self._repo}/pulls"
+        if pull := await self._api.find(f"{pulls}/{number}", wire.PullRequest, within=f"{pulls}?limit=1"):
             pull = await self._with_own_head(pull)
         self._note_head(number, pull)
         return pull

@@ -113,9 +113,4 @@ async def _in_any(api: GiteaApi, login: str, teams: list[wire.Team]) -> bool:
 
 
 async def _shows(api: GiteaApi, path: str) -> bool:
-    try:
-        await api.send("GET", path)
-    except ForgeRefused as error:
-        await api.confirm(error, 403, 404)
-        return False
-    return True
+    return await api.look_up(path, 403, 404) is not None
