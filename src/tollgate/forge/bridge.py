@@ -7,10 +7,9 @@ harm. A periodic sync finds most of what a lost one would have said. See `cleara
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable
 
 import aiohttp
-import structlog
 from aiohttp import web
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
@@ -32,12 +31,11 @@ from tollgate.forge.spent import Spent
 from tollgate.forge.stacks import Stacks
 from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
+from tollgate.forge.troubles import Troubles
 from tollgate.forge.watched import Watched
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
-
-log = structlog.get_logger()
 
 TICK_SECONDS = 0.5
 # A longer queue is read less often.
@@ -54,7 +52,6 @@ RECENT_ENDINGS = 200
 # A forge lists a push a moment after it has taken it, and a script may approve at once.
 LAG_SECONDS = (0, 0.5, 1.5)
 MOST_DUE = 10_000
-MOST_ERRORS_SHOWN = 3
 
 
 class Bridge:
@@ -107,12 +104,11 @@ class Bridge:
         self._problems: list[str] = []
         # By change id, the pull requests that were queued when this leader began.
         self._inherited: dict[int, int] = {}
-        # The last error of each activity, until it next succeeds.
-        self._errors: dict[str, str] = {}
+        self._troubles = Troubles()
 
     @property
     def notices(self) -> list[str]:
-        return [*dict.fromkeys(self._errors.values())][:MOST_ERRORS_SHOWN] + self._problems
+        return self._troubles.notices + self._problems
 
     async def handle(self, request: web.Request) -> web.Response:
         if request.match_info["forge"] != self._forge.name:
@@ -138,7 +134,9 @@ class Bridge:
     async def vet(self, request: ApprovalRequest) -> Vetted:
         """For an approval by a token. Raises unless the commit's pull request may merge."""
         if not self._is_started:
-            raise Unavailable(self._errors.get("sync", "the forge's rules have not been read yet: try again"))
+            raise Unavailable(
+                self._troubles.of("sync") or "the forge's rules have not been read yet: try again"
+            )
         if request.key.startswith(f"{self._forge.name}/"):
             raise TollgateError(
                 f"keys that start with {self._forge.name}/ are the gate's own: choose another"
@@ -169,12 +167,12 @@ class Bridge:
 
     async def _recheck_holds(self) -> None:
         while True:
-            with self._noting("holds"):
+            with self._troubles.noting("holds"):
                 await self.clearance.recheck()
 
     async def _follow_forge(self) -> None:
         while not self._is_started:
-            with self._noting("sync"):
+            with self._troubles.noting("sync"):
                 await self._start()
             if not self._is_started:
                 await asyncio.sleep(self._retry_seconds)
@@ -207,7 +205,7 @@ class Bridge:
             await self._has_moved.wait()
             self._has_moved.clear()
             while batch := [self._moved.pop() for _ in range(min(AT_ONCE, len(self._moved)))]:
-                with self._noting("heads"):
+                with self._troubles.noting("heads"):
                     await self._claims.read(batch)
 
     async def _sync(self) -> float:
@@ -221,7 +219,7 @@ class Bridge:
         self._sweep_due |= self._syncs % SYNCS_PER_SWEEP == 0
         if self._syncs % SYNCS_PER_RETRY == 0 or (self._problems and self._forge.has_spare_quota):
             before = self._problems
-            with self._noting("settings"):
+            with self._troubles.noting("settings"):
                 self._problems = (await self._forge.check()).problems
             self._sweep_due |= before != self._problems
             if self._forge.has_spare_quota:
@@ -235,7 +233,7 @@ class Bridge:
         while True:
             await asyncio.sleep(self._retry_seconds)
             # While the forge is down, each sync fails first, and these would only add to its load.
-            if "sync" not in self._errors:
+            if not self._troubles.of("sync"):
                 self._add(self._backlog, sorted(self._failed))
 
     async def _follow_main(self) -> float:
@@ -283,7 +281,7 @@ class Bridge:
         self._in_hand.add(number)
         awaited = self._held.get(number)
         again: set[int] | None = self._failed
-        with self._noting(f"#{number}"):
+        with self._troubles.noting(f"#{number}"):
             again = None if await self._reconciler.reconcile(number) else self._unsettled
         self._in_hand.remove(number)
         if again is not None:
@@ -301,23 +299,6 @@ class Bridge:
     async def _repeat(self, activity: str, step: Callable[[], Awaitable[float]]) -> None:
         while True:
             seconds = self._retry_seconds
-            with self._noting(activity):
+            with self._troubles.noting(activity):
                 seconds = await step()
             await asyncio.sleep(seconds)
-
-    @contextlib.contextmanager
-    def _noting(self, activity: str) -> Iterator[None]:
-        """No trouble with the forge may stop the gate. It is shown, and the step is tried again."""
-        try:
-            yield
-        except ForgeError as error:
-            if str(error) not in self._errors.values():
-                log.warning("the forge failed", during=activity, error=str(error))
-            self._errors[activity] = str(error)
-        except TollgateError as error:
-            log.info("the gate can't serve the forge now", during=activity, error=str(error))
-        except Exception:
-            log.exception("the bridge to the forge failed", during=activity)
-            self._errors[activity] = f"the bridge to the forge failed ({activity}): see the leader's log"
-        else:
-            self._errors.pop(activity, None)
