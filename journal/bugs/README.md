@@ -217,11 +217,13 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-neighbour-merged-main](new-neighbour-merged-main.md): A good child failed because a queued branch had merged main
 - [new-no-memfd-in-conda](new-no-memfd-in-conda.md): No job ran under Conda's Python
 - [new-odd-answers-and-inputs](new-odd-answers-and-inputs.md): A proxy's error ended `--wait`, and odd inputs got wrong errors
+- [new-old-error-hides-the-cause](new-old-error-hides-the-cause.md): The error of an outage that was over hid the present one
 - [new-older-request-lands-withdrawn](new-older-request-lands-withdrawn.md): A waiting pull request landed what had been taken back beneath it
 - [new-one-bad-etcd-disk](new-one-bad-etcd-disk.md): One flipped bit on one etcd member's disk landed a withdrawn change
 - [new-one-refusal-stops-a-machine](new-one-refusal-stops-a-machine.md): One restarted worker could stop all of its machine's
 - [new-operator-undone-with-a-rename](new-operator-undone-with-a-rename.md): An undone operator went unseen beside a renamed word
 - [new-out-of-memory](new-out-of-memory.md): A job that was killed for its neighbours' memory had failed its tests
+- [new-outage-ends-after-its-404](new-outage-ends-after-its-404.md): On Gitea, an outage that ended just after a 404 withdrew a pull request
 - [new-outage-pauses-for-ended-change](new-outage-pauses-for-ended-change.md): An outage of the forge paused the gate for a change that had ended
 - [new-outage-taken-for-a-run](new-outage-taken-for-a-run.md): After an outage in a new gate's first run, the policy slept for hours
 - [new-owed-file-becomes-folder](new-owed-file-becomes-folder.md): A retry skipped its failed test once a file had become a folder
@@ -251,6 +253,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-roll-back-drops-approval](new-roll-back-drops-approval.md): A roll-back dropped a parent that was approved again
 - [new-same-resolution-called-undone](new-same-resolution-called-undone.md): Under squash, a child that resolved a conflict as its parent did is refused
 - [new-roots-folders-in-the-jobs-home](new-roots-folders-in-the-jobs-home.md): A root worker left folders in the job account's home that jobs could not write in
+- [new-sandbox-meets-a-deletion](new-sandbox-meets-a-deletion.md): A sandbox failed to start while another gate's folder was being deleted
 - [new-search-misses-full-ref](new-search-misses-full-ref.md): `search` missed a ref as `show` prints it
 - [new-second-approval-withdraws](new-second-approval-withdraws.md): On Gitea, a second approval withdrew what a `/merge` in the first had queued
 - [new-second-review-race](new-second-review-race.md): On Gitea, approving twice could withdraw the pull request

@@ -1,6 +1,6 @@
 # An outage of the forge paused the gate for a change that had ended
 
-**Found by** CI, as an [unsteady test](../unsteady-tests.md#a-verdict-that-never-came-in-an-outage).
+**Found by** CI, as an [unsteady test](../races-in-ci.md#a-verdict-that-never-came-in-an-outage).
 
 **How it showed.** The forge's API was down, and a change that conflicted with main got no verdict until it was back. An admin's change, which needs no forge, did not land either. Nothing landed wrongly.
 

@@ -1,0 +1,35 @@
+# Nine failures on a commit that had passed
+
+de9e0c6 passed every test in a clean clone, and then failed nine in CI. They had three causes, and two of those were bugs of the gate. The search for them found two more bugs that could fail a run:
+[a 404 at the end of an outage](bugs/new-outage-ends-after-its-404.md), and [a sandbox that meets a deletion](bugs/new-sandbox-meets-a-deletion.md).
+
+## A verdict that never came in an outage
+
+In one run of CI, `test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed` got no verdict on the stand-in for GitHub, and six later stories on that gate failed too.
+
+The story before it sometimes ends with a change that the last look has refused. If the next story's outage began within half a second of that, [the gate paused for the ended change](bugs/new-outage-pauses-for-ended-change.md).
+CI kept no log of the gate, so this cause rests on giving the same symptom. The two stories as they stand passed about 200 times on a slower machine, so I played them in turn with their commits made beforehand.
+
+| Settings | Failures in 8 rounds before the fix | After it |
+| --- | --- | --- |
+| The usual ones | 1 | 0 |
+| `sync_seconds` and `poll_seconds` of 3, which widen the window | 8 | 0 |
+
+Each failure showed the forge's pause. The six later stories failed because the first had left the API down. Now a story that fails prints the shared gate's status, and the next story gets a new gate and a new repository.
+
+## A push that never reached the first page
+
+Four stories waited for a push in Gitea's log of activity, and read only its first page, or its first three. Gitea lists the latest second first, but the oldest first within a second, and the test server's pages hold five.
+I replayed the failing story behind its neighbour 60 times. The push came first on the page 52 times, and once it was the sixth action of its second, and stayed on page two. The stories now read every page, as the gate always did.
+
+## A notice that never came
+
+[An old error hid it](bugs/new-old-error-hides-the-cause.md). I suspected a webhook lost by the killed Gitea too, and saw none in these runs.
+
+| The story, up to that notice | Failures before the fix | After it |
+| --- | --- | --- |
+| As it stands | 2 of 192 | Not repeated |
+| With the kill at a random time, and a late webhook | 1 of 144 | Not repeated |
+| With the kill during a check of the settings, and a late webhook | 8 of 8 | 0 of 8 |
+
+I read the notices of the first three failures. Each showed the old error and two 404s.
