@@ -56,7 +56,6 @@ def edited(**lines: str) -> str:
     return "".join(f"{lines.get(f'at{n}', line)}\n" for n, line in enumerate(LINES.splitlines()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the merge counts as the top's own edit")
 @pytest.mark.parametrize("is_queued", [False, True])
 @pytest.mark.parametrize("edit", [None, edited(at3="bottom")], ids=["file", "line"])
 async def test_a_merge_of_main_does_not_make_a_top_undo_its_parent(stack, edit, is_queued):
@@ -69,6 +68,82 @@ async def test_a_merge_of_main_does_not_make_a_top_undo_its_parent(stack, edit, 
     assert "merge main" in (await stack.objection(top) or "")
     await stack.land(stack.merge_main(top))
     assert (stack.file("f"), stack.file("top")) == (LINES, "top\n")
+
+
+async def test_such_an_undoing_is_found_beside_a_conflict(stack, host):
+    bottom, middle, top = stack.on_main(
+        {"f": LINES}, {"f": edited(at3="bottom")}, {"f": LINES}, {"f": edited(at15="top")}
+    )
+    await stack.land(bottom)
+    await stack.land(host.commit(host.main, {"f": edited(at3="bottom", at15="other")}))
+    top = stack.merge_main(top, {"f": edited(at3="bottom", at15="both")})
+    await stack.land(middle)
+    assert "edits to f:" in (await stack.objection(top) or "")
+    await stack.land(stack.merge_main(top))
+    assert stack.file("f") == edited(at15="both")
+
+
+@pytest.mark.parametrize(
+    "then", [{"f": edited(at3="bottom", at4="top")}, {"f": None, "g": edited(at3="bottom")}]
+)
+async def test_such_an_undoing_is_found_after_an_edit_or_a_move(stack, host, then):
+    bottom, middle, top = stack.on_main({"f": LINES}, {"f": edited(at3="bottom")}, {"f": LINES}, {"top": ""})
+    await stack.land(bottom)
+    top = host.commit(stack.merge_main(top), then)
+    await stack.land(middle)
+    assert "merge main" in (await stack.objection(top) or "")
+
+
+async def test_such_an_undoing_is_found_after_a_switch_to_merges(stack, leaders):
+    bottom, middle, top = stack.on_main({"f": LINES}, {"f": None}, {"f": LINES}, {"top": ""})
+    await stack.land(bottom)
+    top = stack.merge_main(top)
+    stack.leader = await leaders.next(merge_method="merge")
+    assert "merge main" in (await stack.objection(top, middle) or "")
+    await stack.land(middle)
+    assert "merge main" in (await stack.objection(top) or "")
+
+
+async def test_a_top_lands_once_its_author_has_mended_that_merge(stack, host):
+    bottom, middle, top = stack.on_main({"f": LINES}, {"f": None}, {"f": LINES}, {"top": ""})
+    await stack.land(bottom)
+    top = host.commit(stack.merge_main(top), {"f": LINES})
+    await stack.land(middle)
+    await stack.land(top)
+    assert stack.file("f") == LINES
+
+
+# The file in the bottom, the middle and the top, and whether the top's merge of main has a conflict.
+ORDINARY = {
+    "far lines": (edited(at3="a"), edited(at3="a", at9="b"), edited(at3="a", at9="b", at15="c"), False),
+    "next lines": (edited(at3="a"), edited(at3="a", at4="b"), edited(at3="a", at4="b", at5="c"), True),
+    "one line": (edited(at3="a"), edited(at3="b"), edited(at3="c"), True),
+    "the top undoes the middle": (edited(at3="a"), edited(at3="a", at9="b"), edited(at3="a"), False),
+    "the top restores the bottom": (edited(at3="a"), LINES, edited(at3="a"), False),
+}
+
+
+@pytest.mark.parametrize("story", ORDINARY)
+async def test_an_ordinary_top_lands_after_a_merge_of_main(stack, story):
+    *texts, conflicts = ORDINARY[story]
+    bottom, middle, top = stack.on_main({"f": LINES}, *({"f": text} for text in texts))
+    await stack.land(bottom)
+    top = stack.merge_main(top, {"f": texts[-1]} if conflicts else None)
+    assert await stack.objection(top, middle) is None
+    await stack.land(middle)
+    await stack.land(top)
+    assert stack.file("f") == texts[-1]
+
+
+async def test_an_ordinary_top_may_resolve_a_conflict_with_other_work(stack, host):
+    texts = edited(at3="a"), edited(at3="b"), edited(at3="c", at15="top")
+    bottom, middle, top = stack.on_main({"f": LINES}, *({"f": text} for text in texts))
+    await stack.land(bottom)
+    await stack.land(host.commit(host.main, {"f": edited(at3="a", at15="other")}))
+    top = stack.merge_main(top, {"f": edited(at3="c", at15="both")})
+    await stack.land(middle)
+    await stack.land(top)
+    assert stack.file("f") == edited(at3="c", at15="both")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="conflict markers count as squashed work")

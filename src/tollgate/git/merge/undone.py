@@ -12,6 +12,7 @@ from functools import reduce
 from itertools import product
 
 from tollgate.base.wording import listed
+from tollgate.git.merge.blind_merges import BlindMerges
 from tollgate.git.merge.conflicts import touching
 from tollgate.git.merge.folders import Folders, is_folder
 from tollgate.git.merge.line_diffs import Versions
@@ -38,7 +39,7 @@ _NO_PATHS: Set[bytes] = frozenset()
 class UndoneWork:
     def __init__(self, mirror: Mirror, merger: Merger) -> None:
         self._mirror, self._merger, self._objects = mirror, merger, mirror.objects
-        self._real = MergeBases(mirror)
+        self._real, self._blind = MergeBases(mirror), BlindMerges(mirror, merger)
         self._found: dict[tuple[object, ...], Files] = {}
 
     async def objection(
@@ -57,6 +58,8 @@ class UndoneWork:
         if main.history == main.commit and ahead == unsquashed:
             return None
         await self._real.follow(main.commit)
+        if paths := await self._merged_blindly(commit, forks, main, onto, ahead, unsquashed):
+            return _advice_after_merge(paths, self._mirror.repo.branch)
         if all(self._real.is_recent(fork, main.commit) for fork in forks - unsquashed):
             return None
         onto = onto or self._merger.start_from(main.history)
@@ -69,6 +72,25 @@ class UndoneWork:
         if 0 < len(undone) <= MOST_FILES:
             undone = await self._left_by(commit, forks, undone)
         return _advice(undone, self._mirror.repo.branch) if undone else None
+
+    async def _merged_blindly(
+        self,
+        commit: str,
+        forks: Set[str],
+        main: Main,
+        onto: Merged | None,
+        ahead: Set[str],
+        unsquashed: Set[str],
+    ) -> Set[bytes]:
+        """Only a branch that has merged something hangs from several commits."""
+        if len(forks) < 2 or main.history == main.commit:
+            return _NO_PATHS
+        merged_from = await self._merger.fork_of(commit, main.history, ahead)
+        if self._real.is_recent(merged_from, main.commit):
+            return _NO_PATHS
+        bases = await self._merger.fork_of(commit, main.commit, unsquashed), merged_from
+        self._merger.save(onto := onto or self._merger.start_from(main.history))
+        return await self._blind.edits(commit, forks, main.history, onto.tree, bases)
 
     async def _left_by(self, commit: str, forks: Set[str], undone: Files) -> Files:
         """The change may have taken that work back itself, or have come to the same file as main."""
@@ -309,8 +331,20 @@ def _file(entry: Entry) -> Entry:
     return ABSENT if is_folder(entry) else entry
 
 
+def _names(paths: Collection[bytes]) -> str:
+    return listed([path.decode(errors="replace")[:200] for path in sorted(paths)])
+
+
+def _advice_after_merge(paths: Collection[bytes], branch: str) -> str:
+    return (
+        f"it merged {branch} when only part of its stack had been squashed, and that merge may have undone"
+        f" edits to {_names(paths)}: once its parents have landed, merge {branch} into the branch again,"
+        " check the result, and approve that commit"
+    )
+
+
 def _advice(paths: Collection[bytes], branch: str) -> str:
-    names = listed([path.decode(errors="replace")[:200] for path in sorted(paths)])
+    names = _names(paths)
     return (
         f"it holds work that was squashed into {branch}, whose edits to {names} have been undone since, or"
         f" changed too much to tell, and would not land again: merge {branch} into the branch, check the"
