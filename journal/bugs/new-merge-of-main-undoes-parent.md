@@ -8,6 +8,12 @@ The top then lands and deletes the file again, though neither its comparison wit
 **Cause.** The author's git merges from the real base, where the bottom and the middle cancel out, so the merge takes the bottom's edit from main. The gate's base has the middle's work, so it reads that merge as the top's own undoing.
 The graft oracle of the random tests gives the same tree.
 
-**Fix.** None yet.
+**Fix.** For a branch that has merged something and hangs from a squashed commit, `BlindMerges` makes the landing from both bases. If the trees differ, it makes each of the branch's own merges again in both ways.
+If git's differs outside any conflict, and the author's file is not the gate's, the change is refused, or fails as a `conflict`. A second merge of main then gives the right tree, since its base is the bottom's squash.
 
-**Test.** `test_a_merge_of_main_does_not_make_a_top_undo_its_parent` is expected to fail.
+**Test.** `tests/git/test_merges_of_main.py` has the bug for files and lines, beside a conflict, after a move and after a switch to `merge`, and ordinary stacks that must land.
+
+**Cost.** Such a branch takes two more merges by git at its approval and for each candidate, and two for each merge of its own if the trees differ. A branch whose base is on main takes none.
+A good branch that holds such a merge is refused if it also differs from git's result for another reason, such as a deliberate undoing of its parent. The second merge of main can drop that undoing, so the advice says to check the result.
+
+**Rejected on paper.** Refusing whenever the gate's tree differs from git's would refuse every top that undoes its parent on purpose. Asking whether a plain commit touched the file would miss a top that edits another of its lines.
