@@ -144,6 +144,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-audit-file-back-and-moved](new-audit-file-back-and-moved.md): `audit` called a right refusal a breach, after a deleted file came back and was moved
 - [new-audit-forgotten-rewind](new-audit-forgotten-rewind.md): After a restore, `audit` called an earlier forced push a breach
 - [new-audit-moved-and-edited-work](new-audit-moved-and-edited-work.md): `audit` passed work that was dropped from a moved file or an edited line
+- [new-audit-of-a-blind-merge](new-audit-of-a-blind-merge.md): The audit called a right refusal a breach
 - [new-audit-of-a-dry-run](new-audit-of-a-dry-run.md): `audit` blamed a dry run for the live gate's landings
 - [new-automatic-retarget](new-automatic-retarget.md): On GitHub, an approval for another branch counted for main after an automatic change of target
 - [new-backup-newer-by-approval](new-backup-newer-by-approval.md): Refs that lacked only an approval or an order passed for current

@@ -13,6 +13,8 @@ If git's differs outside any conflict, and the author's file is not the gate's, 
 
 **Test.** `tests/git/test_merges_of_main.py` has the bug for files and lines, beside a conflict, after a move and after a switch to `merge`, and ordinary stacks that must land.
 
+The tester's random test, which had found 7 wrong slots in 274 landings, found none in 1,154 with three seeds. It met 23 of the new refusals.
+
 **Cost.** Such a branch takes two more merges by git at its approval and for each candidate, and two for each merge of its own if the trees differ. A branch whose base is on main takes none.
 A good branch that holds such a merge is refused if it also differs from git's result for another reason, such as a deliberate undoing of its parent. The second merge of main can drop that undoing, so the advice says to check the result.
 

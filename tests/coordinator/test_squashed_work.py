@@ -78,6 +78,33 @@ async def test_a_stack_may_merge_main_between_the_squashes_of_its_parents(site, 
     assert host.tree("main") == host.tree(c)
 
 
+async def queued_after_a_blind_merge(site, host):
+    """The top of a stack whose middle takes back the bottom's line, once it has ended."""
+    bottom = host.commit(host.first, lines(_3="bottom"))
+    middle = host.commit(bottom, lines())
+    await landed(site, bottom)
+    site.farm.held = True
+    await site.approve(middle)
+    top = await site.approve(with_main(host, host.change("C", middle)))
+    site.farm.held = False
+    return await site.verdict(top.id)
+
+
+async def test_a_top_whose_merge_of_main_undid_its_parent_must_merge_main_again(site, host):
+    top = await queued_after_a_blind_merge(site, host)
+    assert "merge main into the branch again" in top.verdict
+    with pytest.raises(Conflict, match="merge main into the branch again"):
+        await site.approve(top.commit, "again")
+    await landed(site, with_main(host, top.commit))
+    assert (host.git("show", f"main:{FILE}"), names(site)) == (LINES.strip(), "C")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit does not know this reason")
+async def test_the_audit_accepts_the_failure_of_such_a_top(site, host):
+    await queued_after_a_blind_merge(site, host)
+    await site.check()
+
+
 @pytest.mark.parametrize("since", [{}, lines(_3="later")], ids=["as it is", "edited since"])
 @pytest.mark.parametrize("more", [{}, {"src/A.txt": "A"}], ids=["one line", "and a file"])
 async def test_a_reverted_branch_that_has_not_merged_main_is_refused(site, host, since, more):
