@@ -139,7 +139,7 @@ class Retry:
             raise Conflict("these changes must each land after the other: approve them anew") from None
 
     async def _add_parents(self) -> None:
-        waiting = list(self._chosen.values())
+        waiting, seen = list(self._chosen.values()), set[int]()
         for child in waiting:
             for parent in await self._unmet_parents(child):
                 if parent.state == "withdrawn":
@@ -153,6 +153,11 @@ class Retry:
                         " parent: retry once it has ended"
                     )
                 self._choose(parent, waiting)
+            # An earlier copy of this request may have got no further, and left that parent's other children.
+            for parent in await self._changes([id for id in child.needs if id not in seen]):
+                seen.add(parent.id)
+                if parent.commit not in self._chosen and self._is_ours(latest := await self._latest(parent)):
+                    self._choose(latest, waiting)
 
     async def _add_children(self) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
