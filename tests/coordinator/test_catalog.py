@@ -159,6 +159,42 @@ async def test_an_archived_stack_is_retried_once_however_often_the_request_is_se
     await site.check()
 
 
+@pytest.mark.parametrize("cut_short", [False, True])
+async def test_a_retry_of_a_child_that_is_sent_again_still_brings_its_sibling(site, cut_short):
+    await site.elect()
+    site.farm.held = True
+    parent = await site.approve(site.host.commit(site.host.first, {"P": "parent"}))
+    left, right = [await site.approve(site.host.change(name), after=parent.id) for name in "LR"]
+    site.host.set_main(rival := site.host.commit(site.host.first, {"P": "in the way"}))
+    assert (await site.verdict(right.id)).reason == "parent"
+    site.host.set_main(cleared := site.host.commit(rival, {"P": None}))
+    await until(lambda: site.current.leader.engine.state.main == cleared)
+
+    # Retrying the parent alone under that key leaves what the first wave of the request would.
+    await (retry(site, parent.id, alone=True) if cut_short else retry(site, left.id))
+    made = await retry(site, left.id)
+    assert [(change.id, change.commit) for change in made] == [
+        (4, parent.commit), (5, left.commit), (6, right.commit),
+    ]  # fmt: skip
+
+
+@pytest.mark.parametrize("query", ["", "ending"])
+@pytest.mark.parametrize("limit", [1, 10])
+async def test_a_change_that_ends_during_a_listing_is_counted_once(site, monkeypatch, query, limit):
+    await site.elect()
+    site.farm.held = True
+    ids = [(await site.approve(site.host.change(f"ending-{name}"))).id for name in "AB"]
+    search = service.HistoryQueries.search
+
+    async def withdraw_first(*arguments):
+        await site.current.service.withdraw(ids[1])
+        return await search(*arguments)
+
+    monkeypatch.setattr(service.HistoryQueries, "search", withdraw_first)
+    page = await site.ask(lambda service: service.changes(limit=limit, ended=None, query=query))
+    assert ([change.id for change in page.changes], page.total) == (ids[:limit], 2)
+
+
 @pytest.mark.parametrize("query", ["feat/login", "refs/heads/feat/login"])
 def test_a_change_is_found_by_its_ref_in_full_or_in_short(query):
     gate = Story()

@@ -1,7 +1,9 @@
 """Finds changes by title, author, commit or id: queued ones in the state, and ended ones in the catalog."""
 
+import json
 import re
 import sqlite3
+from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from tollgate.coordinator.history.catalog import DIGITS, hashes, searched_text, short_ref
@@ -52,15 +54,22 @@ class Search(NamedTuple):
             for word in self.words
         )
 
-    def ended(self, db: sqlite3.Connection, offset: int, limit: int) -> tuple[list[int], int]:
+    def ended(
+        self, db: sqlite3.Connection, offset: int, limit: int, without: Sequence[int] = ()
+    ) -> tuple[list[int], int]:
         """One page of ids, latest ending first, and the total. A change that is asked for by id leads."""
-        page, order = {"offset": offset, "limit": limit}, "ended_at DESC, id DESC LIMIT :limit OFFSET :offset"
+        page = {"offset": offset, "limit": limit, "without": json.dumps(without)}
+        order = "ended_at DESC, id DESC LIMIT :limit OFFSET :offset"
+        left_out = "id IN (SELECT value FROM json_each(:without))"
         if not self.narrows:
-            (total,) = db.execute("SELECT total FROM progress WHERE name = 'endings'").fetchone()
-            return [id for (id,) in db.execute(f"SELECT id FROM endings ORDER BY {order}", page)], total
+            count = f"total - (SELECT count(*) FROM endings WHERE {left_out})"
+            (total,) = db.execute(f"SELECT {count} FROM progress WHERE name = 'endings'", page).fetchone()
+            found = db.execute(f"SELECT id FROM endings WHERE NOT {left_out} ORDER BY {order}", page)
+            return [id for (id,) in found], total
         where, values = self._conditions()
-        (total,) = db.execute(f"SELECT count(*) FROM endings WHERE {where}", values).fetchone()
+        where += f" AND NOT {left_out}"
         values |= page | {"named": self.words[0].id if self.words else None}
+        (total,) = db.execute(f"SELECT count(*) FROM endings WHERE {where}", values).fetchone()
         found = db.execute(
             f"SELECT id FROM endings WHERE {where} ORDER BY id IS :named DESC, {order}", values
         )

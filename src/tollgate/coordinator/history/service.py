@@ -34,12 +34,14 @@ class HistoryQueries:
     def __init__(self, indexer: Indexer) -> None:
         self._indexer = indexer
 
-    async def search(self, search: Search, offset: int, limit: int) -> tuple[list[int], int, int]:
+    async def search(
+        self, search: Search, offset: int, limit: int, without: Sequence[int]
+    ) -> tuple[list[int], int, int]:
         """A page of ended changes' ids, how many match in all, and how many could not be searched yet."""
         unindexed = await self._indexer.refresh(
             "endings", timeout_seconds=CATCH_UP_SECONDS if search.narrows else 0
         )
-        return *await self._read(lambda db: search.ended(db, offset, limit)), unindexed
+        return *await self._read(lambda db: search.ended(db, offset, limit, without)), unindexed
 
     async def flakes(self, limit: int) -> Flakes:
         unindexed = await self._indexer.refresh("endings", "builds", timeout_seconds=CATCH_UP_SECONDS)

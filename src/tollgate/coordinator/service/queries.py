@@ -113,10 +113,10 @@ class Queries:
             )
             if ended is not False:
                 skipped, room = max(0, offset - len(queued)), limit - len(page.changes)
-                ids, total, page.unindexed = await self._history.search(search, skipped, room)
-                # One may have ended since it was listed as queued.
-                listed = {view.id for view in page.changes}
-                found = await self._archive.changes([id for id in ids if id not in listed])
+                # One may have ended since it was counted as queued.
+                counted = [change.id for change in queued]
+                ids, total, page.unindexed = await self._history.search(search, skipped, room, counted)
+                found = await self._archive.changes(ids)
                 await self._guard.until_saved(*found)
                 page.changes += (self._views.change(each) for each in found if each.id not in state.unsaved)
                 page.total += total - sum(each.id in state.unsaved for each in found)
