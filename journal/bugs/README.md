@@ -148,6 +148,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-audit-of-a-dry-run](new-audit-of-a-dry-run.md): `audit` blamed a dry run for the live gate's landings
 - [new-automatic-retarget](new-automatic-retarget.md): On GitHub, an approval for another branch counted for main after an automatic change of target
 - [new-backup-newer-by-approval](new-backup-newer-by-approval.md): Refs that lacked only an approval or an order passed for current
+- [new-batch-passes-queue-limit](new-batch-passes-queue-limit.md): One batch of approvals took the queue past its limit
 - [new-bottom-inside-its-top](new-bottom-inside-its-top.md): A bottom that was squashed inside its top stayed open
 - [new-branch-named-like-the-fence](new-branch-named-like-the-fence.md): A branch that was named like the fence stopped every landing
 - [new-burst-stops-wide](new-burst-stops-wide.md): A burst of approvals stopped an idle gate under `wide`
@@ -208,6 +209,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-later-changes-owe-a-push](new-later-changes-owe-a-push.md): After a restore, one good change after another paused the gate
 - [new-leader-loses-large-packets](new-leader-loses-large-packets.md): A leader whose large packets were lost kept leading
 - [new-leader-may-not-push](new-leader-may-not-push.md): A leader that could fetch but not push kept leading
+- [new-limits-count-more-than-stated](new-limits-count-more-than-stated.md): Two limits counted more than their messages said
 - [new-line-comment-in-a-fault](new-line-comment-in-a-fault.md): A comment on a line of the diff withdrew a change while its timeline could not be read
 - [new-lock-in-the-home](new-lock-in-the-home.md): A lock in the home kept no other job out
 - [new-merge-of-main-undoes-parent](new-merge-of-main-undoes-parent.md): Under squash, a top undid its landed parent after a merge of main
@@ -239,6 +241,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-reland-loses-author](new-reland-loses-author.md): Under squash, work that lands again loses its author and message
 - [new-remark-hides-deleted-line](new-remark-hides-deleted-line.md): A long comment hid that a deleted line was back, and the child landed
 - [new-reopened-stale-ref](new-reopened-stale-ref.md): On Gitea a reopened bottom did not hold what was pushed while it was closed
+- [new-resent-retry-drops-sibling](new-resent-retry-drops-sibling.md): A retry that was sent again left a failed sibling out
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
 - [new-restore-garbles-figures](new-restore-garbles-figures.md): A restore garbled waits, projects and trends
 - [new-restore-guess-blames](new-restore-guess-blames.md): A restore failed a good change for a landing that no build of it had shown
@@ -271,6 +274,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-token-refused-for-twin](new-token-refused-for-twin.md): A token's approval was refused as nobody's head
 - [new-too-late-untold](new-too-late-untold.md): A `/cancel` that came during the push got no answer
 - [new-too-many-steps-to-trace](new-too-many-steps-to-trace.md): A good child is refused after a wide move or edit of its parent's files
+- [new-total-counts-twice](new-total-counts-twice.md): A listing counted a change twice if it ended meanwhile
 - [new-tree-fits-nowhere](new-tree-fits-nowhere.md): A change that fitted on no disk held the queue
 - [new-twin-control](new-twin-control.md): One outage failed a good change under a job that selects by status or by lines
 - [new-twin-objections](new-twin-objections.md): A `/cancel` on a closed twin, or a dismissed request for changes on a twin, did not count

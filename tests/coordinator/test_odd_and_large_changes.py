@@ -85,7 +85,7 @@ async def test_a_few_trees_that_stand_for_a_billion_files_are_refused(site, monk
         tree = host.git("mktree", stdin="".join(f"{entry}\t{name}\n" for name in range(10)))
         entry = f"040000 tree {tree}"
     host.git("update-ref", "refs/heads/bomb", bomb := host.git("commit-tree", "-mm", "-p", host.first, tree))
-    with pytest.raises(TollgateError, match="changes over 50,000 files"):
+    with pytest.raises(TollgateError, match="changes over 50,000 files and directories"):
         await site.approve(bomb)
 
 

@@ -10,6 +10,7 @@ import pytest
 
 from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import until
+from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import lander
@@ -92,7 +93,7 @@ async def test_the_messages_of_one_approval_have_a_limit_together(site):
     await site.elect()
     first = site.host.commit(site.host.first, {"a": "a"}, "Add a\n\n" + "log\n" * 2**20)
     second = site.host.commit(first, {"b": "b"}, "Add b\n\n" + "log\n" * 2**20)
-    with pytest.raises(TollgateError, match="over 8 MiB of messages") as refusal:
+    with pytest.raises(TollgateError, match="over 8 MiB of messages and headers") as refusal:
         await site.approve(second)
     assert refusal.value.status == 400
     assert await states(site, first) == ["merged"]
@@ -162,6 +163,16 @@ async def test_a_batch_covers_only_so_many_commits_and_leaves_none_unanswered(si
     await site.elect()
     commits = [site.host.change(name) for name in "ABC"]
     assert [each.commit for each in await asyncio.gather(*map(site.approve, commits))] == commits
+
+
+async def test_one_batch_does_not_take_the_queue_past_its_limit(site, monkeypatch):
+    monkeypatch.setattr(admission, "MOST_QUEUED", 2)
+    await site.elect()
+    site.farm.held = True
+    await site.approve(site.host.change("A"))
+    requests = [ApprovalRequest(commit=site.host.change(name), key=name) for name in "BCDEF"]
+    answers = await asyncio.gather(*map(site.current.service.approve, requests), return_exceptions=True)
+    assert ["the queue is full" in str(each) for each in answers].count(True) == 4
 
 
 async def test_many_arrivals_are_recorded_in_turns(site, monkeypatch):

@@ -246,7 +246,8 @@ class Admission:
         queued = list(map(self._state.changes.__getitem__, self._state.queue))
         repeats = _with_room_for_keys(unanswered)
         unanswered = [each for each in unanswered if not each.queued_as]
-        if unanswered and len(self._state.queue) >= MOST_QUEUED:
+        room = MOST_QUEUED - len(self._state.queue)
+        if unanswered and room <= 0:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
         await self._note_withdrawals(unanswered)
@@ -265,7 +266,7 @@ class Admission:
                 applicant.is_aside = True
                 self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
-                if covered >= BATCH_COMMITS:
+                if covered >= BATCH_COMMITS or len(accepted) >= room:
                     break
                 covered += len(result.covers)
                 keys.add(key)

@@ -90,7 +90,7 @@ async def describe(
         if sum(map(sizes.__getitem__, span.covers)) > MOST_MESSAGE_BYTES:
             most = f"{MOST_MESSAGE_BYTES // 2**20} MiB"
             results[commit] = TollgateError(
-                f"commit {commit} brings in over {most} of messages: shorten them"
+                f"commit {commit} brings in over {most} of messages and headers: shorten them"
             )
             continue
         base = (await squashes.latest(span.forks, main))[0]

@@ -38,7 +38,9 @@ async def survey(objects: Objects, base: str, commit: str, most: int) -> tuple[s
 
 async def survey_whole(objects: Objects, base: str, commit: str) -> tuple[str, ...]:
     if (paths := await survey(objects, base, commit, MOST_CHANGED)) is None:
-        raise TollgateError(f"commit {commit} changes over {MOST_CHANGED:,} files: approve it in parts")
+        raise TollgateError(
+            f"commit {commit} changes over {MOST_CHANGED:,} files and directories: approve it in parts"
+        )
     return paths
 
 
