@@ -35,7 +35,7 @@ class HistoryQueries:
         self._indexer = indexer
 
     async def search(
-        self, search: Search, offset: int, limit: int, without: Sequence[int]
+        self, search: Search, offset: int, limit: int, without: Sequence[int] = ()
     ) -> tuple[list[int], int, int]:
         """A page of ended changes' ids, how many match in all, and how many could not be searched yet."""
         unindexed = await self._indexer.refresh(
