@@ -140,6 +140,12 @@ async def test_a_squash_shows_what_its_original_showed(host, leader):
     host.git("fsck", "--strict")
 
 
+async def test_a_squash_does_not_keep_a_date_past_the_year_9999(host, leader):
+    await squash(leader, authored(host, host.main, b"Fix it\n", b"Ada <a@x> 1700000000000 +0000"))
+    assert shown(host, "main", "%an") == b"Ada"
+    assert abs(int(shown(host, "main", "%at")) - int(shown(host, "main", "%ct"))) < 60
+
+
 async def test_a_squash_of_several_commits_shows_each_of_their_trailers_once(host, leader):
     first = authored(host, host.first, b"Start\n\n" + SIGNED + b"[a remark]\n")
     second = authored(host, first, b"", b"Bo <bo@example.com> 5 +0000")

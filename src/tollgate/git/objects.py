@@ -23,6 +23,7 @@ CACHED_OBJECTS = 1000
 CACHED_TREE_BYTES = 64 * 2**20
 # Python has codecs of these names, which git does not know. They take quadratic time.
 _NO_CHARACTER_SETS = ("punycode", "idna")
+_LATEST_DATE = 253_402_200_000
 _HEADER = re.compile(rb"^(tree|parent|author|committer|encoding) (.*)", re.M)
 
 
@@ -119,8 +120,11 @@ class Objects:
         return f"<{self._committer[1]}>".encode() in self.commit(commit).committer
 
     def author_date_of(self, commit: str) -> bytes:
-        """All that follows the address, however odd."""
-        return self.commit(commit).author.rpartition(b">")[2]
+        """All that follows the address, however odd. Now, if that is past the year 9999 in any zone."""
+        date = self.commit(commit).author.rpartition(b">")[2]
+        # Gitea can't show a branch whose tip has such a date, and the gate needs that to read its rules.
+        seconds = re.match(rb"\s*0*(\d{1,20})", date)
+        return b" %d +0000" % time.time() if seconds and int(seconds[1]) > _LATEST_DATE else date
 
     def target_of(self, tag: str) -> str:
         return self.read(bytes.fromhex(tag)).removeprefix(b"object ")[:40].decode()

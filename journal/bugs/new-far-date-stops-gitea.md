@@ -1,0 +1,15 @@
+# On Gitea, a squash with a date past the year 9999 stopped every pull request
+
+**Found by** an independent, model-run tester of the clients.
+
+**How it showed.** A commit whose author date was in milliseconds landed as a squash. Gitea then answered `GET /branches/main` with an empty body, and no pull request was queued or landed until main got another tip.
+
+**Cause.** A squash keeps its original's date, Gitea can't write such a date as JSON, and the gate reads the branch to find its rule.
+
+**Fix.** A squash takes the present time in place of such a date.
+
+**Test.** `test_a_squash_does_not_keep_a_date_past_the_year_9999`.
+
+**Cost.** That date is lost.
+
+**Failed attempts.** None. I did not try a push from outside with such a date, or a time zone of over 24 hours, which a squash keeps. Either may have the same effect.
