@@ -33,6 +33,19 @@ def findings(team, status):
     return {each["name"]: each["detail"] for each in json.loads(done.stdout) if not each["ok"]}
 
 
+BY_PREFIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate is known by its prefix")
+
+
+@pytest.mark.parametrize("label", ["tollgate/land", pytest.param("tollgate/urgent", marks=BY_PREFIX)])
+def test_a_label_of_the_teams_own_is_no_other_gate(github_team, label):
+    team = github_team
+    team.repo.labels[label] = team.repo.clock.stamp()
+    team.start(settings='label = "Tollgate/land"', connected=True)
+    team.gate.hold()
+    team.open("labelled").label("tollgate/land")
+    assert until(lambda: [run["name"] for run in [*team.repo.runs.values()]])[0] == "tollgate"
+
+
 def test_the_addresses_and_the_pace_follow_from_the_table():
     assert addresses("https://github.com/") == ("https://api.github.com", "https://api.github.com/graphql")
     assert addresses("https://acme.ghe.com")[0] == "https://api.acme.ghe.com"

@@ -96,7 +96,7 @@ class GitHubForge:
         return standing
 
     async def recount_gates(self) -> None:
-        gated = (await settings.read_branch(self._api, self._repo.branch)).gated
+        gated = (await settings.read_branch(self._api, self._repo.branch, self._settings.label)).gated
         self._stand(replace(self.standing, gated=gated))
 
     def _stand(self, standing: Setup) -> None:

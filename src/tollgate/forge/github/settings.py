@@ -42,12 +42,13 @@ def connection_label(branch: str) -> str:
     return f"{LABEL_PREFIX}{branch}"[:50]
 
 
-async def read_branch(api: GitHubApi, branch: str) -> BranchSettings:
+async def read_branch(api: GitHubApi, branch: str, merge_label: str | None = None) -> BranchSettings:
     own = connection_label(branch)
     asked = {"branch": f"refs/heads/{branch}", "short": branch, "label": own, "prefix": LABEL_PREFIX}
     reply = await api.all_pages(queries.STANDING, **asked)
     label, found = reply.part("label", wire.Label), reply.part("labels", wire.Nodes[wire.Label])
-    others = [each.name for each in found.shown if each.name != own] if found else []
+    names = [each.name for each in found.shown] if found else []
+    others = [name for name in names if name != own and name.casefold() != (merge_label or "").casefold()]
     return BranchSettings(
         protection=classic_rule(reply, branch),
         has_merge_queue=bool(reply.data["mergeQueue"]),
@@ -77,7 +78,7 @@ async def require_access(api: GitHubApi) -> wire.Installation:
 
 async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Setup, rules.Rules]:
     installation, branch, label = await require_access(api), repo.branch, connection_label(repo.branch)
-    protection, has_merge_queue, connected_at, gated = await read_branch(api, branch)
+    protection, has_merge_queue, connected_at, gated = await read_branch(api, branch, github.label)
     if connected_at is None:
         raise ForgeError(f"the GitHub repository has no label {label}: run `tollgate github connect`")
     found, problems = await rules.read_rules(api, repo, protection), []
