@@ -174,8 +174,10 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-drain-after-failover](new-drain-after-failover.md): A drain just after a failover was told that its machine did not exist
 - [new-dry-run-copies-lfs](new-dry-run-copies-lfs.md): A dry run copied a fork's LFS content to the origin
 - [new-duplicate-stays-green](new-duplicate-stays-green.md): An open duplicate kept the green status of a squash that was reverted
+- [new-edit-into-cancel](new-edit-into-cancel.md): An older comment that was edited into a /cancel was ignored
 - [new-failure-forgotten-by-procedures](new-failure-forgotten-by-procedures.md): A restore, a take-over and the upgrade each forgot a failure
 - [new-false-claims](new-false-claims.md): A pull request was held as built on one that never had its commit
+- [new-far-date-stops-gitea](new-far-date-stops-gitea.md): On Gitea, a squash with a date past the year 9999 stopped every pull request
 - [new-first-rules-for-stacks](new-first-rules-for-stacks.md): The first rules for stacks and spent requests had nine holes
 - [new-flaky-controls-put-proofs-in-turn](new-flaky-controls-put-proofs-in-turn.md): After a storm of flakes, verdicts came one after another, two runs apart
 - [new-folder-listings-fill-memory](new-folder-listings-fill-memory.md): The cache of folder listings took the leader to a gigabyte
@@ -202,6 +204,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-job-user-umask](new-job-user-umask.md): With a job user and a strict umask, no build ran
 - [new-job-users-home-lasts](new-job-users-home-lasts.md): With `--job-user`, a broken change passed on what an earlier job had installed
 - [new-junit-glob](new-junit-glob.md): A `junit` glob that could match no report was taken without a word
+- [new-label-taken-for-a-gate](new-label-taken-for-a-gate.md): On GitHub, a label that begins with tollgate/ counted as another gate
 - [new-large-move-called-an-undoing](new-large-move-called-an-undoing.md): A move of over 1,000 edited files was called an undoing
 - [new-large-trees-failed-once](new-large-trees-failed-once.md): A test of large trees failed once
 - [new-last-line-unread](new-last-line-unread.md): A job's last line could go unread, so its failure pattern was missed

@@ -140,6 +140,34 @@ def test_a_cancel_that_was_edited_away_unheard_is_found_before_the_landing(new_t
     assert team.api.endings(*ids) == ["withdrawn", "merged"]
 
 
+UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a webhook dates the edit")
+
+
+@pytest.mark.parametrize(
+    ("new_team", "is_heard"),
+    [("gitea", True), ("github", True), pytest.param("gitea", False, marks=UNHEARD)],
+    indirect=["new_team"],
+)
+def test_an_older_comment_that_is_edited_into_a_cancel_withdraws(new_team, is_heard):
+    team = new_team
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("second-thoughts")
+    comment = pull.say("Please review.", team.author)
+    seconds_pass()
+    pull.review()
+    id = pull.queued()["id"]
+    if not is_heard:
+        team.lose_webhooks()
+    pull.reword(comment, "/cancel")
+    if not is_heard:
+        team.gate.release()
+    assert team.api.verdict(id)["note"] == "ann cancelled it"
+    seconds_pass(2)
+    pull.say("/merge")
+    pull.queued()
+
+
 def test_a_command_that_was_refused_does_not_come_alive(team):
     early, closed = linted(team, "no-right"), linted(team, "was-closed")
     early.say("/merge", team.reader)

@@ -4,6 +4,7 @@ import hmac
 from datetime import datetime
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from tollgate.forge.interface import Event
 from tollgate.forge.timeline import is_cancel
@@ -20,6 +21,7 @@ class Comment(Struct):
     body: str | None = None
     user: Writer | None = None
     html_url: str = ""
+    updated_at: datetime | None = None
 
 
 class Earlier(Struct):
@@ -40,9 +42,12 @@ def cancels_in(number: int, comment: Comment | None, edit: Edit | None) -> dict[
     if not (comment and comment.user) or "/files#" in comment.html_url:
         return {}
     at, by = comment.created_at.timestamp(), comment.user.login
-    versions = (
+    versions = [
         Event(id=str(comment.id), kind="comment", at=at, by=by, text=text) for text in texts_of(comment, edit)
-    )
+    ]
+    if comment.updated_at and list(map(is_cancel, versions)) == [True, False]:
+        # An edit made it one. The timeline shows it where it was first written, perhaps before the request.
+        return {number: replace(versions[0], id=f"{comment.id}-edit", at=comment.updated_at.timestamp())}
     return next(({number: each} for each in versions if is_cancel(each)), {})
 
 

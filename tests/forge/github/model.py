@@ -71,7 +71,12 @@ def actor(login: str) -> dict:
 
 def as_rest(comment: dict) -> dict:
     writer = comment["author"]["login"] + "[bot]" * (comment["author"]["__typename"] == "Bot")
-    facts = {"body": comment["body"], "created_at": comment["createdAt"], "user": {"login": writer}}
+    facts = {
+        "body": comment["body"],
+        "created_at": comment["createdAt"],
+        "updated_at": comment.get("lastEditedAt") or comment["createdAt"],
+        "user": {"login": writer},
+    }
     return {"id": int(comment["fullDatabaseId"]), **facts}
 
 

@@ -1,0 +1,18 @@
+# An older comment that was edited into a /cancel was ignored
+
+**Found by** an independent, model-run tester of the clients.
+
+**How it showed.** An author commented `/merge`, a review queued the pull request, and she edited her comment to `/cancel`. It landed, and the gate said nothing.
+
+**Cause.** A `/cancel` was dated by its comment's creation, which was before the review.
+
+**Fix, in part.** The webhook of an edit has both texts and the time of the edit. If the edit made the `/cancel`, the gate keeps it under that time.
+
+**Still open.** If Gitea's webhook is lost, the gate has only the timeline. That does not say what the comment was before, so dating by the last edit would let a corrected typo in an old `/cancel` withdraw a later request.
+I did not build that, though it errs on the safe side.
+
+**Test.** `test_an_older_comment_that_is_edited_into_a_cancel_withdraws`. Its case with no webhook is expected to fail.
+
+**Cost.** None.
+
+**Failed attempts.** None.
