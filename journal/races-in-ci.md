@@ -33,3 +33,9 @@ I replayed the failing story behind its neighbour 60 times. The push came first 
 | With the kill during a check of the settings, and a late webhook | 8 of 8 | 0 of 8 |
 
 I read the notices of the first three failures. Each showed the old error and two 404s.
+
+## A second gate that stayed behind
+
+An idle runner takes stories from another's list, so those that share a gate can come in any order. I played the shared stories in reverse, on the stand-in for GitHub, and one failed.
+`test_a_gate_leaves_a_command_to_the_gate_of_its_branch` connects a second gate, after which the first names its status `tollgate/main`. The next story that waited for the status `tollgate` timed out.
+The gate was right. That story now has a gate and a repository of its own, and its assertions are the same.

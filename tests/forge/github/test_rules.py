@@ -227,7 +227,11 @@ def test_connect_names_every_rule_that_is_in_the_way_with_its_remedy(team):
     assert [each for each in remedies if each not in said] == []
 
 
-def test_a_gate_leaves_a_command_to_the_gate_of_its_branch(team):
+def test_a_gate_leaves_a_command_to_the_gate_of_its_branch(github_team):
+    # A second gate renames the first one's status for good, so no other story may share this repository.
+    team = github_team
+    team.require(approvals=1)
+    team.start(connected=True)
     config = team.gate.folder / "release.toml"
     text = (team.gate.folder / "tollgate.toml").read_text()
     config.write_text(text.replace("[repo]", '[repo]\nbranch = "release"'))
