@@ -6,6 +6,8 @@
 
 **Cause.** The audit has its own list of the reasons for such a failure, which lacked the new one.
 
-**Fix.** None yet.
+**Fix.** It now also accepts the failure of a branch with a merge of its own whose real bases differ from those with squashes counted.
 
-**Test.** `test_the_audit_accepts_the_failure_of_such_a_top` is expected to fail.
+**Test.** `test_the_audit_accepts_the_failure_of_such_a_top`.
+
+**Cost.** The audit does not check that such a merge really lost an edit, so it can miss a wrong refusal of such a branch.

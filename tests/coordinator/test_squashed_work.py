@@ -99,7 +99,6 @@ async def test_a_top_whose_merge_of_main_undid_its_parent_must_merge_main_again(
     assert (host.git("show", f"main:{FILE}"), names(site)) == (LINES.strip(), "C")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit does not know this reason")
 async def test_the_audit_accepts_the_failure_of_such_a_top(site, host):
     await queued_after_a_blind_merge(site, host)
     await site.check()

@@ -4,6 +4,7 @@ A squash counts as a merge of its approved commit. Git is told that by grafts, a
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 from tollgate.audit.findings import Findings
@@ -14,6 +15,8 @@ from tollgate.base.wording import listed
 
 GONE = "the approved commit is no longer on the origin or on record"
 MANY_MERGES = 200
+# The gate looks at no more of one branch's merges.
+MOST_OWN_MERGES = 100
 
 
 class Landing(NamedTuple):
@@ -116,6 +119,7 @@ class MergeChecks:
             or (first and first.merged_as and not self._plain.holds(main, first.merged_as))
             or self._has_edited_squashed_work(main, commit)
             or self._has_edited_what_it_reverts(main, commit)
+            or self._has_merged_across_a_squash(main, commit)
         )
         if not has_cause and (history.trimmed or history.restores):
             self._skip(TRIMMED)
@@ -138,6 +142,17 @@ class MergeChecks:
             return False
         edits = self._plain.squashed_work.edits
         return bool(edits(revert.parents[0], commit).keys() & edits(revert.parents[0], main).keys())
+
+    def _has_merged_across_a_squash(self, main: str, commit: str) -> bool:
+        """Its author's git merged from another base than the gate would have."""
+        plain, grafted = self._plain, self._grafted
+
+        def has_other_bases(one: str, other: str) -> bool:
+            return set(plain.merge_bases(one, other)) != set(grafted.merge_bases(one, other))
+
+        own = plain.commits(grafted.beyond(main, commit)).values()
+        pairs = [pair for each in own for pair in combinations(each.parents, 2)]
+        return len(pairs) > MOST_OWN_MERGES or any(has_other_bases(*pair) for pair in pairs)
 
     def _has_edited_squashed_work(self, main: str, commit: str) -> bool:
         """The gate refuses where it can't tell an edit from an undoing, so any edit of those files counts."""
