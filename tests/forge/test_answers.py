@@ -25,13 +25,32 @@ def refusal_on(team, commit):
     return team.open(f"on-{commit[:10]}", on=commit).approve_by_token()[1].get("error", "")
 
 
-def test_an_approved_amendment_is_an_answer_after_a_push_but_clears_no_refused_commit(github_team, fix):
+@pytest.fixture
+def after_an_amendment(github_team, fix):
+    """The merged head, which was pushed on top of an approved amendment."""
     amended = amend(github_team, fix)
     fix.review(commit_id=amended)
     last = fix.push({"last": "1"}, on=amended)
     fix.merge_by_hand()
+    return last
+
+
+def test_an_approved_amendment_clears_no_refused_commit(github_team, fix, after_an_amendment):
     assert "has requested changes" in refusal_on(github_team, fix.refused)
-    assert refusal_on(github_team, last) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may lie beneath a copy of the refused one")
+def test_an_approved_amendment_is_an_answer_after_a_push(github_team, after_an_amendment):
+    assert refusal_on(github_team, after_an_amendment) == ""
+
+
+def test_approving_a_commit_beneath_a_rebased_copy_is_no_answer(github_team, fix):
+    branch = github_team.project.branch
+    beneath = branch("reworded", {"fix": "reworded"}, push=False)
+    last = fix.push({"last": "1"}, on=branch("copy", {"refused": "1"}, on=beneath, push=False))
+    fix.review(commit_id=beneath)
+    fix.merge_by_hand()
+    assert "has requested changes" in refusal_on(github_team, last)
 
 
 def test_a_correction_that_was_dropped_is_no_answer(github_team, fix):

@@ -683,7 +683,7 @@ LISTED = (
     (
         "forge/stacks.py",
         "git tells what a layer holds",
-        "return commit in await self._commits.covers(theirs.head)",
+        "return commit in (await self._covers(theirs.head) or ())",
         "return False",
         f"{STACKS}a_queued_part_stays_when_the_whole_is_aimed_at_it[gitea-False]",
     ),

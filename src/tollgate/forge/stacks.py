@@ -294,14 +294,9 @@ class Stacks:
             return False
         if last.commit == pull.head:
             return True
-        merged = await self._covers(pull.head) or ()
-        if last.commit not in merged:
-            return False
-        if refusal.commit in merged:
-            return refusal.commit in (await self._covers(last.commit) or ())
-        # It was amended away. Approving a commit that was already beneath it says nothing of it.
-        refused = await self._covers(refusal.commit)
-        return refused is not None and last.commit not in refused
+        # Once the refused commit is rewritten, its correction can't be told from a commit beneath its copy.
+        is_merged = last.commit in (await self._covers(pull.head) or ())
+        return is_merged and refusal.commit in (await self._covers(last.commit) or ())
 
     def _has_gone(self, pull: Pull, since: float) -> bool:
         return self._was_here(pull) and bool(_departures(pull, since))
