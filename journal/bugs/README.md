@@ -237,6 +237,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-probe-with-empty-diff](new-probe-with-empty-diff.md): A probe for a partner could have an empty diff
 - [new-probe-without-history](new-probe-without-history.md): Under squash, the search for a partner blamed the change's own parent
 - [new-proofs-slow-a-small-pool](new-proofs-slow-a-small-pool.md): In a small pool, proofs hold the queue for longer than is promised
+- [new-pull-hides-merges](new-pull-hides-merges.md): After a `git pull` and push, a restore without the gate's refs lost merges
 - [new-pulls-switched-off](new-pulls-switched-off.md): Switching pull requests off for a while withdrew every queued one
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
 - [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared

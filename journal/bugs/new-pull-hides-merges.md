@@ -1,0 +1,13 @@
+# After a `git pull` and push, a restore without the gate's refs lost merges
+
+**Found by** an independent, model-run tester of the operator's tools, on real processes.
+
+**How it showed.** A backup was taken with change 2 queued, and changes 2 and 3 were then squashed. Someone committed on an older main, pulled and pushed. The gate's refs and store were lost, and the backup was restored.
+Change 3 answered 410, "it did not land". Change 2 was queued again, and landed a second time once an admin had confirmed it.
+
+**Cause.** `Origin.landed_since` read trailers along one line of main, which left the first parent only if that did not lead to the backup's main. The puller's own commit does lead there if their clone is as new as the backup,
+so every landing behind the second parent was missed.
+
+**Fix.** None yet.
+
+**Test.** `tests/coordinator/test_restore_after_pull.py`, which is expected to fail.
