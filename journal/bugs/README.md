@@ -242,6 +242,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
 - [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
+- [new-rebased-head-sheds-refusal](new-rebased-head-sheds-refusal.md): A rebased copy of a refused commit landed after an approval of the commit beneath it
 - [new-reland-loses-author](new-reland-loses-author.md): Under squash, work that lands again loses its author and message
 - [new-remark-hides-deleted-line](new-remark-hides-deleted-line.md): A long comment hid that a deleted line was back, and the child landed
 - [new-reopened-stale-ref](new-reopened-stale-ref.md): On Gitea a reopened bottom did not hold what was pushed while it was closed
@@ -286,6 +287,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-undo-approved-during-landing](new-undo-approved-during-landing.md): An undo that is approved while its parent lands was missing from a diff
 - [new-undone-squash-unnoticed](new-undone-squash-unnoticed.md): A branch was merged without squashed work that main had undone
 - [new-unit-variables-and-old-confirm](new-unit-variables-and-old-confirm.md): Jobs inherited the unit's settings, and `--confirm` ended an old leader's freeze
+- [new-unreadable-bottom-in-a-private-fork](new-unreadable-bottom-in-a-private-fork.md): A top landed the old commit of an unreadable bottom in a private fork
 - [new-unreadable-bottom-moved-on](new-unreadable-bottom-moved-on.md): A top landed the commit of an unreadable bottom that had been closed or amended
 - [new-unreadable-calls](new-unreadable-calls.md): Turns at a port were off in silence if the worker could not read its job's memory
 - [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node

@@ -53,6 +53,15 @@ def test_approving_a_commit_beneath_a_rebased_copy_is_no_answer(github_team, fix
     assert "has requested changes" in refusal_on(github_team, last)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any later approval takes it off the head")
+def test_approving_a_commit_beneath_a_rebased_head_is_no_answer(github_team, fix):
+    beneath = github_team.project.branch("reworded", {"fix": "reworded"}, push=False)
+    copy = fix.push({"refused": "1"}, on=beneath)
+    fix.review(commit_id=beneath)
+    fix.merge_by_hand()
+    assert "has requested changes" in refusal_on(github_team, copy)
+
+
 def test_a_correction_that_was_dropped_is_no_answer(github_team, fix):
     fix.review(commit_id=fix.push({"mended": "1"}, on=fix.refused))
     last = fix.push({"last": "1"}, on=fix.refused)

@@ -179,6 +179,17 @@ def break_paths(proxy, pattern):
     proxy.before = fail
 
 
+def status_of_approval(team, pull):
+    """Once the gate is up."""
+
+    def answer():
+        request = {"commit": pull.commit, "key": f"pull-{pull.number}"}
+        status, reply = team.api.send("POST", "/v1/changes", request, team.gate.cluster.token("approver"))
+        return status if status not in (0, 503) or "does not answer" in str(reply) else None
+
+    return until(answer)
+
+
 NO_HEAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list lacks a closed one's head")
 
 
@@ -203,15 +214,22 @@ def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newe
     paths = {"timeline": "/issues/{}/timeline", "pull": "/(pulls|issues)/{}", "ref": "/refs/pull/{}/"}
     break_paths(newer, paths[failing].format(bottom.number))
     team.gate.cli("up")
-
-    def answer():
-        request = {"commit": top.commit, "key": "top"}
-        status, reply = team.api.send("POST", "/v1/changes", request, team.gate.cluster.token("approver"))
-        return status if status not in (0, 503) or "does not answer" in str(reply) else None
-
-    assert until(answer) == 503
+    assert status_of_approval(team, top) == 503
     newer.before = lambda path: None
     assert f"it is built on #{bottom.number}" in top.approve_by_token()[1]["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the timeline shows its earlier head")
+def test_a_top_waits_for_an_unreadable_bottom_that_was_amended_in_a_private_fork(gitea_team, newer):
+    team, newer.version = gitea_team, "1.25.5"
+    team.start(connected=True)
+    team.gate.kill("coordinator-1")
+    bottom = team.open_from_fork("bottom")
+    top = team.open("top", on=bottom.commit)
+    bottom.push_to_fork(team.project.branch("amended", push=False))
+    break_timeline(newer, bottom.number)
+    team.gate.cli("up")
+    assert status_of_approval(team, top) in (409, 503)
 
 
 @pytest.mark.parametrize("is_on_a_line", [True, False])
