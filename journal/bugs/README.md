@@ -248,6 +248,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-reopened-stale-ref](new-reopened-stale-ref.md): On Gitea a reopened bottom did not hold what was pushed while it was closed
 - [new-resent-retry-drops-sibling](new-resent-retry-drops-sibling.md): A retry that was sent again left a failed sibling out
 - [new-restore-changes-verdict](new-restore-changes-verdict.md): A restore lost an approval, and changed three kinds of verdict
+- [new-restore-fails-relanding](new-restore-fails-relanding.md): After an upgrade, a restore failed a change that landed forced-off work again on purpose
 - [new-restore-garbles-figures](new-restore-garbles-figures.md): A restore garbled waits, projects and trends
 - [new-restore-guess-blames](new-restore-guess-blames.md): A restore failed a good change for a landing that no build of it had shown
 - [new-restore-leads](new-restore-leads.md): Six ways in which a restore or an old store went wrong
@@ -292,6 +293,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-unreadable-calls](new-unreadable-calls.md): Turns at a port were off in silence if the worker could not read its job's memory
 - [new-unreadable-token-file](new-unreadable-token-file.md): A token file that was unreadable for a moment ended every node
 - [new-up-cannot-mend](new-up-cannot-mend.md): `up` could not mend a gate that had no leader
+- [new-upgrade-brings-back-forced-off](new-upgrade-brings-back-forced-off.md): A top that was queued across the upgrade brought back its forced-off bottom
 - [new-upgraded-dry-run-keeps-nothing](new-upgraded-dry-run-keeps-nothing.md): An upgraded dry run kept no copy of the commits that it had queued
 - [new-verdict-names-innocent-partner](new-verdict-names-innocent-partner.md): A verdict named an innocent change as the partner
 - [new-verdict-starves-in-long-queue](new-verdict-starves-in-long-queue.md): In a queue of thousands, the first change was never failed

@@ -37,7 +37,7 @@ class LostDiffs:
         if not state.queue:
             return ()
         first = min(state.queue)
-        upgraded = _first_id_since_upgrade(endings)
+        upgraded = first_id_since_upgrade(endings)
         beside = [each for each in endings if first < (each.change.next_change or upgraded)]
         knows_main = state.main and not state.took_over
         bases = [state.main, *self._bases] if knows_main else self._mains_before(first, endings)
@@ -70,7 +70,7 @@ class LostDiffs:
     def _mains_before(self, first: int, endings: Sequence[Ending]) -> Iterator[str]:
         """For a new store: main before the change `first` was approved, and the bases that were in use."""
         earlier = [
-            each.change for each in endings if each.change.merged_as and first_later_id(each.change) <= first
+            each.change for each in endings if each.change.merged_as and _first_later_id(each.change) <= first
         ]
         last = max(earlier, key=lambda change: (change.next_change, change.ended_at or 0), default=None)
         yield (last and last.merged_as) or self._state.changes[first].commit
@@ -95,11 +95,11 @@ def with_failure(ending: Ending) -> Ending:
     return replace(ending, failed_with=(Span(build.base, main, of_main=True),))
 
 
-def _first_id_since_upgrade(endings: Sequence[Ending]) -> float:
+def first_id_since_upgrade(endings: Sequence[Ending]) -> float:
     """An earlier release's endings don't say who was queued, but they came before all of this release's."""
     last_old = max((each.change.id for each in endings if not each.change.next_change), default=0)
     return min((id for each in endings if (id := each.change.next_change) > last_old), default=math.inf)
 
 
-def first_later_id(ended: Change) -> float:
+def _first_later_id(ended: Change) -> float:
     return ended.next_change or math.inf

@@ -11,7 +11,7 @@ from tollgate.base.errors import Conflict
 from tollgate.coordinator.landing import orders
 from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lineage import is_cherry_picked, next_change_of
-from tollgate.coordinator.landing.lost_diffs import LostDiffs, first_later_id, with_failure
+from tollgate.coordinator.landing.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
 from tollgate.coordinator.landing.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
@@ -221,11 +221,11 @@ class Recovery:
 
     async def approve(self, pins: Sequence[Pin], endings: Sequence[Ending] = ()) -> None:
         """Queues those whose id and key are new here, and whose commit is not queued."""
-        merges = sorted(
-            (each.change for each in endings if each.change.state == "merged"), key=first_later_id
-        )
+        upgraded = first_id_since_upgrade(endings)
+        merged = (each.change for each in endings if each.change.state == "merged")
+        merges = sorted((each.next_change or upgraded, each.covers) for each in merged)
         # By commit, the first id that is known to have been given after it last landed.
-        landed_before = {commit: first_later_id(each) for each in merges for commit in each.covers}
+        landed_before = {commit: later_id for later_id, covers in merges for commit in covers}
         # A pin whose push got no answer was not acknowledged, and a later one has its key or its id.
         in_order = sorted(pins, key=lambda pin: (pin.epoch, pin.approval.id, -len(pin.approval.covers)))
         by_id = {pin.approval.id: pin.approval for pin in in_order}

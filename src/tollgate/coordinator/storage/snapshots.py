@@ -15,7 +15,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.storage.archive import Archive, build_rows, change_rows, require_format
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.coordinator.storage.upgrade import recall_failures, upgrade_snapshot
+from tollgate.coordinator.storage.upgrade import recall_failures, recall_landings, upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.records import Elected, Record, record_decoder
 from tollgate.core.state import State
@@ -53,7 +53,8 @@ async def load_snapshot(store: Store) -> State:
             getattr(state, table).update(getattr(part, table))
         await asyncio.sleep(0)
     upgrade_snapshot(state, first_line)
-    await recall_failures(state, Archive(store, state))
+    await recall_failures(state, archive := Archive(store, state))
+    await recall_landings(state, archive)
     return state
 
 

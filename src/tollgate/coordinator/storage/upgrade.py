@@ -12,7 +12,7 @@ from tollgate.core.bases import oldest_in_use
 from tollgate.core.model import Change, Debt, Pause, Span
 from tollgate.core.state import State
 
-# So many of the latest ids are searched for failed changes, and so many at a time.
+# So many of the latest ids are searched for ended changes, and so many at a time.
 RECALLED_IDS, IDS_AT_ONCE = 20_000, 1000
 
 
@@ -99,6 +99,27 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
         for id in state.queue:
             note_needs(state, state.changes[id])
     _adopt_landings(state, msgspec.json.decode(first_line, type=_OldBases))
+
+
+async def recall_landings(state: State, archive: Archive) -> None:
+    """Before format 4, a queued change went on holding the commits that had merged since its approval."""
+    if state.format >= 4 or not state.queue:
+        return
+    ids = range(max(1, min(state.queue) - RECALLED_IDS), state.next_change)
+    for first in range(0, len(ids), IDS_AT_ONCE):
+        changes = await archive.changes(ids[first : first + IDS_AT_ONCE])
+        for merged in (each for each in changes if each.state == "merged"):
+            for commit in merged.covers:
+                _release(state, commit, merged.ended_at or 0)
+
+
+def _release(state: State, commit: str, merged_at: float) -> None:
+    """A change that was approved after that merge brings the commit back on purpose."""
+    for change in map(state.changes.__getitem__, state.holders.pop(commit, ())):
+        if change.approved_at > merged_at:
+            state.holders.setdefault(commit, []).append(change.id)
+        else:
+            change.times_reached += 1
 
 
 async def recall_failures(state: State, archive: Archive) -> None:
