@@ -13,4 +13,5 @@ The lookups of rights, teams and code owners had the same gap. I did not read th
 
 **Cost.** Looking up something that does not exist takes twice the calls: four, or six for a pull request. Such things are a deleted pull request, a team that someone is not in, and a place with no `CODEOWNERS`.
 
-**Failed attempts.** None. The paged lists of dependencies, of a fork's activity and of a reopened pull request's commits still ask once. I did not try to break those.
+**Failed attempts.** The first fix left out the paged lists. An independent, model-run tester of it timed an outage on the list of dependencies, and a blocked pull request landed, twice in two tries.
+That list is now asked for again too (`test_such_an_outage_hides_no_dependency`). The lists of a fork's activity and of a reopened pull request's commits still ask once, and nobody has tried to break those.

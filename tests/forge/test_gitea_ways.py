@@ -390,6 +390,22 @@ async def test_an_outage_that_ends_just_after_its_404_deletes_no_pull_request(
         assert (await forge_of(team, tmp_path, session).pull(pull.number)).state == "open"
 
 
+async def test_such_an_outage_hides_no_dependency(gitea_team, tmp_path, monkeypatch):
+    team, confirm = gitea_team, GiteaApi.confirm
+    pull, (owner, repo) = team.open("dependent"), team.repo.split("/")
+    link = {"owner": owner, "repo": repo, "index": team.new_issue()}
+    team.call(team.author, "POST", f"/issues/{pull.number}/dependencies", link)
+
+    async def end_the_outage_first(*arguments):
+        team.grant(team.bot, "admin")
+        await confirm(*arguments)
+
+    monkeypatch.setattr(GiteaApi, "confirm", end_the_outage_first)
+    team.call(team.owner, "DELETE", "/collaborators/gate")
+    async with client_session() as session:
+        assert "it depends on" in await forge_of(team, tmp_path, session)._open_dependency(pull.number)
+
+
 async def test_a_listing_gives_no_head_for_one_that_is_closed(gitea_team, tmp_path):
     closed, still_open = gitea_team.open("closed"), gitea_team.open("open")
     closed.edit(state="closed")

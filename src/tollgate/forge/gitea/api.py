@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -85,15 +85,16 @@ class GiteaApi:
 
     async def find(self, path: str, kind: type[T], within: str = "") -> T | None:
         """None if there is no such thing."""
-        reply = await self.look_up(path, 404, within=within)
-        return None if reply is None else _decode(reply, kind, path)
+        return await self.unless_refused(lambda: self.get(path, kind), 404, within=within)
 
-    async def look_up(self, path: str, *codes: int, within: str = "") -> bytes | None:
+    async def unless_refused(
+        self, read: Callable[[], Awaitable[T]], *codes: int, within: str = ""
+    ) -> T | None:
         """None if it is refused with one of these codes, while the repository and `within` answer."""
         # An outage may end between a refusal and the answer that confirms it.
         for _ in range(2):
             try:
-                return await self.send("GET", path)
+                return await read()
             except ForgeRefused as error:
                 await self.confirm(error, *codes)
             if within:

@@ -339,16 +339,17 @@ class GiteaForge:
 
     async def _open_dependency(self, number: int) -> str:
         path = f"{self._repo}/issues/{number}/dependencies"
-        try:
+
+        async def read() -> str:
             async for issue in self._api.paged(path, list[wire.Issue], list):
                 if issue.state == "open":
                     return f"it depends on #{issue.number}, which is open"
                 if issue.state != "closed":
                     return "it depends on an issue that the gate can't see: let its account read that issue"
-        except ForgeRefused as error:
-            # The repository has dependencies switched off.
-            await self._api.confirm(error, 404)
-        return ""
+            return ""
+
+        # A repository with dependencies switched off answers 404.
+        return await self._api.unless_refused(read, 404) or ""
 
 
 def _outline(pull: wire.PullRequest) -> Pull:

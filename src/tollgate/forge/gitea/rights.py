@@ -113,4 +113,4 @@ async def _in_any(api: GiteaApi, login: str, teams: list[wire.Team]) -> bool:
 
 
 async def _shows(api: GiteaApi, path: str) -> bool:
-    return await api.look_up(path, 403, 404) is not None
+    return await api.unless_refused(lambda: api.send("GET", path), 403, 404) is not None
