@@ -14,3 +14,5 @@ With no fault, a repeat of the request listed one change where the first answer 
 **Cost.** At most one more read of the history for each parent that needs no retry.
 
 **Failed attempts.** The first draft read each parent once for every child, which is the square of a stack's depth.
+The first fix then walked on from the parent's new approval, which forgets a grandparent once that has merged. An independent, model-run tester of it showed that a cousin was still left out.
+The walk now follows the old approvals (`test_and_its_cousin_once_their_root_has_merged`).

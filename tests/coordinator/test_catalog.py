@@ -178,6 +178,27 @@ async def test_a_retry_of_a_child_that_is_sent_again_still_brings_its_sibling(si
     ]  # fmt: skip
 
 
+async def test_and_its_cousin_once_their_root_has_merged(site):
+    await site.elect()
+    site.farm.held, host = True, site.host
+    root = await site.approve(host.commit(host.first, {"root": "root"}))
+    parent, uncle = [await site.approve(host.change(name), after=root.id) for name in "PU"]
+    child, cousin = [
+        await site.approve(host.change(f"C{each.id}"), after=each.id) for each in (parent, uncle)
+    ]
+    host.set_main(rival := host.commit(host.first, {"root": "in the way"}))
+    assert (await site.verdict(cousin.id)).reason == "parent"
+    host.set_main(cleared := host.commit(rival, {"root": None}))
+    await until(lambda: site.current.leader.engine.state.main == cleared)
+
+    await site.ask(lambda service: service.pause("so that only the root lands"))
+    begun = await retry(site, root.id, parent.id, uncle.id, alone=True)
+    await site.ask(lambda service: service.promote(begun[0].id, urgent=True))
+    site.farm.held = False
+    assert (await site.verdict(begun[0].id)).state == "merged"
+    assert cousin.commit in [change.commit for change in await retry(site, child.id)]
+
+
 @pytest.mark.parametrize("query", ["", "ending"])
 @pytest.mark.parametrize("limit", [1, 10])
 async def test_a_change_that_ends_during_a_listing_is_counted_once(site, monkeypatch, query, limit):

@@ -156,8 +156,8 @@ class Retry:
             # An earlier copy of this request may have got no further, and left that parent's other children.
             for parent in await self._changes([id for id in child.needs if id not in seen]):
                 seen.add(parent.id)
-                if parent.commit not in self._chosen and self._is_ours(latest := await self._latest(parent)):
-                    self._choose(latest, waiting)
+                if parent.commit not in self._chosen and self._is_ours(await self._latest(parent)):
+                    self._choose(parent, waiting)
 
     async def _add_children(self) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
