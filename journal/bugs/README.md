@@ -277,6 +277,7 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-stale-state-and-name](new-stale-state-and-name.md): A reopening during a reading voided a `/merge`, and a renamed gate repeated its comments
 - [new-stand-in-forgotten](new-stand-in-forgotten.md): A failure of a stand-in's test could be forgotten
 - [new-stray-with-reused-id](new-stray-with-reused-id.md): A stray process could outlive the search for it
+- [new-take-over-ends-a-pause](new-take-over-ends-a-pause.md): A take-over ended an admin's pause
 - [new-token-refused-for-twin](new-token-refused-for-twin.md): A token's approval was refused as nobody's head
 - [new-too-late-untold](new-too-late-untold.md): A `/cancel` that came during the push got no answer
 - [new-too-many-steps-to-trace](new-too-many-steps-to-trace.md): A good child is refused after a wide move or edit of its parent's files

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.coordinator.backups import elect_again, restore_into, take_backup
+from tests.coordinator.backups import elect_again, restore_into, resume, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, until
 from tests.git.rig import FENCE
 from tollgate.api.schemas import ApprovalRequest
@@ -136,6 +136,22 @@ async def test_a_second_gate_for_a_branch_is_refused_until_it_takes_over(site, o
     await other.check()
     await site.elect()
     await until_refused(site)
+
+
+async def test_a_take_over_keeps_a_pause_that_the_new_gate_has_acknowledged(site, other):
+    old = await site.elect()
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    await site.ask(lambda service: service.pause("over"))
+    await resume(site)
+    await old.kill()
+    away = site.host.path.rename(site.folder / "away")
+    await other.elect()
+    await other.ask(lambda service: service.pause("a freeze"))
+    away.rename(site.host.path)
+    await until_refused(other)
+    await take_over(other)
+    await other.change(1)
+    assert await other.paused() == "a freeze"
 
 
 async def test_a_gate_that_is_taken_over_while_it_runs_stops_and_does_not_take_the_branch_back(site, other):

@@ -46,7 +46,8 @@ def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
     if told.freeze != own.freeze:
         if freeze := told.freeze:
             yield r.Paused(now, freeze.reason, by=freeze.by, came_back=True)
-        else:
+        # Another gate's admins have not ended a pause that was given to this one.
+        elif not state.took_over:
             yield r.Resumed(now, ended=("admin",), named=True)
     for machine in sorted({*told.drained} ^ {*own.drained}):
         yield r.Drained(now, machine, machine not in own.drained)
