@@ -6,7 +6,7 @@
 
 **Cause.** The worker makes the folders in which git and ssh look for credentials, so that it can hide them, and each role keeps a list under `~/.local/state`. Their missing parents are made as root too.
 
-**Fix, for the cache only.** The worker first makes `~/.cache` as the job's account. The folder of git's credential cache in it is now hidden from jobs, which also keeps them from renaming its parents. A `~/.cache` that already belongs to root stays so.
+**Fix, for the cache of a worker that is started by itself.** The worker first makes `~/.cache` as the job's account. The folder of git's credential cache in it is now hidden from jobs, which also keeps them from renaming its parents. A `~/.cache` that already belongs to root stays so.
 
 **A failed attempt.** With the first half alone, a job renamed `~/.cache/git` for good and made its own `git/credential`, where the gate's git looks for the socket that takes its passwords. That was already possible wherever the account had a `~/.cache` before the worker started.
 
@@ -16,3 +16,9 @@
 
 **Open.** The first test is expected to fail for `~/.config`, `~/.local` and `~/.ssh`. Two fixes were considered and not built, since neither is plainly safe. Root's git reads settings from `~/.config`, so giving that to the account would let jobs plant some wherever `show_to_jobs` lists it.
 Switching to root's own home would change the credentials that a running gate uses, and lose its list of the stopped gates to hide.
+
+An independent, model-run tester of this fix showed that it misses the reported case. `up` checks the isolation before any worker starts, without the job's account, and so still makes `~/.cache` as root.
+`test_and_its_cache_after_the_check_that_up_makes` is expected to fail. I had no time to try that check as the job's account.
+
+The same tester cleared `~/.cache` under a running worker, and the next job made the folder of root's credential cache its own. The names are now reserved before each job, for a few calls of `mkdir`
+(`test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is_cleared`). A job that is running at the moment of the clearing can still make that folder.

@@ -49,7 +49,11 @@ LISTED = {
     ),
     "worker/sandbox/credentials.py": (
         (SANDBOX, CREDENTIALS),
-        ("a job can't plant git settings", "self._reserve_names()", "pass"),
+        (
+            "a job can't plant git settings",
+            '        for folder in (self._home / ".ssh",',
+            '        return\n        for folder in (self._home / ".ssh",',
+        ),
         ("what git's settings name is hidden", " | self.git.named", ""),
         ("what ssh's settings name is hidden", " | self._ssh.named", ""),
     ),

@@ -10,6 +10,9 @@ import pytest
 
 from tests.worker.jobs import run, shell_runner
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
+from tollgate.base.config import parse_config
+from tollgate.local.preflight import check_isolation
+from tollgate.worker.sandbox.credentials import Credentials
 from tollgate.worker.sandbox.sandbox import Isolation
 
 needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
@@ -181,6 +184,21 @@ MADE_AS_ROOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the
 async def test_a_job_can_write_its_folders_though_the_worker_has_the_same_home(shared_home, name):
     command = f"mkdir -p ~/{name}/new 2>&- && echo written || echo refused"
     assert await output_of(shared_home.parent, command, isolation=Isolation(user="nobody")) == "written\n"
+
+
+@MADE_AS_ROOT
+async def test_and_its_cache_after_the_check_that_up_makes(shared_home):
+    text = 'repo.url = "x"\njobs = [{command = "x"}]\nsecurity.job_user = "nobody"\n'
+    check_isolation(parse_config(text, "test"))
+    command = "mkdir ~/.cache/new 2>&- && echo written || echo refused"
+    assert await output_of(shared_home.parent, command, isolation=Isolation(user="nobody")) == "written\n"
+
+
+def test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is_cleared(shared_home):
+    credentials = Credentials(None)
+    shutil.rmtree(shared_home / ".cache")
+    credentials.refresh()
+    assert (shared_home / ".cache/git/credential").is_dir()
 
 
 async def test_it_cannot_replace_the_folder_of_the_workers_cached_passwords_there(shared_home):

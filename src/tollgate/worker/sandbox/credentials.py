@@ -55,6 +55,8 @@ class Credentials:
         self._read_settings()
 
     def refresh(self) -> None:
+        # Someone may have cleared them.
+        self._reserve_names()
         if self._stamps() != self._stamps_when_read:
             self._read_settings()
 
