@@ -121,7 +121,7 @@ FORMS = {
     "an unknown encoding": (b"Caf\xe9\n", b"Ren\xe9 <r@x> 1 +0100", b"encoding none-such\n"),
     "no encoding": (b"Caf\xe9\n", b"Ren\xe9 <r@x> 1 +0100"),
     "no name or address": (b"Fix it\n", b" <> 0 -0000"),
-    "punctuation and a far date": (b"Fix it\n", b'"Ada, Jr." <.ada.> 99999999999 +9999'),
+    "punctuation and a far date": (b"Fix it\n", b'"Ada, Jr." <.ada.> 99999999999 +2359'),
     "an odd zone": (b"Fix it\n", b"Ada <a@x> 1000000000 -0075"),
 }
 
