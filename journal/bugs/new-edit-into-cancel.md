@@ -9,7 +9,7 @@
 **Fix, in part.** The webhook of an edit has both texts and the time of the edit. If the edit made the `/cancel`, the gate keeps it under that time.
 
 **Still open.** If Gitea's webhook is lost, the gate has only the timeline. That does not say what the comment was before, so dating by the last edit would let a corrected typo in an old `/cancel` withdraw a later request.
-I did not build that, though it errs on the safe side.
+I did not build that, though it errs on the safe side. An independent, model-run tester of the fix showed that it also misses the text of a review on GitHub, whose webhook the gate does not read for commands (`test_so_does_an_older_review_on_github`, expected to fail).
 
 **Test.** `test_an_older_comment_that_is_edited_into_a_cancel_withdraws`. Its case with no webhook is expected to fail.
 

@@ -8,8 +8,9 @@
 
 **Fix.** A squash takes the present time in place of such a date.
 
-**Test.** `test_a_squash_does_not_keep_a_date_past_the_year_9999`.
+**Test.** `test_a_squash_does_not_keep_a_date_that_gitea_cannot_show`.
 
 **Cost.** That date is lost.
 
-**Failed attempts.** None. I did not try a push from outside with such a date, or a time zone of over 24 hours, which a squash keeps. Either may have the same effect.
+**Failed attempts.** The first fix kept any time zone. An independent, model-run tester of it stopped the gate in the same way with `+2400`, so a zone of a day or more is now treated alike.
+One test had required a squash to keep `+9999`, and now has `+2359`. Nobody tried a push from outside with such a date, which may have the same effect.

@@ -168,6 +168,24 @@ def test_an_older_comment_that_is_edited_into_a_cancel_withdraws(new_team, is_he
     pull.queued()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a comment's webhook dates the edit")
+def test_so_does_an_older_review_on_github(github_team):
+    team = github_team
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("second-thoughts")
+    review = pull.review(event="COMMENT", body="Hm.")
+    seconds_pass()
+    pull.review()
+    id = pull.queued()["id"]
+    with team.repo.lock:
+        review |= {"body": "/cancel", "lastEditedAt": team.repo.clock.stamp()}
+        news = {"review": {"state": "commented", "body": "/cancel"}, "changes": {"body": {"from": "Hm."}}}
+        team.repo._changed(pull.model, "rob", "edited", "pull_request_review", **news)
+    team.gate.release()
+    assert team.api.endings(id) == ["withdrawn"]
+
+
 def test_a_command_that_was_refused_does_not_come_alive(team):
     early, closed = linted(team, "no-right"), linted(team, "was-closed")
     early.say("/merge", team.reader)

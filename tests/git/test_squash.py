@@ -140,8 +140,9 @@ async def test_a_squash_shows_what_its_original_showed(host, leader):
     host.git("fsck", "--strict")
 
 
-async def test_a_squash_does_not_keep_a_date_past_the_year_9999(host, leader):
-    await squash(leader, authored(host, host.main, b"Fix it\n", b"Ada <a@x> 1700000000000 +0000"))
+@pytest.mark.parametrize("date", [b"1700000000000 +0000", b"5 +2400", b"5 -2360", b"5 +9999"])
+async def test_a_squash_does_not_keep_a_date_that_gitea_cannot_show(host, leader, date):
+    await squash(leader, authored(host, host.main, b"Fix it\n", b"Ada <a@x> " + date))
     assert shown(host, "main", "%an") == b"Ada"
     assert abs(int(shown(host, "main", "%at")) - int(shown(host, "main", "%ct"))) < 60
 

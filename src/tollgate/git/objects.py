@@ -23,6 +23,7 @@ CACHED_OBJECTS = 1000
 CACHED_TREE_BYTES = 64 * 2**20
 # Python has codecs of these names, which git does not know. They take quadratic time.
 _NO_CHARACTER_SETS = ("punycode", "idna")
+_DATE = re.compile(rb"\s*(\d{1,20}) [+-](\d\d)(\d\d)")
 _LATEST_DATE = 253_402_200_000
 _HEADER = re.compile(rb"^(tree|parent|author|committer|encoding) (.*)", re.M)
 
@@ -120,11 +121,14 @@ class Objects:
         return f"<{self._committer[1]}>".encode() in self.commit(commit).committer
 
     def author_date_of(self, commit: str) -> bytes:
-        """All that follows the address, however odd. Now, if that is past the year 9999 in any zone."""
+        """All that follows the address. Now, if that is past the year 9999, or its zone is a day or more."""
         date = self.commit(commit).author.rpartition(b">")[2]
         # Gitea can't show a branch whose tip has such a date, and the gate needs that to read its rules.
-        seconds = re.match(rb"\s*0*(\d{1,20})", date)
-        return b" %d +0000" % time.time() if seconds and int(seconds[1]) > _LATEST_DATE else date
+        if parts := _DATE.match(date):
+            seconds, hours, minutes = map(int, parts.groups())
+            if seconds > _LATEST_DATE or hours + minutes // 60 >= 24:
+                return b" %d +0000" % time.time()
+        return date
 
     def target_of(self, tag: str) -> str:
         return self.read(bytes.fromhex(tag)).removeprefix(b"object ")[:40].decode()
