@@ -16,3 +16,7 @@ I did not build that, though it errs on the safe side. An independent, model-run
 **Cost.** None.
 
 **Failed attempts.** None.
+
+**Two more finds of a second such tester.** The edit counts as the writer's and not the editor's, so a reader's comment can't be made into a `/cancel` (`test_so_does_a_readers_comment_that_the_author_edits`, expected to fail).
+And under load, a `/merge` two seconds after a `/cancel` was neither queued nor answered in 2 of 19 cases, against 0 of 32 before this fix. One of the two had a plain `/cancel`.
+By the code, such a `/merge` is spent if it comes before the last look has withdrawn the change. Nobody forced that order, so it has no test.

@@ -13,4 +13,4 @@
 **Cost.** That date is lost.
 
 **Failed attempts.** The first fix kept any time zone. An independent, model-run tester of it stopped the gate in the same way with `+2400`, so a zone of a day or more is now treated alike.
-One test had required a squash to keep `+9999`, and now has `+2359`. Nobody tried a push from outside with such a date, which may have the same effect.
+One test had required a squash to keep `+9999`, and now has `+2359`. A second tester found that Gitea 1.25 fails only on zones of 24 hours, and copes with `+2500` and `+9999`, so the rule is wider than that release needs. Nobody tried a push from outside with such a date, which may have the same effect.

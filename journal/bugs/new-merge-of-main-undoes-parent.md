@@ -19,3 +19,6 @@ The tester's random test, which had found 7 wrong slots in 274 landings, found n
 A good branch that holds such a merge is refused if it also differs from git's result for another reason, such as a deliberate undoing of its parent. The second merge of main can drop that undoing, so the advice says to check the result.
 
 **Rejected on paper.** Refusing whenever the gate's tree differs from git's would refuse every top that undoes its parent on purpose. Asking whether a plain commit touched the file would miss a top that edits another of its lines.
+
+**The fix has a bug of its own.** An independent, model-run tester of it showed that a top which undoes its parent on purpose is refused, and that the advised merge drops that undoing (`test_a_mended_top_may_undo_its_parent_on_purpose`, expected to fail).
+The fix stays, since the old bug struck random stacks with no warning, and this one needs a deliberate undoing and tells the author to check the result.

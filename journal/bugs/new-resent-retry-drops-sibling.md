@@ -16,3 +16,5 @@ With no fault, a repeat of the request listed one change where the first answer 
 **Failed attempts.** The first draft read each parent once for every child, which is the square of a stack's depth.
 The first fix then walked on from the parent's new approval, which forgets a grandparent once that has merged. An independent, model-run tester of it showed that a cousin was still left out.
 The walk now follows the old approvals (`test_and_its_cousin_once_their_root_has_merged`).
+
+**Still open.** Another such tester showed that a repeat also takes children that were approved after the first request, once their parent has failed again. `test_a_retry_that_is_sent_again_brings_no_later_child` is expected to fail. I had no time to try a fix.

@@ -199,6 +199,24 @@ async def test_and_its_cousin_once_their_root_has_merged(site):
     assert cousin.commit in [change.commit for change in await retry(site, child.id)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes every child that failed since")
+async def test_a_retry_that_is_sent_again_brings_no_later_child(site):
+    await site.elect()
+    site.farm.held = True
+    parent = await site.approve(site.host.change("P"))
+    await site.ask(lambda service: service.withdraw(parent.id))
+    (again,) = await retry(site, parent.id)
+    child = await site.approve(site.host.change("C"), after=again.id)
+    await site.ask(lambda service: service.withdraw(again.id))
+    await site.verdict(child.id)
+    answer = await site.ask(
+        lambda service: service.retry(
+            RetryRequest(changes=[parent.id], key="once"), Caller("ann", "approver")
+        )
+    )
+    assert ([change.id for change in answer.changes], answer.skipped) == ([again.id], [])
+
+
 @pytest.mark.parametrize("query", ["", "ending"])
 @pytest.mark.parametrize("limit", [1, 10])
 async def test_a_change_that_ends_during_a_listing_is_counted_once(site, monkeypatch, query, limit):

@@ -186,6 +186,19 @@ def test_so_does_an_older_review_on_github(github_team):
     assert team.api.endings(id) == ["withdrawn"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as the reader's")
+def test_so_does_a_readers_comment_that_the_author_edits(github_team):
+    team = github_team
+    team.start(connected=True)
+    team.gate.hold()
+    pull = team.open("second-thoughts")
+    pull.review()
+    id = pull.queued()["id"]
+    pull.reword(pull.say("Is this safe?", team.reader), "/cancel")
+    team.gate.release()
+    assert team.api.endings(id) == ["withdrawn"]
+
+
 def test_a_command_that_was_refused_does_not_come_alive(team):
     early, closed = linted(team, "no-right"), linted(team, "was-closed")
     early.say("/merge", team.reader)

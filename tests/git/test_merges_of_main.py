@@ -113,6 +113,15 @@ async def test_a_top_lands_once_its_author_has_mended_that_merge(stack, host):
     assert stack.file("f") == LINES
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its deletion is put down to the merge")
+async def test_a_mended_top_may_undo_its_parent_on_purpose(stack, host):
+    bottom, middle, top = stack.on_main({"f": LINES}, {"n": "n\n"}, {"n": None, "a": "a\n"}, {"a": None})
+    await stack.land(bottom)
+    top = host.commit(stack.merge_main(top), {"n": None})
+    await stack.land(middle)
+    assert await stack.objection(top) is None
+
+
 # The file in the bottom, the middle and the top, and whether the top's merge of main has a conflict.
 ORDINARY = {
     "far lines": (edited(at3="a"), edited(at3="a", at9="b"), edited(at3="a", at9="b", at15="c"), False),
