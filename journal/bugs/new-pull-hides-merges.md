@@ -8,6 +8,10 @@ Change 3 answered 410, "it did not land". Change 2 was queued again, and landed 
 **Cause.** `Origin.landed_since` read trailers along one line of main, which left the first parent only if that did not lead to the backup's main. The puller's own commit does lead there if their clone is as new as the backup,
 so every landing behind the second parent was missed.
 
-**Fix.** None yet.
+The same pull hides that the gate's refs were set back, so a plain `resume` landed a withdrawn change, and an id was given twice. That case has no test of its own.
+
+**Fix.** None. One attempt followed both parents of a merge whose subject says that it merged the gated branch, unless the first parent had landings of the gate that the second lacked. It passed 209 nearby tests.
+It was left out, since it changes what every restore trusts, goes by a subject that anyone can write, and came too late for a tester. Its first version read every merge's subject, and blocked the leader for 4 seconds at 30,000 merges.
+Following every parent would take the landings of another branch's gate for this one's, since the trailers name no gate.
 
 **Test.** `tests/coordinator/test_restore_after_pull.py`, which is expected to fail.
