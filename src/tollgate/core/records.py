@@ -22,7 +22,7 @@ from tollgate.core.model import (
 )
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
-FORMAT = 4
+FORMAT = 5
 
 
 def _snake_case(name: str) -> str:
