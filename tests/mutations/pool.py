@@ -218,6 +218,8 @@ LISTED = {
         ("only the shell's status counts", "if child[0] == job:", "if True:"),
         ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
         ("a silent worker's job is killed", " or time.monotonic() >= self._deadline", ""),
+        ("a stopped job gets SIGTERM", "signal_groups(groups, signal.SIGTERM)", "pass"),
+        ("and its sandbox waits for it", "signal_groups([job], LINGER)", "{job}"),
         ("a live worker's job is not", "if message in (ALIVE, RUN):", "if False:"),
         (
             "a dead worker's job is killed",

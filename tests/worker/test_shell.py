@@ -14,7 +14,7 @@ import pytest
 
 from tests.pool.pids import NAME_SELF, pids_in
 from tests.pool.rig import alive, until
-from tests.worker.jobs import shell_runner, start
+from tests.worker.jobs import run, shell_runner, start
 from tollgate.base.errors import TollgateError
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Verdict
@@ -38,6 +38,15 @@ def isolation(request):
 async def reaper_of(folder):
     (job,) = await until(lambda: (folder / "shell").exists() and pids_in(folder / "shell"))
     return next(each.pid for each in psutil.Process(job).parents() if reaper.__file__ in each.cmdline())
+
+
+def worker_process(folder, command, isolation):
+    script = (
+        "import asyncio, pathlib, sys; from tests.worker.jobs import Isolation, start\n"
+        f"async def main(): await start(pathlib.Path(sys.argv[1]), sys.argv[2], {isolation})[0]\n"
+        "asyncio.run(main())"
+    )
+    return psutil.Popen([sys.executable, "-c", script, folder, command], cwd=Path(__file__).parents[2])
 
 
 def survivors(folder):
@@ -83,6 +92,47 @@ async def test_a_cancelled_job_is_gone_by_the_time_the_runner_returns(tmp_path, 
     assert not survivors(tmp_path)
 
 
+def holding_a_lock(folder, starter=""):
+    """A job whose script clears up on SIGTERM. That outlasts the job's own shell, and needs the reaper."""
+    (folder / "script").write_text(f"""
+        clear_up() {{
+            echo "FAILED clearing up"
+            while kill -0 $daemon; do sleep 0.02; done
+            {sys.executable} -S -c 'import socket; socket.socket().bind(("127.0.0.1", 0))' &&
+                rmdir $OUTSIDE/lock
+            exit 0
+        }}
+        trap clear_up TERM
+        daemon=$(setsid sleep 600 >/dev/null & echo $!)
+        mkdir $OUTSIDE/lock
+        sh -c '{NAME_SELF} > $OUTSIDE/shell; exec sleep 600'
+    """)
+    return f"{starter} sh $OUTSIDE/script; true"
+
+
+@pytest.mark.parametrize("starter", ["", "setsid --wait"])
+async def test_a_cancelled_job_may_give_back_its_lock(tmp_path, isolation, starter):
+    shell = shell_runner(
+        tmp_path, holding_a_lock(tmp_path, starter), isolation, test_pattern="^FAILED (?P<test>.+)"
+    )
+    output, reported = bytearray(), []
+    shell.report_failure = reported.append
+    job = asyncio.create_task(run(shell, output.extend))
+    await reaper_of(tmp_path)
+    job.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await job
+    assert not (tmp_path / "lock").exists()
+    assert b"FAILED clearing up" in output and not reported
+
+
+async def test_a_dead_workers_job_may_give_back_its_lock(tmp_path, isolation):
+    with worker_process(tmp_path, holding_a_lock(tmp_path), isolation) as worker:
+        await reaper_of(tmp_path)
+        worker.kill()
+    await until(lambda: not (tmp_path / "lock").exists())
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
 async def test_a_job_whose_reaper_is_stopped_is_killed_and_has_no_verdict(tmp_path, isolation, number):
     job, _ = start(tmp_path, BROOD + "sleep 600", isolation)
@@ -113,13 +163,7 @@ async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path, isolatio
 async def test_a_dead_workers_job_is_gone_before_the_next_checkout(
     tmp_path, monkeypatch, isolation, reaper_too
 ):
-    script = (
-        "import asyncio, pathlib, sys; from tests.worker.jobs import Isolation, start\n"
-        f"async def main(): await start(pathlib.Path(sys.argv[1]), sys.argv[2], {isolation})[0]\n"
-        "asyncio.run(main())"
-    )
-    command = [sys.executable, "-c", script, tmp_path, BROOD + "sleep 600"]
-    with psutil.Popen(command, cwd=Path(__file__).parents[2]) as worker:
+    with worker_process(tmp_path, BROOD + "sleep 600", isolation) as worker:
         its_reaper = psutil.Process(await reaper_of(tmp_path))
         worker.suspend()
         if reaper_too:

@@ -11,6 +11,7 @@ import fcntl
 import os
 import resource
 import shutil
+import signal
 import socket
 import stat
 import struct
@@ -21,7 +22,9 @@ from pathlib import Path
 Step = Sequence[str]
 
 # Process 1 of the sandbox. It is given the job's folder and command, and reaps the job's orphans.
-INIT = ("/bin/sh", "-c", 'echo >&0 && read -r _ && cd "$0" && "$@"; exit')
+INIT = ("/bin/sh", "-c", 'trap "sleep 60" URG; echo >&0 && read -r _ && cd "$0" && "$@"; exit')
+# Has it outlast the job's shell, whose children may still be clearing up. Bubblewrap ignores this signal.
+LINGER = signal.SIGURG
 MS_RDONLY, MS_NOSUID, MS_NODEV, MS_NOEXEC, MS_REMOUNT = 1, 2, 4, 8, 32
 MS_BIND, MS_REC = 1 << 12, 1 << 14
 NS_GET_USERNS = 0xB701

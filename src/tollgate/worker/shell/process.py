@@ -104,12 +104,12 @@ class JobProcess:
         await asyncio.wait([self._answer])
 
     async def end(self, seconds: float) -> bytes:
-        """Kills the job, and returns how it ended. Empty: the reaper failed, and the job may live on."""
+        """Stops the job, and returns how it ended. Empty: the reaper failed, and the job may live on."""
         if not self._is_over:
             self._is_over = True
             self._tell(reaper.KILL)
             try:
-                await asyncio.wait([self._answer], timeout=seconds)
+                await asyncio.wait([self._answer], timeout=reaper.GRACE_SECONDS + seconds)
             finally:
                 self._is_reusable = self._answer.done() and bool(self._answer.result())
                 if not self._is_reusable:

@@ -1,9 +1,9 @@
 """Stands between a worker and its job, so that no process of the job outlives either.
 
 It is run as a script, imports no library but the standard one, and runs one job after another. Its standard
-input is a socket to the worker, who sends a sign of life now and then. The job is killed on request, when
-that socket closes, as it does however the worker dies, or when it stays silent for a lease. As a subreaper,
-the reaper also inherits the daemons that a job leaves behind.
+input is a socket to the worker, who sends a sign of life now and then. The job is stopped on request, when
+that socket closes, as it does however the worker dies, or when it stays silent for a lease. It gets SIGTERM,
+and SIGKILL after a grace. As a subreaper, the reaper also inherits the daemons that a job leaves behind.
 """
 
 import contextlib
@@ -17,11 +17,12 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
-from tollgate.worker.sandbox.namespaces import furnish, line_to_init
+from tollgate.worker.sandbox.namespaces import LINGER, furnish, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
@@ -39,6 +40,9 @@ MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
+# Enough to give back a lock or delete half a file. A job that ignores SIGTERM holds its worker this long.
+GRACE_SECONDS = 3.0
+GRACE_POLL_SECONDS = 0.005
 # Says on its standard input that the launcher and the check have worked. Their failure blames no change.
 SHELL = ("/bin/sh", "-c", 'eval "$1" </dev/null && echo >&0 && exec /bin/sh -c "$0" </dev/null')
 
@@ -113,6 +117,42 @@ def children() -> list[int]:
     return found
 
 
+def groups_below(parent: int) -> Iterator[int]:
+    """The process groups of its descendants. A storm can't afford a scan of the machine for each job."""
+    for listing in Path(f"/proc/{parent}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            for child in map(int, listing.read_bytes().split()):
+                with contextlib.suppress(OSError):
+                    yield os.getpgid(child)
+                    yield from groups_below(child)
+
+
+def signal_groups(groups: Iterable[int], number: int) -> set[int]:
+    """Returns those that still have a process."""
+    reached = set()
+    for group in groups:
+        with contextlib.suppress(OSError):
+            os.killpg(group, number)
+            reached.add(group)
+    return reached
+
+
+def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: bool) -> None:
+    """Signals whole groups, which misses no fork, and spares the commands that a trap starts afterwards."""
+    groups, deadline = set(groups_below(os.getpid())), time.monotonic() + GRACE_SECONDS
+    if is_isolated:
+        # This group is the sandbox, whose end kills everything in it.
+        groups -= signal_groups([job], LINGER)
+    # The worker may have died, and a job that printed to a pipe with no reader would die too.
+    with Path(f"/proc/self/fd/{output}").open("rb"):
+        signal_groups(groups, signal.SIGTERM)
+        while (groups := signal_groups(groups, 0)) and time.monotonic() < deadline:
+            select.select(addresses.listeners, [], [], GRACE_POLL_SECONDS)
+            addresses.answer()
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(-1, os.WNOHANG)
+
+
 def kill_all(job: int) -> None:
     """Each child that dies hands its own children up to the reaper, until there are none."""
     with contextlib.suppress(ProcessLookupError):
@@ -151,6 +191,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         with its_input:
             is_watched = given["steps"] and widest_name != MACHINE
             job = addresses.start(launch, clients=widest_name < EVERY_ADDRESS) if is_watched else launch()
+        ending = INTERRUPTED
         try:
             if given["steps"]:
                 # The launcher itself may call an address, as a look-up of an account does.
@@ -163,6 +204,9 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         except Interrupted:
             ending = INTERRUPTED
         finally:
+            if ending == INTERRUPTED:
+                with contextlib.suppress(OSError):
+                    ask_to_end(job.pid, output, addresses, is_isolated=bool(given["steps"]))
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()

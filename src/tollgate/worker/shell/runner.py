@@ -209,7 +209,9 @@ class ShellRunner(Runner):
             data = await output.read(READ_BYTES)
             log(data)
             for start in range(0, len(data) or 1, MATCH_BYTES):
-                watch.feed(data[start : start + MATCH_BYTES])
+                # A test that fails because the job is being stopped says nothing of the tree.
+                if not stop.is_set():
+                    watch.feed(data[start : start + MATCH_BYTES])
                 self._bytes_read += min(MATCH_BYTES, len(data) - start)
                 if watch.failed:
                     stop.set()
