@@ -14,6 +14,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [controls](controls.md): Telling a broken change from an outage, whatever the job selects
 - [selective-jobs](selective-jobs.md): Which base a build gets
 - [what-a-diff-shows](what-a-diff-shows.md): Keeping every touched path, and every failed test, in a diff
+- [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds

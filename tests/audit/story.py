@@ -76,11 +76,11 @@ class Story:
         self.root = self.candidates = self.candidates + 1
         self.record("main_moved", commit=commit, tree=self.tree(self.files), root=self.root)
 
-    def configure(self, job: str) -> None:
+    def configure(self, job: str, **more: Any) -> None:
         self.job = job
         self.root = self.candidates = self.candidates + 1
         method = "squash" if self.squash else "merge"
-        self.record("configured", job=job, shards=2, merge_method=method, root=self.root)
+        self.record("configured", job=job, shards=2, merge_method=method, root=self.root, **more)
 
     def end_on_origin(self, change: int, state: str, **more: Any) -> None:
         ending = {"change": {"id": change, "commit": self.commits[change], "state": state} | more}

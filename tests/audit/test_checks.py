@@ -74,6 +74,13 @@ def test_squashed_siblings_merge_from_the_commit_that_they_share(tmp_path):
     assert story.audit().breaches == []
 
 
+def test_a_retry_on_a_newer_base_passes_if_the_jobs_run_all_tests(tmp_path):
+    story = Story(tmp_path)
+    story.configure("everything", runs_all_tests=True)
+    lands_a_retry_on_a_newer_base(story)
+    assert story.audit().breaches == []
+
+
 def test_a_carried_landing_passes(tmp_path):
     story = Story(tmp_path)
     a, b = story.approve(), story.approve()

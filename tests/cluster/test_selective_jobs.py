@@ -50,6 +50,15 @@ def test_a_rename_that_breaks_a_change_ahead_fails_though_that_one_lands_first(g
     gate.check_promises()
 
 
+def test_a_job_that_runs_all_tests_is_only_ever_given_real_commits_of_main(gate, project, tmp_path):
+    gate.job = f"git rev-parse origin/main >>{tmp_path}/bases; sh a/test.sh && sh b/test.sh"
+    api = gate.up(settings="[[jobs]]\nruns_all_tests = true")
+    good, broken = api.approve(edits(project, 1)[0]), api.approve(project.branch("b", {"b/test.sh": "false"}))
+    assert api.endings(good, broken) == ["merged", "failed"]
+    assert set((tmp_path / "bases").read_text().split()) <= {project.root, api.change(good)["merged_as"]}
+    gate.check_promises()
+
+
 def test_such_a_rename_fails_though_a_push_voids_the_build_that_showed_it(gate, project, tmp_path):
     """The pause holds its verdict back until after the push, but lets the urgent caller land."""
     caller = project.branch("caller", {"a/test.sh": "test -e b/old\n"})

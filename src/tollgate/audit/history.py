@@ -41,6 +41,8 @@ class Candidate:
 class Era:
     """A time in which only the gate moved main, with one job definition."""
 
+    # Its jobs declare that they run every test, whatever the diff.
+    runs_all_tests: bool = False
     landed: list[int] = field(default_factory=list)
     # For each commit that main has left behind: how many changes had landed with it.
     landed_by: dict[str, int] = field(default_factory=dict)
@@ -65,7 +67,9 @@ class Build:
 
     @property
     def landed_by_base(self) -> int:
-        """The fewer, the more changes its job's diff holds."""
+        """The fewer, the more changes' tests it runs."""
+        if self.era.runs_all_tests:
+            return 0
         return int(self.landed_before - self.planned.get("landed_since", 0))
 
     @property
@@ -301,7 +305,7 @@ class History:
         self.main, self.first_main = commit, self.first_main or commit
 
     def _begin_era(self, root: int, tree: str | None) -> None:
-        self.root, self.era = root, Era()
+        self.root, self.era = root, Era(bool(self.configured and self.configured.get("runs_all_tests")))
         self.candidates[root] = Candidate(tree=tree)
 
     def _end(

@@ -81,6 +81,10 @@ class Job(Section, frozen=True, kw_only=True):
     # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
     junit: str | None = None
     runner: Name = "shell"
+    # Every build runs every test, with no selection and no cached results. If all jobs say so, no base is
+    # made and no change owes tests. It is off since a job that does select could then land a broken change.
+    # Turn it on for any job of which it is true. See journal/jobs-that-run-everything.md.
+    runs_all_tests: bool = False
 
     def __post_init__(self) -> None:
         for key in ("failure_pattern", "test_pattern"):
@@ -251,6 +255,10 @@ class Config(Section, frozen=True, kw_only=True):
     def shards(self) -> int:
         """Workers that one build holds."""
         return sum(job.shards for job in self.jobs)
+
+    @property
+    def runs_all_tests(self) -> bool:
+        return all(job.runs_all_tests for job in self.jobs)
 
     @property
     def dashboard_url(self) -> str:

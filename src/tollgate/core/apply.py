@@ -115,6 +115,7 @@ def apply(state: State, record: r.Record) -> None:
             if record.job != state.job:
                 state.passes.clear()
             state.job, state.merge_method = record.job, record.merge_method
+            apply_bases.configured(state, record)
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
         case r.Elected():

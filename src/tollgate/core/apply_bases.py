@@ -2,14 +2,24 @@
 
 from tollgate.core import apply_debts, bases
 from tollgate.core.model import Base, Build, Change, SlowLanding, Span
+from tollgate.core.records import Configured
 from tollgate.core.state import State
 
 # A straggler or a slow machine takes up to about three times as long as usual.
 SLOW_FACTOR = 4
 
 
+def configured(state: State, record: Configured) -> None:
+    state.runs_all_tests = record.runs_all_tests
+    if state.runs_all_tests:
+        state.failed_bases.clear()
+        apply_debts.forget_all(state)
+
+
 def note_base(state: State, build: Build) -> None:
     """Brings `oldest_base` up to date for a build that was planned, or has ended."""
+    if state.runs_all_tests:
+        return
     for each in state.lineage(state.candidates[build.candidate], state.root.depth):
         binding = (build for build in state.chain_builds(each) if build.live or build.binds)
         oldest = min([*map(Base.of, binding), *state.bases_on_top(each)], default=None)
@@ -21,7 +31,7 @@ def note_base(state: State, build: Build) -> None:
 def bind(state: State, failed: Build) -> None:
     """A test has failed in this build. What it selected stays with its changes, whatever becomes of it."""
     candidate = state.candidates[failed.candidate]
-    if failed.kind != "chain" or candidate.void or candidate is state.root:
+    if state.runs_all_tests or failed.kind != "chain" or candidate.void or candidate is state.root:
         return
     lineage = list(state.lineage(candidate, state.root.depth))
     # Any change in it may be the cause, back to the last that has passed.
@@ -35,7 +45,7 @@ def bind(state: State, failed: Build) -> None:
 
 def planned(state: State, build: Build) -> None:
     note_base(state, build)
-    if build.kind == "chain":
+    if build.kind == "chain" and not state.runs_all_tests:
         apply_debts.planned(state, build)
 
 
@@ -49,6 +59,8 @@ def change_left(state: State, change: Change) -> None:
 
 def caught_up(state: State) -> None:
     """Any queued change may have failed in the lost records."""
+    if state.runs_all_tests:
+        return
     base = bases.of_main(state) if state.main else Base(0, "")
     for id in state.queue:
         _keep_base(state, id, base)
@@ -75,7 +87,7 @@ def landed(state: State, passed: Build, onto: str) -> None:
     """
     usual = max(state.trend.median_run_seconds, state.landed_seconds)
     state.landed_seconds = seconds = passed.seconds
-    if seconds > SLOW_FACTOR * usual:
+    if seconds > SLOW_FACTOR * usual and not state.runs_all_tests:
         on_top = (build for each in state.subtree(state.root) for build in state.chain_builds(each))
         if not any(build.state == "passed" and build.seconds < seconds / 2 for build in on_top):
             state.slow_landing = SlowLanding(Base(state.root.depth, state.main), seconds, onto)

@@ -125,10 +125,15 @@ def _remember_failures(state: State, change: Change) -> None:
 
 
 def keep_failed_with(state: State, commit: str, spans: Sequence[Span]) -> None:
-    if spans:
+    if spans and not state.runs_all_tests:
         state.failed_with[commit] = debts.merged(spans)
     if len(state.failed_with) > REMEMBERED_FAILURES:
         del state.failed_with[next(iter(state.failed_with))]
+
+
+def forget_all(state: State) -> None:
+    for owed in (state.debts, state.departed, state.failed_with, state.widened):
+        owed.clear()
 
 
 def forget_departed(state: State) -> None:
@@ -139,7 +144,7 @@ def forget_departed(state: State) -> None:
 
 def caught_up(state: State, left: Sequence[Span], widened: Mapping[int, Sequence[Span]]) -> None:
     """Any queued change may have failed in the lost records, with any that were then ahead of it."""
-    if not state.queue:
+    if state.runs_all_tests or not state.queue:
         return
     if left:
         _depart(state, LEFT_IN_LOST_RECORDS, left)

@@ -8,6 +8,8 @@ What an older base can't show is left to `debts`.
 
 An old base also keeps a slow change's tests in the run after it has landed. So it is kept only where a
 failure, or a build that may yet fail, calls for it.
+
+None of this applies if every job declares `runs_all_tests`. A chain build's base is then main.
 """
 
 from collections.abc import Iterator
@@ -28,6 +30,8 @@ def of_main(state: State) -> Base:
 
 def oldest_in_use(state: State) -> Base | None:
     """By a failure of a queued change, or by a chain build that may yet fail."""
+    if state.runs_all_tests:
+        return None
     live = (
         each for each in state.live() if each.kind == "chain" and not state.candidates[each.candidate].void
     )
@@ -40,6 +44,8 @@ def of_chain_build(state: State, candidate: Candidate, max_carry: int) -> Base:
     That includes the nearest one that is still running. Main moves every few seconds in a busy queue, so
     otherwise the next build could hardly ever carry a flake.
     """
+    if state.runs_all_tests:
+        return of_main(state)
     carried = _carried(state, candidate, max_carry)
     may_bind = (each for each in {*_that_may_bind(state, candidate, max_carry)} if not state.is_slow(each))
     base = min(filter(None, [required(state, candidate, max_carry), candidate.oldest_base, *may_bind]))

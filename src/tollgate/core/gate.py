@@ -150,8 +150,9 @@ class Gate:
             ledger.write(r.MainMoved(now, commit, tree, state.next_candidate))
             ledger.cancel_void(scouts_too=True)
         if not self._is_configured():
-            job, method = self._config.job_digest, self._config.repo.merge_method
-            ledger.write(r.Configured(now, job, self._config.shards, method, state.next_candidate))
+            config, root = self._config, state.next_candidate
+            job, method = config.job_digest, config.repo.merge_method
+            ledger.write(r.Configured(now, job, config.shards, method, root, config.runs_all_tests))
         self.pauses.end(*MAIN_IN_DOUBT)
         self._main_is_fresh = True
 

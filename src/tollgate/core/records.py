@@ -48,6 +48,8 @@ class Configured(Fact, frozen=True):
     merge_method: str
     # The candidate that stands for main from now on.
     root: int
+    # Every job declares that each build really runs every test.
+    runs_all_tests: bool = False
 
 
 class MainMoved(Fact, frozen=True):

@@ -91,7 +91,7 @@ def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tupl
 def mends_as_a_stack(state: State, changes: Sequence[int]) -> bool:
     """The parents of a red main's fix fail without it. Its commit holds theirs, so one squash lands all."""
     *parents, fix = map(state.changes.__getitem__, changes)
-    have_failed = all(each.id in state.failed_bases for each in parents)
+    have_failed = all(map(state.has_failed, parents))
     return state.health == "red" and have_failed and {each.commit for each in parents}.issubset(fix.covers)
 
 

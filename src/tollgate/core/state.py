@@ -66,6 +66,8 @@ class State(Struct, kw_only=True):
     root_id: int = 0
     job: str = ""
     merge_method: str = ""
+    # Of the last `Configured`. A result then depends on the tree alone, so no bases or debts are kept.
+    runs_all_tests: bool = False
     landing: Landing | None = None
 
     # The ids of the queued changes, in order.
@@ -224,6 +226,12 @@ class State(Struct, kw_only=True):
             if build.state == "passed" and self.can_land(build, candidate):
                 return build
         return None
+
+    def has_failed(self, change: Change) -> bool:
+        """Whether a queued change may have failed a chain build."""
+        if self.runs_all_tests:
+            return any(build.kind == "chain" and build.binds for build in self.builds_of(change))
+        return change.id in self.failed_bases
 
     def is_slow(self, base: Base | None) -> bool:
         """Whether a diff from this base holds the slow landing."""

@@ -29,7 +29,7 @@ class _Work(NamedTuple):
 class JobBases:
     def __init__(self, state: State, mirror: Mirror, merger: Merger) -> None:
         self._state, self._mirror, self._merger = state, mirror, merger
-        self.moves = Moves(mirror)
+        self._moves = Moves(mirror)
         # By build.
         self._made: dict[int, str] = {}
         mirror.maintenance.in_use["bases"] = lambda: list(self._made.values())
@@ -39,6 +39,8 @@ class JobBases:
 
     async def base_of(self, build: Build, tree: str, main: Main) -> str:
         """`main` is the state's main at the call."""
+        if self._state.runs_all_tests:
+            return build.base
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
         before = selection.before_recent_landings(objects, build.base) if build.with_landed else build.base
         base = build.base if subject else before
@@ -47,7 +49,7 @@ class JobBases:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
             made = self._made[build.id] = await selection.write_base(
                 objects,
-                self.moves,
+                self._moves,
                 made,
                 tree,
                 subject.commit,
@@ -61,18 +63,20 @@ class JobBases:
             # After the suspect's, so that each file keeps the status which the suspect's own diff gives it.
             landed = await self._landed_between(before, build.base, main)
             made = self._made[build.id] = await selection.write_showing(
-                objects, self.moves, made, tree, landed, [], at
+                objects, self._moves, made, tree, landed, [], at
             )
         if subject and ALL_FILES in build.also:
             # The suspect's own build lacks these, and the job may want one, such as a news file. So it gets
             # every file only if main passes without them. After a failure, a moved file's tests must run.
             has_failed_so = ALL_FILES in self._state.debts.get(subject.id, Debt()).spans
             made = self._made[build.id] = await selection.write_hiding_deletions(
-                objects, self.moves, made, tree, subject.commit, fork, at, and_moves=not has_failed_so
+                objects, self._moves, made, tree, subject.commit, fork, at, and_moves=not has_failed_so
             )
         return made
 
     async def base_of_probe(self, build: Build, probe: Probe, tree: str, main: Main) -> str:
+        if self._state.runs_all_tests:
+            return build.base
         change = self._state.changes[build.change or 0]
         held = await self._landed_between(build.base, probe.onto, main)
         for commit in (*probe.carried, change.commit):
@@ -80,7 +84,15 @@ class JobBases:
         # An earlier main may lack the squash of a parent that it undoes.
         held += await self._beyond(change.commit, change.failed_on or probe.onto, main)
         made, widest_on = await self._showing(build, build.base, tree, held, main)
-        return await self._widened(build, widest_on, made, tree) if widest_on else made
+        if widest_on:
+            made = await self._widened(build, widest_on, made, tree)
+        if other := probe.also_selects:
+            history = await self._mirror.squashes.history_of(probe.onto, main.history)
+            fork, at = await self._merger.fork_of(other, history), build.planned_at
+            made = await selection.write_base(
+                self._mirror.objects, self._moves, made, tree, other, fork, at, widely=False
+            )
+        return made
 
     async def _showing(
         self, build: Build, base: str, tree: str, held: list[Touched], main: Main
@@ -96,7 +108,7 @@ class JobBases:
             touched = await self._remembered(key, self._of_span, span, build.base, main)
             (landed if span.of_main or span.reached else borrowed).extend(touched or ())
             is_widest |= touched is None
-        write = functools.partial(selection.write_showing, self._mirror.objects, self.moves, base, tree)
+        write = functools.partial(selection.write_showing, self._mirror.objects, self._moves, base, tree)
         made = await write(held + landed, borrowed, build.planned_at)
         if made != build.base:
             self._made[build.id] = made

@@ -15,7 +15,6 @@ from tollgate.git.commits import parse_landed
 from tollgate.git.merge.conflicts import OnRecord, first_parent_steps
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
-from tollgate.git.merge.selection import write_base
 from tollgate.git.mirror.mirror import Main, Mirror
 
 log = structlog.get_logger()
@@ -104,18 +103,6 @@ class Probes:
                 return None
             merger.save(merged := result)
         base = await self._bases.base_of_probe(build, probe, merged.tree, self._main())
-        if probe.also_selects:
-            fork = await merger.fork_of(probe.also_selects, history)
-            base = await write_base(
-                mirror.objects,
-                self._bases.moves,
-                base,
-                merged.tree,
-                probe.also_selects,
-                fork,
-                build.planned_at,
-                widely=False,
-            )
         made = self._made[build.id] = _Made(merged, base)
         self._engine.submit(Gate.assembled, build.candidate, merged.tree)
         return made
