@@ -645,6 +645,14 @@ def lands_while_paused(story):
 
 
 @caught_by("paused")
+def takes_the_end_of_one_admins_pause_for_the_end_of_anothers(story):
+    story.record("paused", reason="incident", replaces=False)
+    freeze = story.record("paused", reason="freeze", replaces=False)
+    story.record("resumed", ended=["admin"], ids=[freeze["index"]])
+    story.merge(story.approve())
+
+
+@caught_by("paused")
 def takes_the_end_of_a_deadly_change_for_the_end_of_an_admins_pause(story):
     story.record("paused", reason="freeze")
     story.record("paused", reason="deadly", change=(deadly := story.approve()))

@@ -167,6 +167,23 @@ def test_the_record_names_who_asked_and_a_waiting_author_hears_of_the_pause(gate
     ]  # fmt: skip
 
 
+def test_ending_one_pause_leaves_the_others(gate, project):
+    api = gate.up()
+    incident, freeze, _ = (gate.json("pause", "--reason", why)["pause_id"] for why in ("fire", "ice", "move"))
+    assert f"tollgate resume {freeze}`" in gate.cli("pause", "--reason", "ice").stdout
+    assert re.search(rf"pause {incident} +fire \(by the admin token\)", gate.cli("status").stdout)
+    assert f"none was ended: {incident} (fire), {freeze} (ice)" in gate.refusal("resume")
+    assert "no pause 999 is in force" in gate.refusal("resume", 999)
+    status, refusal = api.ask("POST", "/v1/resume")
+    assert (status, [each["reason"] for each in refusal["pauses"]]) == (409, ["fire", "ice", "move"])
+    assert api.ask("POST", "/v1/resume", {"pause": freeze, "all": True})[0] == 400
+    assert [each["reason"] for each in gate.json("resume", freeze)["pauses"]] == ["fire", "move"]
+    id = api.approve(project.branch("one"))
+    assert api.ask("POST", "/v1/resume", {"all": True})[1]["pauses"] == []
+    assert api.endings(id) == ["merged"]
+    gate.check_promises()
+
+
 def test_the_expected_time_is_a_range_that_stays_ahead_of_an_overdue_build(gate):
     api = gate.up("--workers", 2)
     api.verdict(api.approve(gate.project.branch("quick")))

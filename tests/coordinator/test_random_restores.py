@@ -108,7 +108,7 @@ class Day:
         for build in self.state.live():
             if build.state == "running" and build.id not in site.farm.running:
                 site.current.leader.engine.submit(Gate.build_lost, build.id, "no worker has it", None)
-        while "restored" in self.state.pauses:
+        while self.state.pause_of("restored"):
             # A backup of a leader that never moved the fence makes that look old.
             await resume(site, confirm=listed(sorted(self.state.untraced)))
         await until(lambda: site.current.leader._outbox.is_empty)
@@ -133,7 +133,7 @@ class Day:
         while (page := await self.site.ask(lambda service: service.events(after, 5000))).events:  # noqa: B023
             assert all(self.events.setdefault(each["index"], each) == each for each in page.events)
             after = page.next
-        assert ("admin" in self.state.pauses, self.state.drained) == (self.is_frozen, self.drained)
+        assert (bool(self.state.pause_of("admin")), self.state.drained) == (self.is_frozen, self.drained)
 
 
 @pytest.mark.parametrize("seed", [*range(5), 91])

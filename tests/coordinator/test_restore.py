@@ -111,39 +111,39 @@ async def test_the_pause_of_a_restore_is_its_own(site, admin_pauses):
     assert (await site.verdict(change.id)).state == "merged"
 
 
-@pytest.mark.parametrize("named", [True, False])
-@pytest.mark.parametrize("newest", ["was restored", "a freeze"])
-async def test_a_resume_that_is_sent_again_ends_no_other_pause(site, newest, named):
+@pytest.mark.parametrize("newest", ["restored", "admin"])
+async def test_a_resume_that_is_sent_again_ends_no_other_pause(site, newest):
+    await back_up_idle(site)
+    if newest == "restored":
+        await site.ask(lambda service: service.pause("a freeze"))
+    await catch_up_from(site, site.folder / "backup")
+    older, newer = (await site.ask(lambda service: service.pause("a freeze"))).pauses
+    assert newer.kind == newest
+    for _ in ("sent", "and sent again"):
+        with pytest.raises(Conflict, match="2 pauses are in force, so none was ended"):
+            await site.ask(lambda service: service.resume())
+    for _ in ("sent", "and sent again"):
+        assert (await site.ask(lambda service: service.resume(pause=newer.id))).pauses == [older]
+    assert (await site.ask(lambda service: service.resume())).paused is None
+
+
+async def test_a_restore_brings_back_each_pause_under_its_id_and_none_that_had_ended(site):
+    async def pause(reason):
+        return (await site.ask(lambda service: service.pause(reason))).pause_id
+
     await site.elect()
-    await site.ask(lambda service: service.pause("a freeze"))
+    ended, _ = await pause("ended since the backup"), await pause("in the backup")
     await take_backup(site)
     await site.elect()
-    await site.ask(lambda service: service.changes())
-    await go_back_to_backup(site)
-    await site.ask(lambda service: service.pause("a freeze") if newest == "a freeze" else service.changes())
-    id = (await site.ask(lambda service: service.status())).pause_id if named else None
-    left = [(await site.ask(lambda service: service.resume(pause=id))).paused for _ in range(2)]
-    assert left[0] == left[1]
-    if newest == "a freeze":
-        assert "was restored" in left[0] and "a freeze" not in left[0]
-    else:
-        assert left[0] == ("a freeze" if named else None)
-    assert (await resume(site)).paused is None
-
-
-@pytest.mark.parametrize("first_resume", ["names the pause", "names none"])
-async def test_a_freeze_that_a_restore_brought_back_needs_a_resume_of_its_own(site, first_resume):
-    await back_up_idle(site)
-    await site.ask(lambda service: service.pause("a freeze"))
+    await pause("an incident")
+    await pause("a freeze")
+    before = (await site.ask(lambda service: service.resume(pause=ended))).pauses
+    assert [each.reason for each in before] == ["in the backup", "an incident", "a freeze"]
     await catch_up_from(site, site.folder / "backup")
-    if first_resume == "names the pause":
-        assert (await resume(site)).paused == "a freeze"
-        assert (await site.ask(lambda service: service.resume())).paused is None
-        return
-    for _ in ("sent", "and sent again"):
-        paused = (await site.ask(lambda service: service.resume())).paused
-        assert paused.startswith("a freeze") and "must name this pause" in paused
-    assert (await resume(site)).paused is None
+    assert (await resume(site)).pauses == before
+    await site.elect()
+    assert (await site.ask(lambda service: service.resume(pause=before[1].id))).pauses == before[::2]
+    assert (await site.ask(lambda service: service.resume(every=True))).paused is None
 
 
 async def test_a_late_copy_of_a_resume_does_not_end_a_later_freeze(site):
@@ -168,7 +168,7 @@ async def test_recovered_endings_are_the_same_from_the_archive_and_after_a_secon
         state = (await go_back_to_backup(site)).leader.engine.state
         await site.change(changes[0].id)
         while state.changes:
-            await site.ask(lambda service: service.resume())
+            await site.ask(lambda service: service.resume(every=True))
             await site.ask(lambda service: service.pause("for a moment"))
         assert [await told(site, change) for change in changes] == before
 

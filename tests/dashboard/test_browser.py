@@ -346,7 +346,10 @@ def test_it_says_why_nothing_merges_and_when_it_has_lost_the_gate(gate, page):
     expect(page.locator(".pool")).to_contain_text("machine-1drained")
     api.ask("POST", "/v1/pause", {"reason": MARKUP})
     expect(banners).to_contain_text(f"Merging is paused: {MARKUP}")
-    gate.cli("resume")
+    second = gate.json("pause", "--reason", "a freeze")["pause_id"]
+    expect(banners).to_contain_text(f"Merging is paused: a freeze (pause {second}, by the admin token")
+    expect(banners).to_contain_text(f"Merging is paused: {MARKUP} (pause ")
+    gate.cli("resume", "--all")
     expect(banners).to_be_empty()
 
     project = gate.project

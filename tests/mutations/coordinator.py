@@ -151,14 +151,10 @@ LISTED = {
         ("an ending that the origin lacks is hidden", "change.id in self._engine.state.unsaved", "False"),
     ],
     "core/requests.py": [
-        ("a resume that is sent again ends no more", "pause is None and meant.outlasted", "False"),
+        ("a bare resume ends none of several pauses", "id is None and len(pauses) > 1", "False"),
+        ("a resume ends only the pause that it names", "if id in (None, each.id)]", "if each.id]"),
         ("a change with no trace must be confirmed", "not_named(self._state.untraced, confirm)", "[]"),
-        (
-            "a confirmation ends only a restore's pause",
-            "if confirm:\n            restored",
-            "if False:\n            restored",
-        ),
-        ("a freeze that came back outlasts a restore's pause", "is_restored and each.came_back", "False"),
+        ("a confirmation ends only a restore's pause", "if confirms:", "if False:"),
     ],
     "coordinator/landing/takeover.py": [
         (

@@ -169,7 +169,7 @@ class Simulation:
         if not self.world.state.pauses:
             self.world.gate.requests.pause(self.world.now, "an admin says so")
         else:
-            self.world.gate.requests.resume(self.world.now)
+            self.world.gate.requests.resume(self.world.now, every=True)
 
     # Leaders.
 
@@ -439,9 +439,9 @@ class Simulation:
     def _act_as_admin(self) -> None:
         """Does only what the gate's pauses ask for."""
         world, state = self.world, self.world.state
-        deadly = pause.change if (pause := state.pauses.get("deadly_builds")) else None
+        deadly = pause.change if (pause := state.pause_of("deadly_builds")) else None
         if deadly == MAIN and not self._origin.culprit(self._origin.content()):
-            world.gate.requests.resume(world.now)
+            world.gate.requests.resume(world.now, every=True)
         elif deadly and not state.landing:
             world.withdraw(deadly)
         if culprit := self._origin.culprit(self._origin.content()):

@@ -95,12 +95,13 @@ class Story:
         self.world.gate.requests.promote(self.world.now, self.change(name), urgent=urgent)
         self.settle()
 
-    def pause(self, reason: str = "release freeze") -> None:
-        self.world.gate.requests.pause(self.world.now, reason)
+    def pause(self, reason: str = "release freeze") -> int:
+        pause = self.world.gate.requests.pause(self.world.now, reason)
         self.settle()
+        return pause.id
 
-    def resume(self) -> None:
-        self.world.gate.requests.resume(self.world.now)
+    def resume(self, pause: int | None = None, *, every: bool = False) -> None:
+        self.world.gate.requests.resume(self.world.now, pause=pause, every=every)
         self.settle()
 
     def pushes_to_main(self, name: str, *, noticed: bool = True, **truth: Any) -> None:

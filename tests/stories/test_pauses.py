@@ -5,7 +5,9 @@ from typing import get_args
 import pytest
 
 from tollgate.base.config import Job
+from tollgate.base.errors import Conflict
 from tollgate.core import records as r
+from tollgate.core.limits import MOST_PAUSES
 from tollgate.core.main_health import likely_fix
 from tollgate.core.model import PauseKind
 from tollgate.core.pause_wording import SENTENCES
@@ -203,6 +205,32 @@ def test_an_admins_pause_holds_verdicts_back_and_outlives_the_leader(gate):
     assert gate.paused == "release freeze"
     gate.resume()
     gate.expect(merged="B", failed="A")
+
+
+def test_each_pause_holds_until_its_own_end(gate):
+    incident, freeze = gate.pause("an incident"), gate.pause("a freeze")
+    assert gate.pause("an incident") == incident != freeze
+    gate.approve("A")
+    gate.fail_over()
+    assert gate.paused == "an incident. It is also paused for this: a freeze"
+    with pytest.raises(Conflict, match=rf"none was ended: {incident} \(an incident\), {freeze} \(a freeze\)"):
+        gate.resume()
+    gate.resume(freeze)
+    gate.play()
+    gate.expect(queued="A")
+    assert gate.paused == "an incident"
+    gate.resume()
+    gate.expect(merged="A")
+
+
+def test_the_pauses_are_bounded_and_so_is_their_reason(gate):
+    for number in range(MOST_PAUSES):
+        gate.pause(f"pause {number}")
+    with pytest.raises(Conflict, match="which is the most"):
+        gate.pause("one more")
+    assert gate.paused.endswith("pause 1; pause 2; pause 3; and 46 more")
+    gate.resume(every=True)
+    assert gate.paused is None
 
 
 def test_only_an_urgent_promotion_lands_during_a_pause(gate):

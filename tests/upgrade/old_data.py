@@ -96,8 +96,9 @@ class OldData:
             assert change["build"] in (None, found["build"])
         parent = api.change(self.ids["parent"])
         assert api.approve(parent["commit"], key="a second key") == parent["id"]
-        # The first leaves the admin's pause in place.
-        assert "paused" in gate.cli("resume").stdout
+        freeze, restored = api.status()["pauses"]
+        assert (freeze["kind"], restored["kind"]) == ("admin", "restored")
+        assert "paused" in gate.cli("resume", restored["id"]).stdout
         gate.cli("resume")
         queued = [change["id"] for change in self.answers["changes"] if change["state"] == "queued"]
         assert set(api.endings(*queued)) == {"merged"}

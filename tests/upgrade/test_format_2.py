@@ -6,7 +6,9 @@ import pytest
 from tests.upgrade.make_fixture import METHODS
 from tests.upgrade.old_data import events
 from tollgate.coordinator.storage.upgrade import upgrade_snapshot
+from tollgate.core.apply import apply
 from tollgate.core.model import Pause
+from tollgate.core.records import record_decoder
 from tollgate.core.state import State
 
 STORED_FORMAT = 2
@@ -58,4 +60,15 @@ OF_AN_ADMIN = {"paused": "a freeze", "paused_by": "ada"}
 def test_an_old_snapshot_keeps_its_pauses_in_their_order(fields, pauses):
     line = msgspec.json.encode({"format": 2, **fields})
     upgrade_snapshot(state := msgspec.json.decode(line, type=State), line)
-    assert list(state.pauses.values()) == pauses
+    assert state.pauses == pauses
+
+
+def test_format_4_keeps_its_pauses_and_their_ids_and_its_records_replay_as_they_did():
+    old = {"restored": {"kind": "restored", "id": 4}, "admin": {"kind": "admin", "id": 7, "outlasted": True}}
+    line = msgspec.json.encode({"format": 4, "index": 8, "pauses": old})
+    upgrade_snapshot(state := msgspec.json.decode(line, type=State), line)
+    assert state.pauses == [Pause("restored", id=4), Pause("admin", id=7)]
+    apply(state, record_decoder.decode(b'{"type": "paused", "at": 1, "reason": "it replaces the other"}'))
+    assert [each.id for each in state.pauses] == [4, 9]
+    apply(state, record_decoder.decode(b'{"type": "resumed", "at": 2, "ended": ["admin"], "named": true}'))
+    assert [each.id for each in state.pauses] == [4]

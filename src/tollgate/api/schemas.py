@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from tollgate.core import id_lists
-from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Purpose, Reason
+from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, PauseKind, Purpose, Reason
 from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
@@ -54,7 +54,8 @@ class PauseRequest(Request, frozen=True):
 
 
 class ResumeRequest(Request, frozen=True):
-    pause: Annotated[int, Meta(ge=1, lt=2**53, description="The status's `pause_id`.")] | None = None
+    pause: Annotated[int, Meta(ge=1, lt=2**53, description="An id from the status's `pauses`.")] | None = None
+    all: Annotated[bool, Meta(description="End every pause that waits for an admin.")] = False
     confirm: Annotated[
         Text,
         Meta(
@@ -62,6 +63,10 @@ class ResumeRequest(Request, frozen=True):
             description="The changes that may land though a restore found no trace of them, such as `3,7-9`.",
         ),
     ] = ""
+
+    def __post_init__(self) -> None:
+        if self.all and self.pause:
+            raise ValueError("give `pause` or `all`, not both")
 
 
 class ChangeView(Struct, kw_only=True):
@@ -289,6 +294,17 @@ class Backlog(Struct, kw_only=True):
     summary: str
 
 
+class PauseView(Struct, kw_only=True):
+    """A pause that waits for an admin."""
+
+    id: int
+    kind: PauseKind
+    reason: str
+    by: str
+    # Null if it began before release 0.5.0.
+    since: float | None
+
+
 class Status(Struct, kw_only=True):
     """Without a leader, `paused` says why, and the figures are zero."""
 
@@ -296,8 +312,10 @@ class Status(Struct, kw_only=True):
     paused: str | None
     # Who paused it, if someone did.
     paused_by: str = ""
-    # The newest pause that waits for an admin. A `resume` that names it ends no other.
+    # The id of the last of `pauses`. In the answer to a `pause`, the id of that pause.
     pause_id: int | None = None
+    # Oldest first. A pause that ends with its cause is only in `paused`.
+    pauses: list[PauseView] = []
     # Why the first change of the queue has not moved for three run times, if it has not.
     stalled: str | None = None
     window: int = 0

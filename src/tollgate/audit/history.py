@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from dataclasses import dataclass, field
+from itertools import zip_longest
 from typing import Literal
 
 from tollgate.audit.evidence import Event
@@ -108,8 +109,9 @@ class History:
         self.era = Era()
         self.epoch = 0
         self.configured: Event | None = None
-        # An admin's pause, and the change whose builds take machines down. Bare main is change 0.
-        self.paused: Event | None = None
+        # The ids of admins' pauses. None stands for the single one that formats before 5 held.
+        self.paused: set[int | None] = set()
+        # The change whose builds take machines down. Bare main is change 0.
         self.paused_over: int | None = None
         self.paused_by_restore = False
         self.short_of_workers = False
@@ -282,7 +284,7 @@ class History:
         if event.get("restored"):
             self.paused_by_restore = True
         elif event.get("change") is None:
-            self.paused = event
+            self.paused.add(None if event.get("replaces", True) else event.get("first_id") or event["index"])
         else:
             self.paused_over = event["change"]
 
@@ -291,7 +293,9 @@ class History:
 
     def _on_resumed(self, event: Event) -> None:
         ended = event.get("ended") or ("admin", "deadly_builds", "restored")
-        self.paused = None if "admin" in ended else self.paused
+        for kind, id in zip_longest(ended, event.get("ids", ())):
+            if kind == "admin":
+                self.paused.discard(id if id in self.paused else None)
         self.paused_over = None if "deadly_builds" in ended else self.paused_over
         self.paused_by_restore &= "restored" not in ended
 

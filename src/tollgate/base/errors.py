@@ -1,5 +1,7 @@
 """Errors whose text is meant for the person who caused them."""
 
+from collections.abc import Mapping
+
 from tollgate.base.redaction import redact
 
 
@@ -7,6 +9,8 @@ class TollgateError(Exception):
     """Shown as one line by the command line, and as `{"error": ...}` with `status` by the API."""
 
     status = 400
+    # More fields for the API's answer.
+    facts: Mapping[str, object] = {}
 
     def __str__(self) -> str:
         """It may end in a verdict, a pause or a pull request, and may quote any URL or library."""

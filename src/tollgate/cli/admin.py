@@ -17,12 +17,20 @@ from tollgate.core import id_lists
 @click.option("--reason", default="", help="Shown to everyone who asks why nothing merges.")
 @gate_command
 async def pause(gate: Gate, reason: str) -> None:
-    """Stop landing and failing changes. Approvals are still taken, and builds still run."""
+    """Stop landing and failing changes. Approvals are still taken, and builds still run.
+
+    Each reason is a pause of its own, with an id for `resume`.
+    """
     async with gate.client() as client:
-        _print_merging(gate, await client.call("POST", "/v1/pause", {"reason": reason}))
+        status = await client.call("POST", "/v1/pause", {"reason": reason})
+    _print_merging(gate, status)
+    if not gate.as_json and "pauses" in status:
+        say(f"End this pause with `tollgate resume {status['pause_id']}`.")
 
 
 @click.command()
+@click.argument("id", type=click.IntRange(min=1), required=False)
+@click.option("--all", "every", is_flag=True, help="End every pause that is in force.")
 @click.option(
     "--confirm",
     metavar="IDS",
@@ -30,22 +38,44 @@ async def pause(gate: Gate, reason: str) -> None:
     help="Let these changes land, such as 3,7-9, though a restore found no trace of them.",
 )
 @gate_command
-async def resume(gate: Gate, confirm: str) -> None:
-    """Lift the newest pause that an admin set, or that waits for one. Others end when their cause does."""
+async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
+    """End the pause ID, or the only one that waits for an admin. Others end when their cause does."""
     if not re.match(id_lists.PATTERN, confirm):
         raise click.UsageError("--confirm takes ids of changes, such as 3,7-9")
+    if id and every:
+        raise click.UsageError("give the id of a pause or --all, not both")
     async with gate.client() as client:
         # Unlike the status, this is answered only by a leader that knows all of its pauses.
         await client.get("/v1/changes", limit=0)
         status = await client.get("/v1/status")
-        if confirm and "pause_id" not in status:
-            raise TollgateError(
-                "the leader runs an earlier release, which has no --confirm: upgrade it first"
-            )
+        # Each request names its pause, so that a copy which arrives late ends no other.
+        for body in _resumes(status, id, confirm, every=every):
+            status = await client.call("POST", "/v1/resume", body)
+    _print_merging(gate, status)
+
+
+def _resumes(
+    status: Mapping[str, Any], id: int | None, confirm: str, *, every: bool
+) -> list[dict[str, object]]:
+    if "pauses" not in status:
+        if id or every or (confirm and "pause_id" not in status):
+            raise TollgateError("the leader runs an earlier release: upgrade it, or use a plain `resume`")
         body = {"pause": status.get("pause_id"), "confirm": confirm}
-        # An earlier release's leader may refuse a field.
-        body = {name: value for name, value in body.items() if value}
-        _print_merging(gate, await client.call("POST", "/v1/resume", body))
+        # It may refuse a field.
+        return [{name: value for name, value in body.items() if value}]
+    pauses = {each["id"]: each for each in status["pauses"]}
+    listing = ", ".join(f"{each['id']} ({each['reason']})" for each in pauses.values())
+    restored = [each["id"] for each in pauses.values() if confirm and each["kind"] == "restored"]
+    if id and id not in pauses:
+        raise TollgateError(f"no pause {id} is in force" + (f". These are: {listing}" if pauses else ""))
+    if len(pauses) > 1 and not (id or every or confirm):
+        raise TollgateError(
+            f"{len(pauses)} pauses are in force, so none was ended: {listing}."
+            " Run `tollgate resume ID`, or `tollgate resume --all`"
+        )
+    named = [id] if id else list(pauses) if every or not confirm else []
+    confirmations: list[dict[str, object]] = [{"pause": each, "confirm": confirm} for each in restored]
+    return confirmations + [{"pause": each} for each in named if each not in restored]
 
 
 @click.command("take-over")

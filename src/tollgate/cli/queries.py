@@ -83,8 +83,7 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
     rows = [("merging", f"PAUSED: {summary['paused']}" if summary["paused"] else "yes")]
     if summary["stalled"] and not summary["paused"]:
         rows = [("merging", f"STALLED: {summary['stalled']}")]
-    if summary["paused_by"]:
-        rows.append(("paused by", summary["paused_by"]))
+    rows += map(_pause_row, summary.get("pauses", ()))
     rows.append(("leader", summary["leader"] or "none"))
     if summary["leader"]:
         workers, builds = summary["workers"], summary["builds_running"]
@@ -103,6 +102,11 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
     if fix := summary["likely_fix"]:
         rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}"))
     print_table([], rows + [("notice", notice) for notice in summary["notices"]])
+
+
+def _pause_row(pause: Mapping[str, Any]) -> tuple[str, str]:
+    by = f" (by {pause['by']})" if pause["by"] else ""
+    return f"pause {pause['id']}", f"{pause['reason']}{by}"
 
 
 def _backlog_rows(backlog: Mapping[str, Any] | None) -> list[tuple[str, str]]:

@@ -101,7 +101,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.MainMoved():
             from_outside = state.main and record.commit != state.recovered_landing
             state.outside_push = (record.commit, record.at) if from_outside else None
-            _end_pause_over(state, r.MAIN)
+            apply_orders.end_pause_over(state, r.MAIN)
             why = f"main was moved to {record.commit[:12]} from outside"
             _new_root(state, record.root, record.commit, record.tree, why)
             state.recovered_landing = None
@@ -144,7 +144,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Resumed():
             apply_orders.resume(state, record)
         case r.PoolLost():
-            _end_pause_over(state, record.change)
+            apply_orders.end_pause_over(state, record.change)
             state.resumed_index, state.pool_lost_over = state.index, record.change
         case r.PauseChanged():
             state.paused_at = state.paused_at if state.announced_pause else record.at
@@ -274,17 +274,12 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     state.trend.add_ending(change, at, _queue_length(state))
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
-    _end_pause_over(state, id)
+    apply_orders.end_pause_over(state, id)
     state.untraced.discard(id)
     apply_debts.change_left(state, change, has_landed=has_landed)
     apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
     return change
-
-
-def _end_pause_over(state: State, change: int) -> None:
-    if (pause := state.pauses.get("deadly_builds")) and pause.change == change:
-        del state.pauses["deadly_builds"]
 
 
 def _skip_ids(state: State, record: r.Restored) -> None:

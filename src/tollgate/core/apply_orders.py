@@ -20,18 +20,21 @@ def forced_off(state: State, record: r.ForcedOff) -> None:
 
 def pause(state: State, record: r.Paused) -> None:
     kind = record.kind
-    state.pauses.pop(kind, None)
-    id = state.event_index(state.index)
-    state.pauses[kind] = Pause(kind, record.reason, record.change, record.by, id, came_back=record.came_back)
+    if record.replaces:
+        state.pauses = [each for each in state.pauses if each.kind != kind]
+    id, since = record.first_id or state.event_index(state.index), record.first_at or record.at
+    state.pauses.append(Pause(kind, record.reason, record.change, record.by, id, since))
     if kind == "admin":
         note_order(state)
 
 
 def resume(state: State, record: r.Resumed) -> None:
-    kinds = list(state.pauses)
+    kinds = [each.kind for each in state.pauses]
     ended = record.ended or [kind for kind in kinds if kind != "restored" or kind == kinds[-1]]
-    left = (state.pauses[kind] for kind in kinds if kind not in ended)
-    state.pauses = {each.kind: each if record.named else replace(each, outlasted=True) for each in left}
+    if record.ids:
+        state.pauses = [each for each in state.pauses if each.id not in record.ids]
+    else:
+        state.pauses = [each for each in state.pauses if each.kind not in ended]
     state.resumed_index = state.index
     if "admin" in ended or ("restored" in ended and state.untraced):
         note_order(state)
@@ -39,9 +42,13 @@ def resume(state: State, record: r.Resumed) -> None:
         state.untraced.clear()
 
 
+def end_pause_over(state: State, change: int) -> None:
+    if (pause := state.pause_of("deadly_builds")) and pause.change == change:
+        state.pauses.remove(pause)
+
+
 def begin_format_4(state: State) -> None:
     """Earlier formats showed every ending, kept no orders on the origin, and stored no ids of pauses."""
     state.unsaved.clear()
     note_order(state)
-    numbered = enumerate(state.pauses.values(), 1)
-    state.pauses = {each.kind: replace(each, id=each.id or number) for number, each in numbered}
+    state.pauses = [replace(each, id=each.id or number) for number, each in enumerate(state.pauses, 1)]

@@ -314,7 +314,7 @@ class Gate:
             return
         ledger, candidate = self._at(now), state.candidates[build.candidate]
         ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
-        if not machine or build.kind == "scout" or candidate.void or "deadly_builds" in state.pauses:
+        if not machine or build.kind == "scout" or candidate.void or state.pause_of("deadly_builds"):
             return
         if pause := losses.deadly_pause(state, candidate, self.pauses.machines, now):
             ledger.write(pause)

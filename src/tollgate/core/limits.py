@@ -3,3 +3,4 @@
 MOST_KEYS = 1000
 # Each fence lists them.
 MOST_FORCED_OFF = 300
+MOST_PAUSES = 50

@@ -113,7 +113,7 @@ def pool_lost(state: State, now: float) -> PoolLost | None:
 
     Such builds may take the last machine too, so each change gets this benefit only once.
     """
-    pause = state.pauses.get("deadly_builds")
+    pause = state.pause_of("deadly_builds")
     if pause is None or pause.change is None or pause.change == state.pool_lost_over:
         return None
     return PoolLost(now, pause.change)

@@ -59,11 +59,9 @@ class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
     # The change that it is about, if any.
     change: int | None = None
     by: str = ""
-    # If it waits for an admin: the index of the event that began it.
+    # If it waits for an admin: the index of the event that began it, and its time.
     id: int = 0
-    # It has outlasted a resume that named no pause. Another such resume may be a copy of that one.
-    outlasted: bool = False
-    came_back: bool = False
+    since: float | None = None
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -1,5 +1,7 @@
 """What people are told about each kind of pause. Nothing is decided by these sentences."""
 
+from collections.abc import Sequence
+
 from tollgate.core.model import Pause, PauseKind
 
 SENTENCES: dict[PauseKind, str] = {
@@ -29,7 +31,8 @@ UNTRACED = (
     "The origin has no trace of these, which may have been withdrawn: {ids}. Withdraw those that must not"
     " land, and name the rest in `tollgate resume --confirm IDS`."
 )
-MUST_BE_NAMED = "(A resume must name this pause, as commands from 0.4.0 on do.)"
+# Every queued change repeats the reason, so it tells of no more further pauses than this.
+MOST_TOLD = 3
 RED_FOR_A_CHANGE = (
     ". They are the tests that change {change} selects, with neighbours for any file that it adds,"
     " and every file if it passes by itself but not with the files of a change that was ahead of it."
@@ -40,3 +43,16 @@ RED_FOR_A_CHANGE = (
 def pause_in_words(pause: Pause) -> str:
     more = RED_FOR_A_CHANGE if pause.kind == "red_main" and pause.change else ""
     return (SENTENCES[pause.kind] + more).format(detail=pause.detail, change=pause.change)
+
+
+def pauses_by_id(pauses: Sequence[Pause]) -> str:
+    return ", ".join(f"{each.id} ({pause_in_words(each)})" for each in pauses)
+
+
+def with_others(reason: str, others: Sequence[Pause]) -> str:
+    """Ending the first pause does not end these, so the admin must hear of them."""
+    if not others:
+        return reason
+    more = f"; and {len(others) - MOST_TOLD} more" if len(others) > MOST_TOLD else ""
+    told = "; ".join(map(pause_in_words, others[:MOST_TOLD]))
+    return f"{reason.removesuffix('.')}. It is also paused for this: {told}{more}"

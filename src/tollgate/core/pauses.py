@@ -1,6 +1,7 @@
 """Whether the gate may merge, and if not, why. Every pause is a `Pause`, and `STOPS` says what it holds back.
 
-A pause that waits for an admin is stored, in `State.pauses`. A new leader works out the others again.
+A pause that waits for an admin is stored, in `State.pauses`, and has an id by which a resume ends it alone.
+A new leader works out the others again.
 """
 
 from collections.abc import Mapping
@@ -10,7 +11,7 @@ from tollgate.base.config import Config
 from tollgate.core.controls import first_failing
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Landing, Pause, PauseKind
-from tollgate.core.pause_wording import MUST_BE_NAMED, UNTRACED, pause_in_words
+from tollgate.core.pause_wording import UNTRACED, pause_in_words, with_others
 from tollgate.core.state import State
 
 MAX_BACKOFF_SECONDS = 30.0
@@ -110,7 +111,8 @@ class Pauses:
             self._refusals, self.retry_at = 0, 0.0
 
     def _holding(self) -> dict[PauseKind, Pause]:
-        holding = self._of_this_term | self._state.pauses
+        """The oldest of each kind."""
+        holding = self._of_this_term | {each.kind: each for each in reversed(self._state.pauses)}
         if self._state.health == "red":
             change = first_failing(self._state)
             holding["red_main"] = Pause("red_main", change=change.id if change else None)
@@ -144,12 +146,9 @@ class Pauses:
         """`current` in words, for people. Code asks `current` or `find`."""
         if not (pause := self.current):
             return None
-        parts = [pause_in_words(pause)]
+        return with_others(self.in_words(pause), [each for each in self._state.pauses if each is not pause])
+
+    def in_words(self, pause: Pause) -> str:
         if pause.kind == "restored" and self._state.untraced:
-            parts.append(UNTRACED.format(ids=listed(sorted(self._state.untraced))))
-        # One `resume` does not end both, so the admin must hear of both.
-        if pause.kind == "restored" and (other := self.find("deadly_builds", "admin")):
-            parts.append(f"It is also paused for this: {pause_in_words(other)}")
-        elif pause.outlasted:
-            parts.append(MUST_BE_NAMED)
-        return " ".join(parts)
+            return f"{pause_in_words(pause)} {UNTRACED.format(ids=listed(sorted(self._state.untraced)))}"
+        return pause_in_words(pause)

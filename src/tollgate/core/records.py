@@ -1,6 +1,7 @@
 """The record: every fact that changes the state, in the form that is stored and that /v1/events serves."""
 
 import re
+from collections.abc import Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -11,6 +12,7 @@ from tollgate.core.model import (
     BuildKind,
     Ending,
     Landing,
+    Pause,
     PauseKind,
     Probe,
     Purpose,
@@ -301,6 +303,11 @@ class Paused(Fact, frozen=True):
     restored: bool = False
     # An admin's pause from the records that a restore lost.
     came_back: bool = False
+    # Whether it takes the place of any other of its kind. Before format 5 an admin's did too.
+    replaces: bool = True
+    # The id and the time that it had in those records. Otherwise they are this event's.
+    first_id: int = 0
+    first_at: float | None = None
 
     @property
     def kind(self) -> PauseKind:
@@ -311,8 +318,12 @@ class Resumed(Fact, frozen=True):
     by: str = ""
     # Before format 4 it named none, and ended all but a restore's pause that was not the newest.
     ended: tuple[PauseKind, ...] = ()
-    # Whether the request named its pause, so that a copy of it is harmless.
-    named: bool = False
+    # The id of each. Before format 5 there was one pause of a kind.
+    ids: tuple[int, ...] = ()
+
+    @staticmethod
+    def of(at: float, pauses: Sequence[Pause], by: str = "") -> "Resumed":
+        return Resumed(at, by, tuple(each.kind for each in pauses), tuple(each.id for each in pauses))
 
 
 class PoolLost(Fact, frozen=True):

@@ -9,12 +9,18 @@ from tollgate.base.errors import Conflict
 from tollgate.core import records as r
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Approval, Change
+from tollgate.core.limits import MOST_PAUSES
+from tollgate.core.model import Approval, Change, Pause
+from tollgate.core.pause_wording import pauses_by_id
 from tollgate.core.state import State
 
 
 class LandingUnderWay(Conflict):
     """The request must wait until the outcome of the push under way is known."""
+
+
+class SeveralPauses(Conflict):
+    """A resume did not say which it means."""
 
 
 class Requests:
@@ -74,40 +80,44 @@ class Requests:
         self._ledger.cancel_void()
 
     @fatal_errors
-    def pause(self, now: float, reason: str, by: str = "") -> None:
-        self._write(r.Paused(now, reason, by=by))
+    def pause(self, now: float, reason: str, by: str = "") -> Pause:
+        """The same words from the same admin are the same pause, so the request is safe to repeat."""
+        pauses = self._state.pauses
+        for each in pauses:
+            if (each.kind, each.detail, each.by) == ("admin", reason, by):
+                return each
+        if len(pauses) >= MOST_PAUSES:
+            raise Conflict(f"{len(pauses)} pauses are in force, which is the most: end one, then add this")
+        self._write(r.Paused(now, reason, by=by, replaces=False))
+        return self._state.pauses[-1]
 
     @fatal_errors
-    def resume(self, now: float, by: str = "", pause: int | None = None, *, confirm: str = "") -> None:
-        """Ends the pause of that id, or else the newest, and the earlier ones. Sent again, it ends no other.
+    def resume(
+        self, now: float, by: str = "", pause: int | None = None, *, confirm: str = "", every: bool = False
+    ) -> None:
+        """Ends the pause of that id, or every one, or else the only one. An id that has ended is no error.
 
-        A restore's pause never ends with a later one, nor with a freeze that it brought back. If it is named,
-        it ends alone. `confirm` names it too, and must list each change that the restore found no trace of.
+        A restore's pause stays until `confirm` lists each change that the restore found no trace of.
         """
-        if confirm:
-            restored = self._state.pauses.get("restored")
-            if not restored or restored.id > (pause or restored.id):
-                return
-            pause = restored.id
-        pauses = list(self._state.pauses.values())
-        if pause is not None:
-            pauses = pauses[: next((n for n, each in enumerate(pauses, 1) if each.id == pause), 0)]
-        if not pauses:
-            return
-        *earlier, meant = pauses
-        if pause is None and meant.outlasted:
-            return
-        if meant.kind == "restored":
-            if unconfirmed := not_named(self._state.untraced, confirm):
-                if confirm:
-                    raise Conflict(f"withdraw these changes, or confirm them too: {listed(unconfirmed)}")
-                return
-            earlier = earlier if pause is None else []
-        is_restored = "restored" in self._state.pauses
-        kinds = [
-            each.kind for each in earlier if not (each.kind == "restored" or (is_restored and each.came_back))
-        ]
-        self._write(r.Resumed(now, by, (*kinds, meant.kind), named=pause is not None))
+        meant = self._state.pauses if every else self._meant(pause, confirms=bool(confirm))
+        if unconfirmed := not_named(self._state.untraced, confirm):
+            if confirm and any(each.kind == "restored" for each in meant):
+                raise Conflict(f"withdraw these changes, or confirm them too: {listed(unconfirmed)}")
+            meant = [each for each in meant if each.kind != "restored"]
+        if meant:
+            self._write(r.Resumed.of(now, meant, by))
+
+    def _meant(self, id: int | None, *, confirms: bool) -> list[Pause]:
+        pauses = self._state.pauses
+        if confirms:
+            # It means the restore's pause whatever it names, but not that of a later restore.
+            return [each for each in pauses if each.kind == "restored" and each.id <= (id or each.id)]
+        if id is None and len(pauses) > 1:
+            raise SeveralPauses(
+                f"{len(pauses)} pauses are in force, so none was ended: {pauses_by_id(pauses)}."
+                " Name one in `pause`, or set `all`"
+            )
+        return [each for each in pauses if id in (None, each.id)]
 
     @fatal_errors
     def drain(self, now: float, machine: str, *, drained: bool, by: str = "") -> None:

@@ -121,7 +121,7 @@ class State(Struct, kw_only=True):
     progress_at: float = 0.0
 
     # Those that wait for an admin, oldest first. `Pauses` adds the ones that are not stored.
-    pauses: dict[PauseKind, Pause] = field(default_factory=dict)
+    pauses: list[Pause] = field(default_factory=list, name="standing_pauses")
     resumed_index: int = 0
     # Of the last `PoolLost`.
     pool_lost_over: int | None = None
@@ -153,6 +153,10 @@ class State(Struct, kw_only=True):
         if self.doubt.is_red:
             return "red"
         return "green" if self.main_passed and not self.doubt.failing else "unknown"
+
+    def pause_of(self, kind: PauseKind) -> Pause | None:
+        """The oldest stored pause of that kind."""
+        return next((each for each in self.pauses if each.kind == kind), None)
 
     def event_index(self, record: int) -> int:
         """What clients and the origin call a record. It skips the indexes that lost records may have had."""

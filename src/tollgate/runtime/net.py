@@ -139,7 +139,7 @@ async def json_errors(request: web.Request, handler: Handler) -> web.StreamRespo
     try:
         return await handler(request)
     except TollgateError as error:
-        return json_response({"error": str(error)}, error.status)
+        return json_response({"error": str(error), **error.facts}, error.status)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, web.RequestPayloadError) as error:
         return json_response({"error": f"bad request: {error}"}, 400)
     except web.HTTPClientError as error:

@@ -175,14 +175,14 @@ async def get_status(service: GateService, _: Parameters, __: None) -> object:
 
 @route("POST /v1/pause", ADMIN, views.Status)
 async def pause(service: GateService, _: Parameters, body: views.PauseRequest, by: Caller) -> object:
-    """Stop landings and verdicts. Approvals and builds go on."""
+    """Stop landings and verdicts, by a pause of its own. Approvals and builds go on."""
     return await service.commands.pause(body.reason, by)
 
 
 @route("POST /v1/resume", ADMIN, views.Status)
 async def resume(service: GateService, _: Parameters, body: views.ResumeRequest, by: Caller) -> object:
-    """End a pause that waits for an admin. Name it, so that the request can end no other."""
-    return await service.commands.resume(by, body.pause, confirm=body.confirm)
+    """End one of the status's `pauses`, or all. If several are in force, a request must say which."""
+    return await service.commands.resume(by, body.pause, confirm=body.confirm, every=body.all)
 
 
 @route("POST /v1/take-over", ADMIN, views.Status)

@@ -1,10 +1,10 @@
 """An admin's standing orders, from the state to the fence and back."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from tollgate.core import records as r
-from tollgate.core.model import Change
+from tollgate.core.model import Change, Pause
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Freeze, Orders, Promotion
 
@@ -12,17 +12,23 @@ from tollgate.git.origin.fence import Freeze, Orders, Promotion
 def orders_of(state: State) -> Orders:
     promoted = itertools.takewhile(_is_promoted, map(state.changes.__getitem__, state.queue))
     runs = itertools.groupby(promoted, lambda change: (change.urgent, change.promoted_by))
-    pause = state.pauses.get("admin")
+    freezes = tuple(_freezes(state))
     return Orders(
         state.orders_index,
-        Freeze(pause.detail, pause.by) if pause else None,
+        freezes[0] if freezes else None,
         tuple(sorted(state.drained)),
         tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
         tuple(sorted(state.untraced)),
         state.forced_off,
         state.main,
         dict(state.widened),
+        freezes[1:],
     )
+
+
+def _freezes(state: State) -> dict[Freeze, Pause]:
+    admins = (each for each in state.pauses if each.kind == "admin")
+    return {Freeze(each.detail, each.by, each.id, each.since): each for each in admins}
 
 
 def lack_something(saved: Orders, state: State) -> bool:
@@ -43,12 +49,7 @@ def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
     """The records that give the state these orders, unless its own are newer."""
     if told.index <= (own := orders_of(state)).index:
         return
-    if told.freeze != own.freeze:
-        if freeze := told.freeze:
-            yield r.Paused(now, freeze.reason, by=freeze.by, came_back=True)
-        # Another gate's admins have not ended a pause that was given to this one.
-        elif not state.took_over:
-            yield r.Resumed(now, ended=("admin",), named=True)
+    yield from _catching_up_pauses(state, told.freezes, now)
     for machine in sorted({*told.drained} ^ {*own.drained}):
         yield r.Drained(now, machine, machine not in own.drained)
     if told.forced_off != own.forced_off:
@@ -57,3 +58,22 @@ def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
     for promotion in reversed(told.promoted) if told.promoted != own.promoted else ():
         if changes := tuple(filter(queued.__contains__, promotion.changes)):
             yield r.Promoted(now, changes, promotion.urgent, promotion.by)
+
+
+def _catching_up_pauses(state: State, told: Sequence[Freeze], now: float) -> Iterator[r.Record]:
+    own = _freezes(state)
+    # Another gate's admins have not ended a pause that was given to this one.
+    if not state.took_over and (ended := [pause for freeze, pause in own.items() if freeze not in told]):
+        yield r.Resumed.of(now, ended)
+    for freeze in itertools.filterfalse(own.__contains__, told):
+        # Another gate's id may be in use here.
+        id = 0 if state.took_over else freeze.id
+        yield r.Paused(
+            now,
+            freeze.reason,
+            by=freeze.by,
+            came_back=True,
+            replaces=False,
+            first_id=id,
+            first_at=freeze.since,
+        )

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tollgate.api.schemas import ChangeView, Status
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.coordinator.landing.lander import Lander
@@ -13,7 +15,7 @@ from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.requests import LandingUnderWay, Requests
+from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
 from tollgate.pool.pool import Pool
 from tollgate.runtime.tokens import Caller
 
@@ -57,13 +59,13 @@ class Commands:
 
     async def pause(self, reason: str, by: Caller = THE_GATE) -> Status:
         async with self._guard.changing():
-            self._engine.request(Requests.pause, reason or "paused by an admin", by.name)
+            pause = self._engine.request(Requests.pause, reason or "paused by an admin", by.name)
             # Once this is answered, main stays put: let a push that is under way finish first.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LANDING_SECONDS):
                     if self._engine.state.landing and not self._lander.call_off_landing():
                         await self._lander.outcome_known.wait()
-            return await self._status_once_saved()
+            return replace(await self._status_once_saved(), pause_id=pause.id)
 
     async def _status_once_saved(self) -> Status:
         """An outage of the origin must not keep an admin from pausing or resuming."""
@@ -71,9 +73,16 @@ class Commands:
             await self._pins.outbox.until_orders_saved()
         return self._views.status()
 
-    async def resume(self, by: Caller = THE_GATE, pause: int | None = None, *, confirm: str = "") -> Status:
+    async def resume(
+        self, by: Caller = THE_GATE, pause: int | None = None, *, confirm: str = "", every: bool = False
+    ) -> Status:
         async with self._guard.changing():
-            self._engine.request(Requests.resume, by.name, pause, confirm=confirm)
+            try:
+                self._engine.request(Requests.resume, by.name, pause, confirm=confirm, every=every)
+            except SeveralPauses as refusal:
+                status = self._views.status()
+                refusal.facts = {"paused": status.paused, "pauses": status.pauses}
+                raise
             if confirm:
                 self._pins.sweep_soon()
             return await self._status_once_saved()

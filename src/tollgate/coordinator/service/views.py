@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tollgate.api.schemas import BuildView, ChangeView, Status, Workers
+from tollgate.api.schemas import BuildView, ChangeView, PauseView, Status, Workers
 from tollgate.base.config import Config
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
@@ -20,7 +20,7 @@ from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.main_health import likely_fix
-from tollgate.core.model import Change
+from tollgate.core.model import Change, Pause
 from tollgate.pool.pool import Pool
 from tollgate.store.interface import Term
 
@@ -60,18 +60,23 @@ class Views:
             view.note = ""
         return view
 
+    def _pause(self, pause: Pause) -> PauseView:
+        reason = self._engine.view.pauses.in_words(pause)
+        return PauseView(id=pause.id, kind=pause.kind, reason=reason, by=pause.by, since=pause.since)
+
     def status(self) -> Status:
         other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
         state, fix = self._engine.state, likely_fix(self._engine.state)
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
         # Until a restored gate has caught up, its newest pause is yet to come.
-        pause_ids = [pause.id for pause in state.pauses.values() if self._takeover.may_answer]
+        pause_ids = [pause.id for pause in state.pauses if self._takeover.may_answer]
         return Status(
             leader=self._term.name,
             paused=other_gate or pause_reason(self._config, self._engine.view),
             stalled=(stalled := self._stall()),
             paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
             pause_id=pause_ids[-1] if pause_ids else None,
+            pauses=list(map(self._pause, state.pauses)),
             window=self._engine.view.policy.window,
             queued=len(state.queue) + len(state.unsaved),
             backlog=backlog(self._engine.view, self._forecast, self._engine.now(), bool(stalled)),

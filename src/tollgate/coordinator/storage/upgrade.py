@@ -42,6 +42,12 @@ class _OldPauses(Struct):
         return pauses
 
 
+class _PausesByKind(Struct):
+    """Formats 3 and 4 held one of each kind, oldest first."""
+
+    pauses: dict[str, Pause] = {}
+
+
 class _OldBases(Struct):
     """What every base of depth 0 showed, before and within format 4. `State.debts` replaced both."""
 
@@ -87,9 +93,10 @@ def _adopt_landings(state: State, old: _OldBases) -> None:
 def upgrade_snapshot(state: State, first_line: bytes) -> None:
     """Fills in what `state`, decoded from that line, could not take from an older format."""
     _adopt_debts(state, msgspec.json.decode(first_line, type=_OldDebts).companions)
+    state.pauses += msgspec.json.decode(first_line, type=_PausesByKind).pauses.values()
     if state.format < 3:
         old = msgspec.json.decode(first_line, type=_OldPauses)
-        state.pauses = {pause.kind: pause for pause in old.oldest_first()}
+        state.pauses = old.oldest_first()
         for build in state.builds.values():
             note_base(state, build)
     if state.format < 4:

@@ -5,7 +5,7 @@ import { buildPage } from "./build.js";
 import { changePage } from "./change.js";
 import { h, patch } from "./dom.js";
 import { flakesPage } from "./flakes.js";
-import { sentence } from "./format.js";
+import { moment, sentence } from "./format.js";
 import { historyPage } from "./lists.js";
 import { overviewPage } from "./overview.js";
 import { adminsWords, changeUrl, hash, linked } from "./parts.js";
@@ -130,6 +130,13 @@ function describeConnection() {
   ];
 }
 
+function describePauses(status, failure) {
+  const pauses = status.pauses ?? [];
+  const about = ({ id, by, since }) => h("span.dim", {}, ` (pause ${id}${by && `, by ${by}`}${since ? `, since ${moment(since)}` : ""})`);
+  if (pauses.length > 1) return pauses.map((pause) => banner("amber", "Merging is paused:", pause.kind === "admin" ? pause.reason : linked(pause.reason), about(pause)));
+  return status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", ""), adminsWords(status)), pauses.map(about));
+}
+
 function describeWarnings(status) {
   const failure = status.main_failure?.summary;
   const fix = status.likely_fix && [
@@ -138,7 +145,7 @@ function describeWarnings(status) {
     h("code", {}, `tollgate promote ${status.likely_fix}`),
   ];
   return [
-    status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", ""), adminsWords(status)), status.paused_by && h("span.dim", {}, ` (by ${status.paused_by})`)),
+    describePauses(status, failure),
     status.stalled && !status.paused && banner("amber", "The queue is stalled:", linked(status.stalled)),
     status.main_health === "red" && banner("red", `${status.branch} itself is failing, so nobody is blamed.`, failure && [linked(failure), ". "], fix),
     status.notices.map((notice) => banner("blue", "Notice:", notice)),

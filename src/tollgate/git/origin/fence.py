@@ -34,8 +34,12 @@ class Owner(Struct, frozen=True):
 
 
 class Freeze(Struct, frozen=True):
+    """An admin's pause. Before format 5 it had no id or time."""
+
     reason: str
     by: str
+    id: int = 0
+    since: float | None = None
 
 
 class Promotion(Struct, frozen=True):
@@ -49,6 +53,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
 
     # The event of the last order.
     index: int
+    # The oldest. The others are in `more_freezes`.
     freeze: Freeze | None = None
     drained: tuple[str, ...] = ()
     # The front of the queue, in order.
@@ -61,6 +66,11 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     main: str = ""
     # As `State.widened`.
     widened: dict[int, tuple[Span, ...]] = {}
+    more_freezes: tuple[Freeze, ...] = ()
+
+    @property
+    def freezes(self) -> tuple[Freeze, ...]:
+        return (self.freeze, *self.more_freezes) if self.freeze else ()
 
 
 class Fence(Struct, frozen=True):

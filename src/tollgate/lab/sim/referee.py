@@ -126,7 +126,7 @@ class Referee:
         self._pushed: dict[str, tuple[str, ...]] = {}
         self._urgent: set[int] = set()
         # The change whose builds each pause is over: 0 for bare main, and None for an admin's.
-        self._pauses: set[int | None] = set()
+        self._pauses: Counter[int | None] = Counter()
 
     def stored(self, data: bytes) -> None:
         record = json.decode(data)
@@ -240,13 +240,15 @@ class Referee:
             build.displaced = self._is_void(build)
 
     def _on_paused(self, record: Json) -> None:
-        self._pauses.add(record["change"])
+        self._pauses[record["change"]] += 1
 
     def _on_pool_lost(self, record: Json) -> None:
-        self._pauses.discard(record["change"])
+        del self._pauses[record["change"]]
 
     def _on_resumed(self, record: Json) -> None:
-        self._pauses.clear()
+        self._pauses -= Counter({None: record["ended"].count("admin")})
+        if "deadly_builds" in record["ended"]:
+            self._pauses = Counter(each for each in self._pauses.elements() if each is None)
 
     def _check_not_paused(self, changes: list[int]) -> None:
         terms = self.terms
@@ -260,7 +262,7 @@ class Referee:
     def _on_main_moved(self, record: Json) -> None:
         promise(1, not self._intent, "main is said to have moved while a push was in doubt")
         self._main = record["commit"]
-        self._pauses.discard(0)
+        del self._pauses[0]
         self._on_configured(record)
 
     def _on_reached(self, record: Json) -> None:
