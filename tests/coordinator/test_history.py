@@ -238,7 +238,7 @@ async def test_a_withdrawn_parent_does_not_return_inside_its_child_after_a_resto
     await site.ask(lambda service: service.withdraw(parent.id))
     await until(lambda: site.pins == 1)
     await go_back_to_backup(site)
-    await site.ask(lambda service: service.resume())
+    await site.ask(lambda service: service.resume(every=True))
     assert (await site.verdict(child.id)).reason == "parent"
 
 

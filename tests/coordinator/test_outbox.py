@@ -157,6 +157,7 @@ async def test_promotions_pauses_and_drains_outlast_a_restore(site, backup_has):
         await site.ask(lambda service: service.promote(b.id, urgent=False))
         await site.ask(lambda service: service.pause("an incident"))
     backup = await take_backup(site)
+    await resume(site)
     d = await site.approve(site.host.change("D"))
     await site.ask(lambda service: service.drain("machine-1", drained=False))
     await site.ask(lambda service: service.drain("machine-2", drained=True))

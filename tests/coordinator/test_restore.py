@@ -254,8 +254,7 @@ async def test_failovers_after_a_restore_do_not_pause_the_gate_again(site):
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     await go_back_to_backup(site)
-    for _ in ("the restore's pause", "the admin's"):
-        await resume(site)
+    await site.ask(lambda service: service.resume(every=True))
     for _ in range(2):
         await site.elect()
         await site.change(change.id)

@@ -1,7 +1,6 @@
 """Commits that an earlier release landed, and that someone then forces off main."""
 
 import asyncio
-import uuid
 import zlib
 
 import pytest
@@ -42,7 +41,8 @@ async def test_a_top_that_is_queued_across_the_upgrade_does_not_bring_its_bottom
         async with asyncio.timeout(PATIENCE_SECONDS):
             # Only new records bring a snapshot on.
             while bottom.id in leader.leader.engine.state.changes:
-                await site.ask(lambda service: service.pause(uuid.uuid4().hex))
+                id = (await site.ask(lambda service: service.pause("for a moment"))).pause_id
+                await site.ask(lambda service: service.resume(pause=id))  # noqa: B023
     await as_of_format_3(site, leader)
     await site.elect()
     await push(site, host.first)
