@@ -25,7 +25,7 @@ class Story:
         self.candidates = 0
         self.files = {"readme": "first"}
         self.first = self.commit(self.files)
-        self.record("elected", epoch=1, leader="one")
+        self.record("elected", epoch=1, leader="one", format=5)
         self.move_main(self.first)
         self.configure("job")
 

@@ -336,11 +336,6 @@ def keeps_a_line_that_a_squashed_parent_deleted(story):
 
 
 @caught_by("content")
-def keeps_a_deleted_line_that_is_back_in_another_place(story):
-    drops_part_of_a_parent(story, "one\nthree\n", "one\nthree\ntwo\n")
-
-
-@caught_by("content")
 def drops_one_of_a_squashed_parents_files(story):
     feature = squashed(story, {"feature": "new", "test": "of it"})
     story.files = {"readme": "first", "feature": "new"}

@@ -1,19 +1,10 @@
-"""The audit finds squashed work that a landing lacks, though its file has moved or its line was edited."""
-
-import os
-import random
+"""The audit finds each landing of a child whose squashed parent's work git can't find on main."""
 
 import pytest
 
 from tests.audit.story import Story
-from tests.git.afterlife import Teller
-from tests.git.rig import Host, open_leaders
-from tollgate.audit.shell import Git
-from tollgate.audit.squashed_work import SquashedWork
-from tollgate.git.merge.undone import UndoneWork
+from tollgate.audit.merge_checks import EARLIER
 
-SEEDS = int(os.environ.get("UNDONE_SEEDS", "60"))
-AT_ONCE = 20
 OLD, MINE = "timeout = seconds(30)", "timeout = seconds(60)"
 
 
@@ -27,8 +18,8 @@ def at(name: str, *lines: str) -> dict[str, str | None]:
     return dict.fromkeys("abc") | {name: text(*lines)}
 
 
-def breaches(folder, work, *later, child=None, landed=None) -> list[str]:
-    """Main has `OLD` in `a`, then a parent's `work`, then each of `later`, and then that parent's child."""
+def told(folder, work, *later) -> tuple[Story, int]:
+    """Main has `OLD` in `a`, then a parent's `work`, then each of `later`. Returns that parent."""
     story = Story(folder, "squash")
     story.files = story.files | at("a", OLD)
     story.move_main(start := story.commit(story.files, story.main))
@@ -37,6 +28,11 @@ def breaches(folder, work, *later, child=None, landed=None) -> list[str]:
     for files in later:
         story.files = story.files | files
         story.move_main(story.commit(story.files, story.main))
+    return story, parent
+
+
+def breaches(folder, work, *later, child=None, landed=None) -> list[str]:
+    story, parent = told(folder, work, *later)
     id = story.approve(child or {"fix": "mended"}, on=parent)
     story.land(story.build(id, files=story.files | (landed or {"fix": "mended"})), id)
     return [breach.text for breach in story.audit().breaches]
@@ -73,29 +69,14 @@ DROPPED = {
     ],
     "a deleted line is back with a comment": [at("a"), at("a", f"{OLD}  # needed")],
     "moved, and undone with a comment": [at("a", MINE), at("b", MINE), at("b", f"{OLD}  # as it was")],
+    "a deleted line is back with another word": [at("a"), at("a", "timeout = seconds(31)")],
+    "written over": [at("a", MINE), at("a", "timeout = seconds(90)")],
 }
 KEPT = {
-    "moved": [at("a", MINE), at("b", MINE), at("c", MINE, "beside")],
-    "moved and back": [at("a", MINE), at("b", MINE), at("a", MINE, "beside")],
+    "moved": [at("a", MINE), at("b", MINE), at("c", MINE)],
     "undone, moved and put back": [at("a", MINE), at("a", OLD), at("b", OLD), at("b", MINE)],
-    "moved and written over": [at("a", MINE), at("b", MINE), at("b", "timeout = seconds(90)")],
-    "moved by the parent and again": [at("b", MINE), at("c", MINE)],
+    "edited further on": [at("a", MINE), {"a": text(MINE) + "far below\n"}],
     "moved by the parent, and another line deleted": [at("b", OLD), at("b")],
-    "deleted, and a look-alike added": [{"a": None}, at("b", OLD)],
-    "edited elsewhere in the line": [at("a", MINE), at("a", "patience = seconds(60)")],
-    "the old value is added": [at("a", MINE), at("a", f"{MINE} + seconds(30)")],
-    "the old value is mentioned": [at("a", MINE), at("a", "timeout = seconds(90)  # not 30")],
-    "an added word written over": [
-        at("a", "timeout = seconds(30, strict)"),
-        at("a", "timeout = seconds(30, lax)"),
-    ],
-    "sorted, and written over": [
-        at("a", "limit = seconds(5)", MINE),
-        at("a", "timeout = seconds(90)", "limit = seconds(9)"),
-    ],
-    "edited, and the next line deleted": [at("a", OLD, MINE), at("a", f"{MINE}  # slow")],
-    "an added line edited twice": [at("a", OLD, f"tries = {n}") for n in (1, 2, 3)],
-    "a like line in a deleted one's place": [at("a"), at("a", "interval = seconds(30)")],
 }
 
 
@@ -106,72 +87,69 @@ def test_dropped_work_is_a_breach(tmp_path, name):
 
 
 @pytest.mark.parametrize("name", KEPT)
-def test_work_that_is_kept_or_written_over_is_none(tmp_path, name):
+def test_work_that_is_kept_is_none(tmp_path, name):
     assert breaches(tmp_path, *KEPT[name]) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like someone's own line")
-def test_a_deleted_line_that_is_back_with_another_word_is_a_breach(tmp_path):
-    assert breaches(tmp_path, at("a"), at("a", "timeout = seconds(31)"))
-
-
-def test_a_line_may_be_put_back_and_edited_in_one_commit(tmp_path):
-    assert breaches(tmp_path, *(at("a", OLD, *more) for more in (["n = 1"], ["n = 2"], [], ["n = 3"]))) == []
 
 
 def test_a_child_that_moves_the_file_still_offers_the_work(tmp_path):
     [what] = breaches(tmp_path, at("a", MINE), at("a", OLD), child=at("b", MINE), landed=at("b", OLD))
-    assert "lacks squashed work in 'b'" in what
+    assert "lacks squashed work" in what
 
 
 def test_a_child_that_moves_a_new_file_still_offers_its_lines(tmp_path):
     whole, cut = "one\ntwo\nthree\nfour\n", "one\ntwo\nthree\n"
     child, landed = ({"new": None, "newer": each} for each in (whole, cut))
     [what] = breaches(tmp_path, at("a", OLD) | {"new": whole}, {"new": cut}, child=child, landed=landed)
-    assert "lacks squashed work in 'newer'" in what
+    assert "lacks squashed work" in what
 
 
 def test_a_child_that_moves_the_file_may_take_the_work_back(tmp_path):
     assert breaches(tmp_path, at("a", MINE), child=at("b", OLD), landed=at("b", OLD)) == []
 
 
-@pytest.mark.parametrize("way", ["pushed", "in one landing", "never back"])
-def test_a_deleted_file_that_came_back_and_was_moved_is_cause_for_a_refusal(tmp_path, way):
+def test_a_child_may_come_to_the_same_text_as_main(tmp_path):
+    assert (
+        breaches(
+            tmp_path, at("a", MINE), at("a", "theirs"), child=at("a", "theirs"), landed=at("a", "theirs")
+        )
+        == []
+    )
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_a_parent_that_went_on_after_the_fork_counts_as_it_was_approved(tmp_path, is_undone):
     story = Story(tmp_path, "squash")
-    story.files = story.files | at("a", OLD)
-    story.move_main(start := story.commit(story.files, story.main))
-    story.first = start
-    story.merge(parent := story.approve({"a": None}))
+    child = story.approve({"fix": "mended"}, on=(draft := story.approve({"feature": "draft"})))
+    story.record("withdrawn", change=draft)
+    story.last("approved")["approval"]["needs"] = []
+    parent = story.approve({"feature": "final"}, on=draft)
+    story.last("approved")["approval"]["needs"] = []
+    story.record("promoted", changes=[parent], urgent=False)
+    story.merge(parent)
+    story.files = story.files | {"feature": None} if is_undone else story.files
+    story.push_outside()
+    story.land(story.build(child, files=story.files | {"fix": "mended"}), child)
+    assert [breach.check for breach in story.audit().breaches] == ["content"] * is_undone
+
+
+@pytest.mark.parametrize("name", ["written over", "edited further on"])
+def test_only_work_that_git_cannot_find_is_cause_for_a_refusal(tmp_path, name):
+    story, parent = told(tmp_path, *(DROPPED | KEPT)[name])
     child = story.approve(on=parent)
     story.last("approved")["approval"]["covers"] = [story.commits[child]]
-    if way == "in one landing":
-        story.first = story.main
-        back = story.approve(at("a", OLD))
-        moved = story.approve(at("b", OLD), on=back)
-        story.record("promoted", changes=[back, moved], urgent=False)
-        story.land(story.build(back, moved), back, moved)
-    else:
-        for name in "ab" if way == "pushed" else "b":
-            story.files = story.files | at(name, OLD)
-            story.move_main(story.commit(story.files, story.main))
     story.reject(child, story.conflict(child), note="its parent has been undone")
-    assert [breach.check for breach in story.audit().breaches] == ["conflict"] * (way == "never back")
+    assert [breach.check for breach in story.audit().breaches] == ["conflict"] * (name in KEPT)
 
 
-@pytest.mark.parametrize("first", range(0, SEEDS, AT_ONCE))
-async def test_no_seeded_story_raises_a_false_alarm(tmp_path, first):
-    host = Host(tmp_path / "origin.git")
-    work = SquashedWork(Git(host.path))
-    async with open_leaders(tmp_path, host) as leaders:
-        leader = await leaders.next(merge_method="squash")
-        undone = UndoneWork(leader.mirror, leader.merger)
-        for seed in range(first, first + AT_ONCE):
-            story = await Teller(host, leader, random.Random(seed)).tell()
-            base = host.git("merge-base", story.main.commit, story.parent)
-            if not story.onto and work.dropped(base, story.parent, story.main.commit):
-                assert story.fate not in ("kept", "moved"), (seed, story.told)
-                assert await undone.objection(story.child, {story.parent}, story.main), (seed, story.told)
-
-
-def test_a_file_that_the_parent_moved_may_be_moved_back_and_on(tmp_path):
-    assert breaches(tmp_path, at("b", OLD), at("a", OLD), at("c", OLD)) == []
+@pytest.mark.parametrize("upgrade", ["never", "before", "after"])
+def test_an_earlier_releases_landing_is_not_judged_by_this_rule(tmp_path, upgrade):
+    story, parent = told(tmp_path, *DROPPED["written over"])
+    story.last("elected")["format"] = 4
+    if upgrade == "before":
+        story.record("elected", epoch=2, leader="two", format=5)
+    child = story.approve({"fix": "mended"}, on=parent)
+    story.land(story.build(child, files=story.files | {"fix": "mended"}), child)
+    if upgrade != "never":
+        story.record("elected", epoch=3, leader="three", format=5)
+    found = story.audit()
+    assert (len(found.breaches), found.unchecked[EARLIER]) == ((1, 0) if upgrade == "before" else (0, 1))

@@ -59,8 +59,8 @@ def test_work_that_a_branch_did_and_took_back_is_not_part_of_it(story):
     assert story.audit().breaches == []
 
 
-@pytest.mark.parametrize("later", [["theirs"], ["mine\nbeside"], ["two", "mine", "theirs"]], ids=str)
-def test_a_squashed_parents_line_was_written_over_or_kept(story, later):
+@pytest.mark.parametrize("later", [["mine"], ["two", "mine"], ["theirs", "mine"]], ids=str)
+def test_a_squashed_parents_line_was_kept_or_put_back(story, later):
     drops_part_of_a_parent(story, *(f"one\n{line}\nthree\n" for line in ["mine", *later]))
     assert story.audit().breaches == []
 

@@ -71,8 +71,8 @@ async def test_a_stack_may_merge_main_between_the_squashes_of_its_parents(site, 
     a = host.commit(host.first, lines(_3="a"))
     b = host.commit(a, lines(_3="a", _10="b"))
     await landed(site, a)
-    await landed(site, host.commit(host.main, lines(_3="other")))
-    c = host.commit(resolved(host, b, lines(_3="other", _10="b")), lines(_3="c"))
+    await landed(site, host.commit(host.main, lines(_3="a", _15="other")))
+    c = host.commit(resolved(host, b, lines(_3="a", _10="b", _15="other")), lines(_3="c"))
     await landed(site, b)
     await landed(site, c)
     assert host.tree("main") == host.tree(c)
@@ -90,10 +90,10 @@ async def queued_after_a_blind_merge(site, host):
     return await site.verdict(top.id)
 
 
-async def test_a_top_whose_merge_of_main_undid_its_parent_must_merge_main_again(site, host):
+async def test_a_top_whose_merge_of_main_undid_its_parent_is_refused(site, host):
     top = await queued_after_a_blind_merge(site, host)
-    assert "merge main into the branch again" in top.verdict
-    with pytest.raises(Conflict, match="merge main into the branch again"):
+    assert "only part of its stack had been squashed" in top.verdict
+    with pytest.raises(Conflict, match="only part of its stack had been squashed"):
         await site.approve(top.commit, "again")
     await landed(site, with_main(host, top.commit))
     assert (host.git("show", f"main:{FILE}"), names(site)) == (LINES.strip(), "C")
@@ -120,12 +120,12 @@ async def test_a_child_that_undoes_its_reverted_parent_too_lands(site, host):
     assert names(site) == "B"
 
 
-async def reverted_by_hand(site, host) -> tuple[str, str]:
-    """A feature that has landed, and a commit that reverts it in spite of a conflict."""
+async def reverted_by_hand(site, host, later: str = "_6") -> tuple[str, str]:
+    """A feature that has landed, and a commit that reverts it after an edit of the line `later`."""
     await landed(site, feature := host.commit(host.first, lines(_3="mine")))
     message = f"Revert\n\nThis reverts commit {host.main}.\n"
-    await landed(site, host.commit(host.main, lines(_3="mine", _4="theirs")))
-    return feature, host.commit(host.main, lines(_4="theirs"), message)
+    await landed(site, host.commit(host.main, lines(_3="mine", **{later: "theirs"})))
+    return feature, host.commit(host.main, lines(**{later: "theirs"}), message)
 
 
 async def test_a_branch_that_is_queued_behind_a_revert_by_hand_fails(site, host):
@@ -163,7 +163,7 @@ async def test_a_later_look_alike_is_not_taken_for_the_reverted_file_moved(site,
 
 
 async def test_a_revert_that_was_resolved_by_hand_is_found(site, host):
-    feature, undoing = await reverted_by_hand(site, host)
+    feature, undoing = await reverted_by_hand(site, host, "_4")
     await landed(site, undoing)
     with pytest.raises(Conflict, match="have been undone since"):
         await site.approve(host.change("B", feature))
@@ -173,7 +173,7 @@ async def test_a_revert_that_was_resolved_by_hand_is_found(site, host):
 async def test_a_branch_is_not_merged_without_work_that_main_has_undone(site, host, how):
     feature = host.commit(host.first, lines(_3="mine") | ({"src/A.txt": "A"} if how == "in part" else {}))
     await landed(site, feature)
-    later = {} if how == "in part" else {"_4": "theirs"}
+    later = {} if how == "in part" else {"_6": "theirs"}
     await landed(site, host.commit(host.main, lines(_3="mine", **later) | {"src/C.txt": "C"}))
     message = f"Revert\n\nThis reverts commit {feature}.\n" if how == "by the approved id" else "Back it out"
     site.farm.held = True
@@ -192,14 +192,17 @@ async def test_a_revert_is_found_under_many_later_edits(site, host):
         await site.approve(host.change("B", feature))
 
 
-@pytest.mark.parametrize("edit", [{"src/A.txt": None, "moved": LINES}, {"NEWS": "old\nmended\n"}])
-async def test_work_that_main_has_moved_or_mended_is_not_undone(site, host, edit):
+@pytest.mark.parametrize(
+    "edit", [{FILE: None, "src/moved": lines(_3="mine")[FILE]}, {"NEWS": "old\nmine\nmore\n"}]
+)
+async def test_work_that_main_has_moved_or_added_to_is_not_undone(site, host, edit):
     host.set_main(host.commit(host.first, {".gitattributes": "NEWS merge=union\n", "NEWS": "old\n"}))
-    await landed(site, parent := host.commit(host.main, {"src/A.txt": LINES, "NEWS": "old\nmnded\n"}))
+    await landed(site, parent := host.commit(host.main, lines(_3="mine") | {"NEWS": "old\nmine\n"}))
     await landed(site, host.commit(host.main, edit))
     before = host.main
     await landed(site, host.change("B", parent))
     assert host.git("diff", "--name-only", before, "main") == "src/B.txt"
+    await site.check()
 
 
 @pytest.mark.parametrize("how", ["amended", "put back"])
@@ -239,11 +242,11 @@ async def test_a_branch_that_is_queued_behind_its_own_revert_fails_and_says_why(
     await site.check()
 
 
-async def test_later_work_on_a_squashed_parent_does_not_stop_its_children(site, host):
+async def test_later_work_in_a_squashed_parents_file_does_not_stop_its_children(site, host):
     await landed(site, parent := host.commit(host.first, lines(_3="parent") | {"src/A.txt": "A"}))
-    await landed(site, host.commit(host.main, lines(_3="later")))
+    await landed(site, host.commit(host.main, lines(_3="parent", _6="later")))
     site.farm.held = True
-    await site.approve(host.commit(parent, {"src/A.txt": "mended"}))
+    await site.approve(host.commit(parent, lines(_3="parent", _9="more")))
     sibling = await site.approve(host.change("B", parent))
     site.farm.held = False
     assert ((await site.verdict(sibling.id)).state, names(site)) == ("merged", "AB")

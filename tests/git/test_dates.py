@@ -53,7 +53,6 @@ async def test_every_walk_is_exact_in_a_tangle_of_dates(host, leader, graph):
         tip, without = chance.sample([*held], 2)
         assert set(await ancestry.between([tip], [without])) == held[tip] - held[without]
         assert await ancestry.holds(without, tip) == (tip in held[without])
-        assert set(await ancestry.edits_of("name", [tip], without, 100)) == held[tip] - held[without]
         common = held[tip] & held[without]
         bases = common.difference(*(held[each] - {each} for each in common))
         assert set(await ancestry.merge_bases(tip, [without])) == bases

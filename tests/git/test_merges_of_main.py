@@ -1,10 +1,11 @@
 """An author's git knows nothing of squashes, so its merges of main can differ from the gate's."""
 
+import re
 import subprocess
 
 import pytest
 
-from tests.git.rig import LINES, Host, Leader
+from tests.git.rig import LINES, Host, Leader, run_git
 from tollgate.git.merge.undone import UndoneWork
 
 Files = dict[str, str | None]
@@ -42,6 +43,35 @@ class Stack:
         assert await self.objection(commit) is None
         await self.leader.land(commit)
 
+    def follow(self, advice: str, commit: str) -> str | None:
+        """Runs the advised command in its author's clone. None if that stops at a conflict."""
+        clone = self.host.path.with_name("clone")
+        if not clone.exists():
+            run_git(
+                clone.parent,
+                "clone",
+                "--config=user.name=A",
+                "--config=user.email=a@x",
+                "--shared",
+                str(self.host.path),
+                clone.name,
+            )
+        run_git(clone, "fetch", "origin", "main")
+        run_git(clone, "switch", "--detach", commit)
+        [command] = re.findall("`(.+?)`", advice)
+        if subprocess.run(["sh", "-c", command], cwd=clone, capture_output=True).returncode:
+            assert run_git(clone, "ls-files", "--unmerged")
+            run_git(clone, "rebase" if "rebase" in command else "cherry-pick", "--abort")
+            return None
+        moved = run_git(clone, "rev-parse", "HEAD")
+        run_git(clone, "push", "origin", f"HEAD:refs/heads/moved-{moved}")
+        return moved
+
+    async def land_as_advised(self, commit: str) -> None:
+        moved = self.follow(await self.objection(commit) or "", commit)
+        assert moved
+        await self.land(moved)
+
     def file(self, path: str) -> str:
         return self.host.git("show", f"main:{path}") + "\n"
 
@@ -63,10 +93,9 @@ async def test_a_merge_of_main_does_not_make_a_top_undo_its_parent(stack, edit, 
     await stack.land(bottom)
     top = stack.merge_main(top)
     if is_queued:
-        assert "merge main" in (await stack.objection(top, middle) or "")
+        assert "move its own commits" in (await stack.objection(top, middle) or "")
     await stack.land(middle)
-    assert "merge main" in (await stack.objection(top) or "")
-    await stack.land(stack.merge_main(top))
+    await stack.land_as_advised(top)
     assert (stack.file("f"), stack.file("top")) == (LINES, "top\n")
 
 
@@ -91,7 +120,7 @@ async def test_such_an_undoing_is_found_after_an_edit_or_a_move(stack, host, the
     await stack.land(bottom)
     top = host.commit(stack.merge_main(top), then)
     await stack.land(middle)
-    assert "merge main" in (await stack.objection(top) or "")
+    assert "move its own commits" in (await stack.objection(top) or "")
 
 
 async def test_such_an_undoing_is_found_after_a_switch_to_merges(stack, leaders):
@@ -99,9 +128,9 @@ async def test_such_an_undoing_is_found_after_a_switch_to_merges(stack, leaders)
     await stack.land(bottom)
     top = stack.merge_main(top)
     stack.leader = await leaders.next(merge_method="merge")
-    assert "merge main" in (await stack.objection(top, middle) or "")
+    assert "move its own commits" in (await stack.objection(top, middle) or "")
     await stack.land(middle)
-    assert "merge main" in (await stack.objection(top) or "")
+    assert "move its own commits" in (await stack.objection(top) or "")
 
 
 async def test_a_top_lands_once_its_author_has_mended_that_merge(stack, host):
@@ -113,13 +142,22 @@ async def test_a_top_lands_once_its_author_has_mended_that_merge(stack, host):
     assert stack.file("f") == LINES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its deletion is put down to the merge")
-async def test_a_mended_top_may_undo_its_parent_on_purpose(stack, host):
+async def test_the_advice_keeps_a_mended_tops_undoing_of_its_parent(stack, host):
     bottom, middle, top = stack.on_main({"f": LINES}, {"n": "n\n"}, {"n": None, "a": "a\n"}, {"a": None})
     await stack.land(bottom)
     top = host.commit(stack.merge_main(top), {"n": None})
     await stack.land(middle)
-    assert await stack.objection(top) is None
+    await stack.land_as_advised(top)
+    assert host.git("ls-tree", "--name-only", "main").split() == ["README", "f", "src"]
+
+
+async def test_the_advice_keeps_a_childs_undoing_of_its_parent(stack, host):
+    parent, child = stack.on_main({"f": LINES}, {"f": edited(at3="a"), "debug": "on\n"}, {"debug": None})
+    await stack.land(parent)
+    await stack.land(host.commit(host.main, {"f": edited(at3="b")}))
+    await stack.land_as_advised(child)
+    assert host.git("ls-tree", "--name-only", "main").split() == ["README", "f", "src"]
+    assert stack.file("f") == edited(at3="b")
 
 
 # The file in the bottom, the middle and the top, and whether the top's merge of main has a conflict.
@@ -155,22 +193,39 @@ async def test_an_ordinary_top_may_resolve_a_conflict_with_other_work(stack, hos
     assert stack.file("f") == edited(at3="c", at15="both")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="conflict markers count as squashed work")
 async def test_a_child_may_resolve_a_conflict_with_main_as_its_parent_did(stack, host):
     parent, child = stack.on_main({"f": LINES}, {"f": edited(at3="a")}, {"f": edited(at3="a", at15="child")})
     await stack.land(host.commit(host.main, {"f": edited(at3="b")}))
     parent = stack.merge_main(parent, {"f": edited(at3="a\nb")})
     child = stack.merge_main(child, {"f": edited(at3="a\nb", at15="child")})
     await stack.leader.land(parent)
-    assert await stack.objection(child) is None
+    await stack.land(host.change("other"))
+    await stack.land(child)
+    assert stack.file("f") == edited(at3="a\nb", at15="child")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the covered commits are read")
-async def test_work_that_lands_again_keeps_its_author_and_message(stack, host):
-    work = host.commit(host.main, {"f": LINES}, "Add the feature", author="Bo")
+@pytest.mark.parametrize(("fix", "author"), [(None, "Bo"), (edited(at3="fixed"), "Cy")])
+async def test_work_that_lands_again_keeps_its_author_and_message(stack, host, fix, author):
+    work = host.commit(host.main, {"f": LINES}, "Add the feature\n\nFixes: #7\n", author="Bo")
     await stack.land(work)
     host.set_main(host.commit(host.main, {"f": None}))
-    await stack.land(stack.merge_main(work))
-    shown = host.git("log", "-1", "--format=%an %B", "main")
-    assert "Bo" in shown
-    assert "Add the feature" in shown
+    await stack.land(stack.merge_main(host.commit(work, {"f": fix}, "Mend it", "Cy") if fix else work))
+    assert host.git("log", "-1", "--format=%an", "main") == author
+    assert "Add the feature" in host.git("log", "-1", "--format=%B", "main")
+    trailers = host.git("log", "-1", "--format=%(trailers)", "main").splitlines()
+    assert "Fixes: #7" in trailers
+    assert ("Co-authored-by: Bo <bo@example.com>" in trailers) == bool(fix)
+    assert sum(each.startswith("Tollgate-Change") for each in trailers) == 1
+
+
+@pytest.mark.parametrize("since", ["kept", "edited", "undone"])
+async def test_a_parent_that_does_not_land_again_lends_its_child_nothing(stack, host, since):
+    stack.on_main({"f": LINES})
+    await stack.land(parent := host.commit(host.main, {"f": edited(at3="a")}, "The parent", "Bo"))
+    text = {"kept": edited(at3="a"), "edited": edited(at3="b"), "undone": LINES}[since]
+    host.set_main(host.commit(host.main, {"f": text}))
+    child = stack.merge_main(host.commit(parent, {"f": text, "child": "x"}, "The child"))
+    await stack.land(child)
+    assert host.git("log", "-1", "--format=%an: %B", "main").startswith(
+        "Ada: A change\n\nThe child\n\nTollgate-"
+    )

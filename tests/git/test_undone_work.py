@@ -1,4 +1,4 @@
-"""A child lands only with all of its squashed parent's work. `UNDONE_SEEDS=1000` tells more stories."""
+"""A child lands only if git finds its squashed parent's work. `UNDONE_SEEDS=1000` tells more stories."""
 
 import os
 import random
@@ -7,26 +7,24 @@ import pytest
 
 from tests.git.afterlife import Teller
 from tests.git.rig import LINES, Host, Leader
-from tollgate.git.merge.line_diffs import MOST_FILE_BYTES
 from tollgate.git.merge.merger import MOST_HEADS
-from tollgate.git.merge.undone import MOST_STEPS, UndoneWork
+from tollgate.git.merge.undone import UndoneWork
 
 SEEDS = int(os.environ.get("UNDONE_SEEDS", "60"))
 AT_ONCE = 20
+MANY = 201
 
 Files = dict[str, str | None]
 
 
 @pytest.mark.parametrize("first", range(0, SEEDS, AT_ONCE))
-async def test_undone_work_is_always_found_and_kept_work_never(host, leaders, first):
+async def test_undone_work_is_always_found(host, leaders, first):
     leader = await leaders.next(merge_method="squash")
     undone = UndoneWork(leader.mirror, leader.merger)
     for seed in range(first, first + AT_ONCE):
         story = await Teller(host, leader, random.Random(seed)).tell()
         objection = await undone.objection(story.child, {story.parent}, story.main, story.onto)
-        # Someone's line in the place of a deleted one may look like that one.
-        if story.fate == "undone" or (story.fate == "kept" and "delete" not in story.told):
-            assert bool(objection) == (story.fate == "undone"), (seed, story.told)
+        assert objection or story.fate != "undone", (seed, story.told)
 
 
 class Parent:
@@ -51,7 +49,11 @@ class Parent:
         for each in queued:
             onto = await leader.merged(onto, each, main.history)
         undone, forks = UndoneWork(leader.mirror, leader.merger), {self.commit}
-        return bool(await undone.objection(commit, forks, main, onto, forks.intersection(queued)))
+        ahead = {self.commit} if any(self.holds(each) for each in queued) else set()
+        return bool(await undone.objection(commit, forks, main, onto, ahead))
+
+    def holds(self, commit: str) -> bool:
+        return self.commit in self.host.git("rev-list", commit)
 
 
 @pytest.fixture
@@ -62,7 +64,6 @@ async def parent(host, leaders):
 # Each is a file before the parent, with it, and after each later commit. A slash ends a line.
 UNDONE = {
     "the same line elsewhere": ["a/}/b/c", "a/}/}/b/c", "a/}/b/c/}"],
-    "a deletion, one line lower": ["alice/mallory/bob", "alice/bob", "alice/bob/mallory"],
     "a deletion of a near copy": [
         "p/q/r/one/p/q/r/two/p/q/r/z",
         "p/q/r/one/p/q/r/z",
@@ -116,49 +117,35 @@ UNDONE = {
     "a file, for a stub": [None, "a/b/c", "pass"],
     "a file that is no text": ["\0a/b/c", "\0a/mine/c", "\0a/b/d"],
     "an edit that is then written over": ["a", "mine", "a", "theirs"],
+    "a deletion that is then written over": ["a/check(user)/b", "a/b", "a/check(user)/b", "a/allow(staff)/b"],
+    "a deletion, without its remark": [
+        "a/DEBUG = True  # remove before the release/b",
+        "a/b",
+        "a/DEBUG = True/b",
+    ],
 }
-KEPT = {
+# Nothing is undone here, but the files can't show that.
+IN_DOUBT = {
     "lines on both sides": ["a/b/c", "a/mine/c", "x/mine/y"],
     "a line in the place of a deleted one": ["a/check(user)/b", "a/b", "a/import os/b"],
-    "a function, when the one above it goes": ["a//old/x//z", "a//old/x//mine/y//z", "a//mine/y//z"],
-    "a deleted function, when another comes": ["a//legacy/x//z", "a//z", "a//notify/y//z"],
-    "another line there, with a remark": ["a/check(user)/b", "a/b", "a/import os  # for the paths/b"],
-    "a like neighbour with a remark is edited": [
-        "a/import ab/import ac  # for all the paths/b",
-        "a/import ac  # for all the paths/b",
-        "a/import ac  # for all the names/b",
-    ],
-    "a deleted line that new code has too": ["a/try:/b/c", "a/b/c", "a/b/c/def run():/try:/serve()"],
-    "a mended line, while others come and go": [
-        "a/b/c",
-        "helo/a/b/c",
-        "hello/a/b/c",
-        "hello/a/b/debug/c",
-        "hello/a/b/c",
-    ],
-    "a line that is wrapped": [None, "a/b/c/load(user, limit)", "a/b/c/load(/  user, limit/)"],
-    "another value": ["limit = 30", "limit = 60", "limit = 90", "limit = 120"],
-    "a renamed call": ["a/b", "a/fetch(user, limit)/b", "a/load(user, limit)/b"],
+    "another value": ["limit = 30", "limit = 60", "limit = 90"],
     "a new file's line": [None, "a/b/c", "a/theirs/c"],
-    "put back and then written over": ["a", "mine", "a", "mine", "theirs"],
 }
+KEPT = {
+    "a line further on": ["a/b/c/d", "a/mine/c/d", "a/mine/c/theirs"],
+    "a deleted line that new code has too": ["a/try:/b/c", "a/b/c", "a/b/c/def run():/try:/serve()"],
+    "a deleted line that someone adds elsewhere": ["alice/eve/bob", "alice/bob", "alice/bob/eve"],
+    "undone and put back": ["a", "mine", "a", "mine"],
+}
+STORIES = UNDONE | IN_DOUBT | KEPT
 
 
-@pytest.mark.parametrize("story", [*UNDONE, *KEPT])
+@pytest.mark.parametrize("story", STORIES)
 async def test_what_became_of_a_files_lines(parent, story):
-    before, edit, *later = (
-        {"a file": text and text.replace("/", "\n") + "\n"} for text in (UNDONE | KEPT)[story]
-    )
+    before, edit, *later = ({"a file": text and text.replace("/", "\n") + "\n"} for text in STORIES[story])
     await parent.land(before, edit)
     parent.push(*later)
-    assert await parent.is_undone() == (story in UNDONE)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its last form is compared")
-async def test_a_deleted_line_that_was_put_back_and_then_written_over_is_undone(parent):
-    await parent.land({"f": "a\ncheck(user)\nb\n"}, {"f": "a\nb\n"})
-    parent.push({"f": "a\ncheck(user)\nb\n"}, {"f": "a\nallow_only(staff)\nb\n"})
-    assert await parent.is_undone()
+    assert await parent.is_undone() == (story not in KEPT)
 
 
 @pytest.mark.parametrize("then", [[], [{"f": "theirs\n"}]], ids=["as it is", "written over"])
@@ -166,33 +153,45 @@ async def test_a_line_is_not_back_as_an_earlier_squash_of_the_stack_had_it(paren
     await parent.land({}, {"f": "draft\n"})
     parent.commit = host.commit(parent.commit, {"f": "final\n"})
     await parent.leader.land(parent.commit)
-    assert not await parent.is_undone(host.commit(host.main, {"f": "theirs\n"}))
+    assert not await parent.is_undone(host.change("other"))
     parent.push({"f": "draft\n"}, *then)
     assert await parent.is_undone()
 
 
-async def test_an_undoing_is_found_between_the_edits_of_a_long_queue(parent, host):
-    await parent.land({"f": "a\n"}, {"f": "mine\n"})
-    undoing = host.commit(host.main, {"f": "a\n"})
-    others = [host.change(f"other{number}") for number in range(MOST_HEADS)]
-    assert await parent.is_undone(undoing, host.commit(undoing, {"f": "theirs\n"}), *others)
-    assert not await parent.is_undone(host.commit(host.main, {"f": "theirs\n"}), *others)
+@pytest.mark.parametrize("others", [1, MOST_HEADS + 1])
+@pytest.mark.parametrize("is_queued", [False, True])
+async def test_a_parent_that_went_on_after_the_fork_counts_as_it_was_approved(
+    parent, host, others, is_queued
+):
+    parent.commit = host.commit(host.main, {"f": "draft\n"})
+    ahead = [host.commit(parent.commit, {"f": "final\n"})]
+    undoing = host.commit(ahead[0], {"f": None})
+    if not is_queued:
+        await parent.leader.land(ahead.pop())
+    ahead += [host.change(f"other{number}") for number in range(others)]
+    assert not await parent.is_undone(*ahead)
+    assert await parent.is_undone(*ahead, undoing)
 
 
-async def test_a_large_file_is_left_to_git(parent):
-    filler = ("x" * 99 + "\n") * (MOST_FILE_BYTES // 99)
-    await parent.land({"f": f"a\n{filler}z\n"}, {"f": f"mine\n{filler}z\n"})
-    parent.push({"f": f"mine\n{filler}theirs\n"})
+@pytest.mark.parametrize("is_queued", [False, True])
+async def test_a_child_may_follow_at_once_a_parent_that_git_would_not_merge_twice(parent, host, is_queued):
+    parent.push({"a": LINES})
+    mover = host.commit(host.main, {"a": None, "b": LINES})
+    parent.push({"a": "theirs\n" + LINES})
+    parent.commit = host.commit(mover, {"b": LINES + "mine\n" * 100})
+    queued = [mover, parent.commit] * is_queued
+    if not is_queued:
+        await parent.leader.land(mover, parent.commit)
+    assert not await parent.is_undone(*queued)
+    assert await parent.is_undone(*queued, host.change("other"))
+
+
+async def test_the_repositorys_attributes_count(parent):
+    await parent.land({".gitattributes": "NEWS merge=union\n", "NEWS": "old\n"}, {"NEWS": "old\nmine\n"})
+    parent.push({"NEWS": "old\nmine\ntheirs\n"})
     assert not await parent.is_undone()
-    parent.push({"f": f"a\n{filler}theirs\n"})
+    parent.push({"NEWS": "old\ntheirs\n"})
     assert await parent.is_undone()
-
-
-async def test_a_file_may_take_the_place_of_a_submodule(parent, host):
-    host.set_main(host.commit(host.main, {}, extra=f"M 160000 {'1' * 40} f\n"))
-    await parent.land({}, {"f": "a\nb\nmine\n"})
-    parent.push({"f": "a\nb\ntheirs\n"})
-    assert not await parent.is_undone()
 
 
 async def test_a_mode_is_work_too(parent, host):
@@ -203,9 +202,9 @@ async def test_a_mode_is_work_too(parent, host):
     assert await parent.is_undone()
 
 
-async def test_a_file_may_be_moved_twice_and_then_rewritten(parent):
-    await parent.land({}, {"a": LINES})
-    parent.push({"a": None, "b": LINES}, {"b": None, "c": LINES}, {"c": LINES.replace("line 3", "theirs")})
+async def test_an_edited_file_may_be_moved_twice(parent):
+    await parent.land({"a": LINES}, {"a": LINES + "mine\n"})
+    parent.push({"a": None, "b": LINES + "mine\n"}, {"b": None, "c": LINES + "mine\n"})
     assert not await parent.is_undone()
 
 
@@ -231,30 +230,18 @@ async def test_a_child_may_delete_the_file_that_main_has_deleted(parent):
     assert not await parent.is_undone(child={"a": None})
 
 
-@pytest.mark.parametrize(
-    ("later", "is_back"),
-    [
-        ([{"b": LINES}], False),
-        ([{"a": LINES}, {"a": None, "b": LINES}], True),
-        ([{"a": LINES}, {"a": None, "b": LINES}, {"b": "written anew\n"}], True),
-        ([{"a": LINES}, {"a": None, "b": LINES}, {"b": None}], False),
-    ],
-    ids=["a look-alike", "moved", "moved and rewritten", "moved and deleted"],
-)
 @pytest.mark.parametrize("is_queued", [False, True])
-async def test_a_deleted_file_that_is_put_back_and_moved_is_no_look_alike(
-    parent, host, later, is_back, is_queued
-):
-    await parent.land({"a": LINES}, {"a": None})
-    queued = [host.main]
-    for files in later:
-        queued.append(host.commit(queued[-1], files))
+@pytest.mark.parametrize("count", [1, 300])
+async def test_deleted_files_that_are_put_back_and_moved_are_found(parent, host, count, is_queued):
+    files = {f"vendor/{number}": f"{number}\n" for number in range(count)}
+    await parent.land(files, dict.fromkeys(files))
+    back = host.commit(host.main, files)
+    moved = host.commit(back, dict.fromkeys(files) | {f"new/{path}": files[path] for path in files})
     if not is_queued:
-        host.set_main(queued[-1])
-    assert await parent.is_undone(*queued[1:] * is_queued) == is_back
+        host.set_main(moved)
+    assert await parent.is_undone(*[back, moved] * is_queued)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an undoing and a later edit")
 async def test_a_new_file_at_a_deleted_files_path_may_be_moved(parent):
     await parent.land({"a": LINES}, {"a": None})
     parent.push({"a": "unrelated\n"}, {"a": None, "b": "unrelated\n"})
@@ -274,7 +261,7 @@ async def test_a_deleted_file_may_come_back_in_a_merge(parent, host):
 async def test_a_queued_branch_that_merged_main_has_not_added_mains_files_again(
     parent, host, has_picked_them
 ):
-    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MANY)}
     branch = host.commit(host.main, {"other": "other\n"} | (vendored if has_picked_them else {}))
     parent.push(vendored)
     tree = host.tree(host.commit(branch, vendored))
@@ -284,7 +271,7 @@ async def test_a_queued_branch_that_merged_main_has_not_added_mains_files_again(
 
 
 async def test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back(parent, host):
-    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MANY)}
     await parent.land({"other": "other\n"}, vendored)
     adder = parent.commit
     await parent.land({}, dict.fromkeys(vendored))
@@ -295,7 +282,7 @@ async def test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come
 
 
 async def test_so_have_many_that_a_queued_change_moves_in_two_commits(parent, host):
-    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS // 2 + 1)}
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MANY)}
     await parent.land(vendored, dict.fromkeys(vendored))
     parent.push(vendored)
     copied = host.commit(host.main, {f"new/{path}": vendored[path] for path in vendored})
@@ -303,7 +290,7 @@ async def test_so_have_many_that_a_queued_change_moves_in_two_commits(parent, ho
 
 
 async def test_a_parent_may_move_and_delete_many_files_beside_a_merge_of_main(parent, host):
-    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MANY)}
     branch = host.commit(host.main, {"other": "other\n"})
     parent.push(vendored)
     tree = host.tree(host.commit(branch, vendored))
@@ -327,10 +314,7 @@ async def test_a_stack_may_move_and_rewrite_a_file_beside_a_merge_of_main(parent
     assert not await parent.is_undone(neighbour)
 
 
-TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are too many to trace")
-
-
-@pytest.mark.parametrize("count", [1, pytest.param(MOST_STEPS // 2 + 1, marks=TOO_MANY)])
+@pytest.mark.parametrize("count", [1, MANY])
 async def test_deleted_files_that_an_older_branch_picks_have_come_back(parent, host, count):
     vendored = {f"vendor/{number}": f"{number}\n" for number in range(count)}
     picked = host.commit(host.main, vendored, "Pick them")
@@ -341,43 +325,12 @@ async def test_deleted_files_that_an_older_branch_picks_have_come_back(parent, h
     assert await parent.is_undone(picked, moved)
 
 
-@TOO_MANY
 async def test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_them(parent, host):
-    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MOST_STEPS + 1)}
+    vendored = {f"vendor/{number}": f"{number}\n" for number in range(MANY)}
     parent.push(vendored)
     neighbour = host.commit(host.commit(host.main, dict.fromkeys(vendored)), vendored | {"other": "other\n"})
     parent.commit = host.commit(host.main, dict.fromkeys(vendored))
     assert not await parent.is_undone(neighbour, parent.commit)
-
-
-@pytest.mark.parametrize("count", [1, pytest.param(MOST_STEPS + 1, marks=TOO_MANY)])
-async def test_the_folder_of_a_parents_files_may_be_moved(parent, count):
-    files = {f"old/{number}": f"{number}\n" for number in range(count)}
-    await parent.land({}, files)
-    parent.push(dict.fromkeys(files) | {f"new/{path}": files[path] for path in files})
-    assert not await parent.is_undone()
-
-
-@pytest.mark.parametrize("count", [1, pytest.param(MOST_STEPS // 3 + 1, marks=TOO_MANY)])
-async def test_a_parents_line_may_be_written_over_in_each_of_its_files(parent, count):
-    first, second, third = ({f"{n}": f"{n}\nlimit = {limit}\n" for n in range(count)} for limit in "123")
-    await parent.land(first, second)
-    parent.push(third)
-    assert not await parent.is_undone()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deleted line's comment counts as its text")
-async def test_a_deleted_line_that_is_back_without_its_long_comment_is_undone(parent):
-    await parent.land({"f": "a\nDEBUG = True  # TODO: remove before the release\nb\n"}, {"f": "a\nb\n"})
-    parent.push({"f": "a\nDEBUG = True\nb\n"})
-    assert await parent.is_undone()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is like the deleted line")
-async def test_another_import_with_a_comment_may_take_the_place_of_a_deleted_one(parent):
-    await parent.land({"f": "a\nimport os\nb\n"}, {"f": "a\nb\n"})
-    parent.push({"f": "a\nimport re  # noqa: F401, kept for the plug-ins\nb\n"})
-    assert not await parent.is_undone()
 
 
 async def test_a_deleted_file_that_a_merge_itself_adds_has_come_back(parent, host):
@@ -398,7 +351,7 @@ async def test_the_parents_own_move_does_not_bring_a_file_back(parent, host):
 
 
 @pytest.mark.parametrize(
-    ("later", "is_undone"), [(None, False), ("limit = 61\n", False), ("limit = 30\n", True)]
+    ("later", "is_undone"), [(None, False), ("limit = 61\n", True), ("limit = 30\n", True)]
 )
 async def test_a_file_may_be_moved_before_the_parent_lands(parent, host, later, is_undone):
     parent.push({"a": LINES + "limit = 30\n"})
@@ -441,12 +394,3 @@ async def test_a_branch_with_two_squashed_parents_needs_the_work_of_both(parent,
         parent.push(edits)
         why = await undone.objection(child, {parent.commit, sibling}, await parent.leader.origin.read_main())
         assert f"edits to {lost}" in why if lost else not why
-
-
-@pytest.mark.parametrize("limit", ["MOST_STEPS", "MOST_FILES"])
-async def test_what_is_past_a_limit_counts_as_undone(parent, monkeypatch, limit):
-    await parent.land({}, dict.fromkeys("abc", "mine\n"))
-    parent.push(*({name: f"edit {number}\n"} for number, name in enumerate("abca")))
-    assert not await parent.is_undone()
-    monkeypatch.setattr(f"tollgate.git.merge.undone.{limit}", {"MOST_STEPS": 5, "MOST_FILES": 2}[limit])
-    assert await parent.is_undone()

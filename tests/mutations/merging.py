@@ -5,17 +5,20 @@ from tests.mutations.mutation import Mutation
 UNDONE = "tests/git/test_undone_work.py"
 LISTED = {
     ("git/merge/undone.py", UNDONE): [
-        ("each step is looked at", "if was != now:", "if False:"),
-        ("a conflict leaves a file in doubt", 'path.decode(errors="replace") not in conflicts', "True"),
-        ("git does not settle a line that is back", "if found[path] is not Fate.BACK:", "if True:"),
-        ("a draft is not back", "Versions(draft, old, new)", "Versions(work.before, old, new)"),
-        ("each queued change is a step", "return [*futures, onto]", "return [onto]"),
+        ("a conflict leaves a file in doubt", "set(again.conflicts), Turns()", "set[str](), Turns()"),
+        ("a file that would change is missing", "if not each.is_directory:", "if False:"),
+        (
+            "git must give the gate's tree",
+            " and by_git == await self._merger.from_base(bases.gates, onto, commit)",
+            "",
+        ),
+        (
+            "a parent is the first change with that commit",
+            "each for each in changes if",
+            "each for each in changes[::-1] if",
+        ),
+        ("nothing has come after the parent", " and (queued or main.commit == squashes[changes[-1]])", ""),
         ("a long queue is gone through", "while heads[0] in graph:", "while False:"),
-        ("a moved file arrives whole", "olds == {ABSENT} or ", ""),
-        ("a child's move takes nothing back", "if path in moved", "if False"),
-        ("a deleted file is followed", "deleted.keys() - moves.keys()", "set()"),
-        ("files past the limit are not excused", "if len(files) > MOST_FILES or not", "if not"),
-        ("steps past the limit are not excused", "return self._steps_left >= 0", "return True"),
     ],
     ("git/merge/undone.py", "tests/coordinator/test_squashed_work.py"): [
         (
@@ -23,35 +26,6 @@ LISTED = {
             'frozenset() if self._mirror.repo.merge_method == "squash" else ',
             "",
         ),
-    ],
-    ("git/mirror/ancestry.py", "tests/coordinator/test_squashed_work.py"): [
-        ("every side of a merge is looked at", '"--simplify-merges", ', ""),
-    ],
-    ("git/mirror/ancestry.py", "tests/git/test_dates.py"): [
-        ("a file's edits are those since the fork", "filter(newer.__contains__, found)", "found"),
-    ],
-    ("git/merge/line_diffs.py", UNDONE): [
-        ("only text is counted", "None if file in binary else each", "each")
-    ],
-    ("git/merge/rewrites.py", UNDONE): [
-        ("a mode is work", "elif has_lost_mode or not", "elif not"),
-        ("a removed line is not back elsewhere", "if named and 2 * ", "if False and 2 * "),
-        ("a common line is known by its neighbours", "if not is_known or (", "if False and ("),
-        ("a deleted line is not back reworded", "if _revives(diffs, before, edited, later):", "if False:"),
-        ("a new file is mostly there", "if not is_evident and len", "if before and len"),
-        ("only others' lines excuse a blank", "if not (named or lines).isdisjoint(opposite):", "if False:"),
-        (
-            "a neighbour's words are no trace",
-            "return any(_is_cut_back(",
-            "return False and any(_is_cut_back(",
-        ),
-        ("a line drops no word", "return any(not _dropped(", "return False and any(not _dropped("),
-        ("a neighbour hides no word", ".difference(then).intersection(now):", " and False:"),
-        ("a rewriting drops no line", "len(new) >= len(old)", "True"),
-        ("a rewriting drops no word", 'kind == "delete"', "False"),
-        ("an inserted line needs a likeness", "_likeness(line, new) >= LIKE_INSERTED", "True"),
-        ("a rewriting brings no word back", "_in_common(first, now) > _in_common(first, then) or ", ""),
-        ("added words leave a trace", "added.isdisjoint(now)", "False"),
     ],
     ("coordinator/landing/lineage.py", "tests/coordinator/test_squashed_work.py"): [
         ("only a landing on record is linked", "list(filter(is_own, landings))", "landings"),
@@ -91,7 +65,7 @@ LISTED = {
         ("the origin gets what the upgrade recalls", "each.change.commit not in failed", "True"),
     ],
     ("audit/merge_checks.py", "tests/audit/test_checks.py"): [
-        ("no part of squashed work is dropped", '"content", not paths,', '"content", True,'),
+        ("no part of squashed work is dropped", '"content", is_whole,', '"content", True,'),
         ("a refusal at assembly has a cause", '"conflict", has_cause,', '"conflict", True,'),
     ],
 }

@@ -24,16 +24,8 @@ MUTATIONS = {
         "state.format >= 4:\n        return",
         "True:\n        return",
     ): ["tests/upgrade/test_old_failures.py"],
-    Mutation(
-        "audit/squashed_work.py",
-        "a moved file is followed",
-        "all(self._lacks(",
-        "all(got.exists and self._lacks(",
-    ): AUDIT,
-    Mutation("audit/lines.py", "undone words are found", "if new in rewritten and", "if False and"): AUDIT,
-    Mutation("git/merge/rewrites.py", "a remark hides no line", ", (_bare(new), _bare(replaced))):", ",):"): [
-        "tests/git/test_undone_work.py"
-    ],
+    Mutation("audit/squashed_work.py", "only the last landing is surely there", " == {main}:", ":"): AUDIT,
+    Mutation("audit/squashed_work.py", "git must give the same tree", " and by_git == by_gate", ""): AUDIT,
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(
         "audit/record_checks.py", "a build's id is new", " and id not in self._history.recovered_builds", ""

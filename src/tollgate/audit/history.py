@@ -1,5 +1,6 @@
 """What the record says happened. It only keeps the books: the checks are elsewhere."""
 
+import math
 from collections import OrderedDict
 from dataclasses import dataclass, field
 from itertools import zip_longest
@@ -108,6 +109,9 @@ class History:
         self.root: int | None = None
         self.era = Era()
         self.epoch = 0
+        # No earlier release wrote a record after this index. Before the first election that is unknown.
+        self.format_5_since: float = 0
+        self._format = 0
         self.configured: Event | None = None
         # The ids of admins' pauses. None stands for the single one that formats before 5 held.
         self.paused: set[int | None] = set()
@@ -153,7 +157,10 @@ class History:
         return path[::-1]
 
     def _on_elected(self, event: Event) -> None:
-        self.epoch = event["epoch"]
+        format = event.get("format", 1)
+        if min(self._format, format) < 5:
+            self.format_5_since = event["index"] if format >= 5 else math.inf
+        self.epoch, self._format = event["epoch"], format
 
     def _on_configured(self, event: Event) -> None:
         tree = self.candidates[self.root].tree if self.root in self.candidates else None

@@ -8,12 +8,13 @@ from itertools import combinations
 from typing import NamedTuple
 
 from tollgate.audit.findings import Findings
-from tollgate.audit.history import History, Merge
+from tollgate.audit.history import Change, History, Merge
 from tollgate.audit.origin import Commit, Origin
 from tollgate.audit.record_checks import TRIMMED
-from tollgate.base.wording import listed
+from tollgate.audit.squashed_work import SquashedWork
 
 GONE = "the approved commit is no longer on the origin or on record"
+EARLIER = "a release before 0.5.0, which had another rule for squashed work, may have decided it"
 MANY_MERGES = 200
 # The gate looks at no more of one branch's merges.
 MOST_OWN_MERGES = 100
@@ -32,7 +33,7 @@ class MergeChecks:
     """`grafted` is `plain` with each squash as a merge."""
 
     def __init__(self, plain: Origin, grafted: Origin, history: History, findings: Findings) -> None:
-        self._plain, self._grafted = plain, grafted
+        self._plain, self._grafted, self._work = plain, grafted, SquashedWork(plain, grafted)
         self._history, self._require, self._skip = history, findings.require, findings.skip
         # Only an ending is checked against its commit, so a long queue costs nothing here.
         ended = (id for id, change in history.changes.items() if change.state != "queued")
@@ -79,23 +80,22 @@ class MergeChecks:
             for commit in landing.approved:
                 what = f"{landing} lands {commit[:12]}, which main held already"
                 self._require("once", commit not in held, what)
-            own = set(_walk(graph, landing.approved[-1], in_main))
-            if landing.approved[-1] not in held and not own.isdisjoint(held):
-                self._in_every_part(landing)
+            if any(not held.isdisjoint(_walk(graph, commit, in_main)) for commit in landing.approved):
+                self._with_squashed_work(landing, held)
 
-    def _in_every_part(self, landing: Landing) -> None:
-        """What counts is both squashed work and still in the commit, as seen from every merge base."""
-        commit, onto, work = landing.approved[-1], landing.commit.parents[0], self._plain.squashed_work
-        bases, squashed = (each.merge_bases(onto, commit) for each in (self._plain, self._grafted))
-        found = []
-        for base in bases:
-            lacked = {path for each in squashed for path in work.dropped(base, each, landing.commit.id)}
-            found.append(lacked and lacked & work.dropped(base, commit, landing.commit.id))
-        paths = sorted(set.intersection(*found)) if found else []
-        what = (
-            f"{landing} lacks squashed work in {listed(list(map(ascii, paths)))}, though {commit[:12]} has it"
-        )
-        self._require("content", not paths, what)
+    def _with_squashed_work(self, landing: Landing, held: set[str]) -> None:
+        onto = landing.commit.parents[0]
+        for commit in landing.approved:
+            is_whole = commit in held or self._work.lands_whole(onto, commit)
+            if not is_whole and landing.merge.landed["index"] < self._history.format_5_since:
+                self._skip(EARLIER)
+            else:
+                what = f"{landing} lacks squashed work that {commit[:12]} has, or git can't find it there"
+                self._require("content", is_whole, what)
+            if commit != landing.approved[-1]:
+                onto = self._plain.commit_tree(
+                    self._grafted.merge_each([(onto, commit)])[0] or onto, [onto, commit]
+                )
 
     def _conflict(self, id: int, main: str, *, has_note: bool) -> None:
         commit = self._history.commit_of(id)
@@ -117,12 +117,14 @@ class MergeChecks:
         has_cause = (
             self._grafted.beyond(main, commit) - approved
             or (first and first.merged_as and not self._plain.holds(main, first.merged_as))
-            or self._has_edited_squashed_work(main, commit)
+            or not self._work.is_on(main, commit)
             or self._has_edited_what_it_reverts(main, commit)
             or self._has_merged_across_a_squash(main, commit)
         )
         if not has_cause and (history.trimmed or history.restores):
             self._skip(TRIMMED)
+        elif not has_cause and self._may_be_by_an_earlier_rule(change, main, commit):
+            self._skip(EARLIER)
         else:
             what = f"change {id} was failed for bringing other work than was approved, but would not have"
             self._require("conflict", has_cause, what)
@@ -140,8 +142,8 @@ class MergeChecks:
         revert, *landing = made.values()
         if not (landing and revert.committer == landing[0].committer and len(revert.parents) == 1):
             return False
-        edits = self._plain.squashed_work.edits
-        return bool(edits(revert.parents[0], commit).keys() & edits(revert.parents[0], main).keys())
+        own, others = (self._plain.edited_paths(revert.parents[0], each) for each in (commit, main))
+        return not own.isdisjoint(others)
 
     def _has_merged_across_a_squash(self, main: str, commit: str) -> bool:
         """Its author's git merged from another base than the gate would have."""
@@ -154,20 +156,9 @@ class MergeChecks:
         pairs = [pair for each in own for pair in combinations(each.parents, 2)]
         return len(pairs) > MOST_OWN_MERGES or any(has_other_bases(*pair) for pair in pairs)
 
-    def _has_edited_squashed_work(self, main: str, commit: str) -> bool:
-        """The gate refuses where it can't tell an edit from an undoing, so any edit of those files counts."""
-        real, grafted = (each.merge_bases(main, commit) for each in (self._plain, self._grafted))
-        work, changes = self._plain.squashed_work, self._history.changes
-        # A file may have come back and been moved within one landing, which only its changes show.
-        merged = self._approved.intersection(
-            self._history.commit_of(id) for id in changes if changes[id].merged_as
-        )
-        return any(
-            work.edits(fork, squashed).keys() & work.edits(squashed, main).keys()
-            or work.came_back(fork, squashed, [main, *merged])
-            for fork in real
-            for squashed in set(grafted).difference(real)
-        )
+    def _may_be_by_an_earlier_rule(self, change: Change, main: str, commit: str) -> bool:
+        is_on_a_squash = self._plain.merge_bases(main, commit) != self._grafted.merge_bases(main, commit)
+        return is_on_a_squash and change.approved_index < self._history.format_5_since
 
 
 def _walk(graph: Mapping[str, list[str]], tip: str, known: set[str]) -> Iterator[str]:

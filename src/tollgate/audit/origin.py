@@ -12,7 +12,6 @@ import msgspec
 from tollgate.audit.attributes import AttributeTree
 from tollgate.audit.evidence import Event
 from tollgate.audit.shell import Git
-from tollgate.audit.squashed_work import SquashedWork
 from tollgate.base.errors import TollgateError
 
 _GATES, _FENCE = "refs/tollgate/branches/", "/@fence"
@@ -35,7 +34,6 @@ class Commit(NamedTuple):
 class Origin:
     def __init__(self, git: Git) -> None:
         self._git, self._attributes = git, AttributeTree(git)
-        self.squashed_work = SquashedWork(git)
 
     @contextmanager
     def with_second_parents(self, seconds: Sequence[tuple[Commit, str]]) -> Iterator["Origin"]:
@@ -88,6 +86,27 @@ class Origin:
     def beyond(self, tip: str, commit: str) -> frozenset[str]:
         """The commits of `commit` that `tip` lacks."""
         return self.ancestors(commit) - self.ancestors(tip)
+
+    def descendants(self, commit: str, tip: str) -> list[str]:
+        """Those that `tip` holds, parents first."""
+        found = {commit: None}
+        for row in self._git.lines("rev-list", "--parents", "--topo-order", "--reverse", tip, "--"):
+            id, *parents = row.split()
+            if not found.keys().isdisjoint(parents):
+                found[id] = None
+        return list(found)[1:]
+
+    def edited_paths(self, old: str, new: str) -> set[bytes]:
+        return set(self._git.run("diff-tree", "-r", "-z", "--name-only", old, new).split(b"\0")[:-1])
+
+    def commit_tree(self, tree: str, parents: Iterable[str]) -> str:
+        """`tree` may be a commit that has it."""
+        links = (f"-p{parent}" for parent in dict.fromkeys(parents))
+        return self._git.line("commit-tree", "--no-gpg-sign", "-maudit", *links, f"{tree}^{{tree}}")
+
+    def merge_anyhow(self, ours: str, theirs: str) -> str:
+        """The tree, with any conflicts marked in it. Our own, if git gives up."""
+        return self._git.attempt("merge-tree", "--write-tree", ours, theirs).stdout[:40].decode() or ours
 
     def merge_bases(self, one: str, other: str) -> list[str]:
         return self._git.attempt("merge-base", "--all", one, other).stdout.decode().split()

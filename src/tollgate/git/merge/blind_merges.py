@@ -12,7 +12,6 @@ from collections.abc import Set
 from itertools import combinations
 
 from tollgate.git.merge.folders import Folders
-from tollgate.git.merge.line_diffs import MOST_FILE_BYTES
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.trees import Difference, differences
@@ -20,10 +19,11 @@ from tollgate.runtime.turns import Turns
 
 # Of one branch. With more, any difference from git's result is put down to them.
 MOST_MERGES = 100
+MOST_FILE_BYTES = 2**20
 _CONFLICT = re.compile(rb"(?ms)^<{7,} .*?(?:^>{7,} [^\n]*\n|\Z)")
 
 # The files that git and the gate merge differently, each with whether git shows no conflict there.
-_Unlike = dict[bytes, bool]
+_Unlike = dict[str, bool]
 
 
 class BlindMerges:
@@ -32,7 +32,7 @@ class BlindMerges:
 
     async def edits(
         self, commit: str, forks: Set[str], history: str, onto: str, bases: tuple[str, str]
-    ) -> set[bytes]:
+    ) -> set[str]:
         """The files that would land in the tree `onto` with such edits. The real base comes first."""
         write, tree_of = self._objects.write_speculative, self._objects.tree_of
         roots = [[write(tree_of(base), [])] for base in bases]
@@ -63,8 +63,8 @@ class BlindMerges:
         found, conflicts, turns = _Unlike(), set(by_git.conflicts), Turns()
         for file in differences(self._objects.read_tree, *trees):
             if not (file.is_directory or (own and own.entry(file.path) == file.new)):
-                is_clean = file.path.decode(errors="replace") not in conflicts
-                found[file.path] = is_clean or await self._differs_beside_conflicts(file)
+                path = file.path.decode(errors="replace")
+                found[path] = path not in conflicts or await self._differs_beside_conflicts(file)
             await turns.take()
         return found
 
@@ -79,7 +79,7 @@ class BlindMerges:
         return await asyncio.to_thread(_differ, *(self._objects.read(side.id) for side in sides))
 
 
-def _unseen(files: _Unlike) -> set[bytes]:
+def _unseen(files: _Unlike) -> set[str]:
     return {path for path, is_unseen in files.items() if is_unseen}
 
 

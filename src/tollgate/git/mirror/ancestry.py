@@ -5,8 +5,7 @@ commit graph it goes by generations, and is exact. Any graph will do: git reads 
 `git merge-base` is exact as it is.
 """
 
-from collections.abc import Awaitable, Callable, Collection, Iterable
-from itertools import islice
+from collections.abc import Awaitable, Callable, Iterable
 
 from tollgate.git.command import GitFailed, Run
 
@@ -24,17 +23,6 @@ class Ancestry:
         exact = ("--stdin", "--parents", "--topo-order", f"--max-count={limit}")
         output = await self._git("rev-list", *exact, *options, stdin=asked)
         return {commit: parents for commit, *parents in map(str.split, output.decode().splitlines())}
-
-    async def edits_of(
-        self, path: str, tips: Collection[str], since: str, limit: int
-    ) -> dict[str, list[str]]:
-        """The commits that changed it, on any side of a merge, each with those before it. Newest first.
-
-        Git goes by dates when it simplifies a history, and may then list commits that `since` has.
-        """
-        found = await self.between(tips, [since], "--simplify-merges", "--", f":(literal){path}")
-        newer = await self.between(tips, [since])
-        return {commit: found[commit] for commit in islice(filter(newer.__contains__, found), limit)}
 
     async def line(self, tip: str, base: str) -> list[str]:
         """The commits by which a branch went from `base` to `tip`, oldest first.
