@@ -426,7 +426,7 @@ class Origin:
                 covers = await self._mirror.covers(main, approved)
                 if not set(parents).issubset(covers):
                     raise TollgateError("a squashed commit holds one change, with at most its parents")
-                commit = await write_squash(self._mirror, main.commit, step, covers)
+                commit = await write_squash(self._mirror, main, step, covers)
                 against = history.extend(self._objects, main.history, commit, approved)
             commits.append(commit)
             main = Main(commit, step.tree, against)

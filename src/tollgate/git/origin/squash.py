@@ -11,7 +11,8 @@ from typing import NamedTuple
 from tollgate.git.command import GitFailed
 from tollgate.git.commits import LandingStep, one_line, trailers, without_fixup
 from tollgate.git.mirror.inspection import MOST_MESSAGE_BYTES
-from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.relanding import landing_again
 
 _FORMAT = "--format=%H%x00%P%x00%an <%ae>%x00%B%x00%(trailers)"
 # Nobody's text may pass for one of the gate's trailers. Git sees no trailer below a line of scissors.
@@ -35,7 +36,7 @@ class _Original(NamedTuple):
         return any(line.strip() and not line.startswith(b"#") for line in self.message.split(b"\n")[1:])
 
 
-async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: Sequence[str]) -> str:
+async def write_squash(mirror: Mirror, main: Main, step: LandingStep, covers: Sequence[str]) -> str:
     """The author of the oldest commit stays the author, and the others are named as co-authors."""
     # Any others are its parents.
     change = step.changes[-1]
@@ -45,15 +46,21 @@ async def write_squash(mirror: Mirror, parent: str, step: LandingStep, covers: S
         lambda: [each.id for each in originals if each.is_merge and not each.has_body]
     )
     bare = await _without_edits(mirror, merges)
-    own = [each for each in originals if each.id not in bare] or originals[-1:]
-    first = next((each for each in own if not each.is_merge), own[0])
+    own = [each for each in originals if each.id not in bare]
+    has_merged = any(each.is_merge for each in originals)
+    squashes = await landing_again(mirror, main, change.commit, covers, step.tree) if has_merged else []
+    again = await _read(mirror, squashes) if squashes else []
+    # What lands again may be a small part of the change, so it leads only where nothing is new.
+    leading = own + again or originals[-1:]
+    first = next((each for each in leading if not each.is_merge), leading[0])
+    own = again + own or leading
     is_the_tips = without_fixup(change.title) == without_fixup(mirror.objects.title_of(change.commit))
     # A title adds nothing if it was only taken from the commit, or leads the message anyway.
     is_needless = is_the_tips and (not change.title_given or [each.id for each in own] == [change.commit])
     title = b"" if is_needless else one_line(change.title).encode()
     message = await asyncio.to_thread(_message, own, first, title, step)
     author = first.author + mirror.objects.author_date_of(first.id)
-    return mirror.objects.write_authored(step.tree, parent, author, message)
+    return mirror.objects.write_authored(step.tree, main.commit, author, message)
 
 
 def _message(own: Sequence[_Original], first: _Original, title: bytes, step: LandingStep) -> bytes:
