@@ -116,6 +116,8 @@ class Referee:
         # The chain builds in which a shard has failed, by their last change.
         self._failures: dict[int, list[Attempt]] = defaultdict(list)
         self._main_has_failed = False
+        # The jobs declare it, so what a diff shows makes no difference.
+        self._runs_all_tests = False
         self._records = 0
         # What the gate has landed since main last moved from outside.
         self._landed = Path()
@@ -270,6 +272,9 @@ class Referee:
             self._cover(id, [commit for commit in self._covers(id) if commit not in record["commits"]])
 
     def _on_configured(self, record: Json) -> None:
+        self._runs_all_tests = record.get("runs_all_tests", self._runs_all_tests)
+        if self._runs_all_tests:
+            self._failures.clear()
         self._landed = self._paths[record["root"]] = Path()
         self._bases, self._main_has_failed = {self._main}, False
         self._reach.clear()
@@ -418,6 +423,8 @@ class Referee:
         self._check_not_paused(changes)
 
     def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
+        if self._runs_all_tests:
+            return
         for failed in (each for id in changes for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
             promise(
@@ -431,7 +438,8 @@ class Referee:
         return self.diff(build.id, runs[0].tree)
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
-        return not self._origin.content(build.base).minus(self._origin.content(other.base))
+        content = self._origin.content
+        return self._runs_all_tests or not content(build.base).minus(content(other.base))
 
     def _missing_parents(self, change: int) -> set[int]:
         return {parent for parent in self._parents[change] if self.endings.get(parent) != "merged"}
