@@ -1,6 +1,7 @@
 """Commits that an earlier release landed, and that someone then forces off main."""
 
 import asyncio
+import contextlib
 import zlib
 
 import pytest
@@ -10,8 +11,10 @@ from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.conftest import eager_snapshots, site  # noqa: F401
 from tests.coordinator.rig import PATIENCE_SECONDS
 from tests.coordinator.test_what_is_approved import push
+from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import outbox
 from tollgate.coordinator.storage import snapshots
+from tollgate.core.model import Approval
 
 
 async def as_of_format_3(site, leader):  # noqa: F811
@@ -63,13 +66,10 @@ async def test_one_that_lands_such_a_commit_again_on_purpose_still_does(site):  
     assert (await site.verdict(again.id)).state == "merged"
 
 
-NO_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an ending dates the upgrade")
-
-
-@pytest.mark.parametrize("one_has_ended", [True, pytest.param(False, marks=NO_BOUND)])
-async def test_and_keeps_that_commit_through_a_restore(site, monkeypatch, one_has_ended):  # noqa: F811
-    await site.elect()
-    host, backup, ending_of = site.host, await take_backup(site), outbox.ending_of
+@contextlib.contextmanager
+def earlier_release(monkeypatch):
+    """Its endings don't say who was queued, nor its approvals whether their titles were given."""
+    ending_of = outbox.ending_of
 
     def old_ending_of(*facts):
         ending = ending_of(*facts)
@@ -77,6 +77,15 @@ async def test_and_keeps_that_commit_through_a_restore(site, monkeypatch, one_ha
 
     with monkeypatch.context() as patch:
         patch.setattr(outbox, "ending_of", old_ending_of)
+        patch.setattr(admission, "Approval", lambda **facts: Approval(**facts | {"title_given": None}))
+        yield
+
+
+@pytest.mark.parametrize("one_has_ended", [True, False])
+async def test_and_keeps_that_commit_through_a_restore(site, monkeypatch, one_has_ended):  # noqa: F811
+    await site.elect()
+    host, backup = site.host, await take_backup(site)
+    with earlier_release(monkeypatch):
         first = await site.verdict((await site.approve(host.change("First"))).id)
         await push(site, host.first)
     if one_has_ended:
@@ -85,3 +94,19 @@ async def test_and_keeps_that_commit_through_a_restore(site, monkeypatch, one_ha
     again = await site.approve(host.change("Again", first.commit))
     await catch_up_from(site, backup)
     assert first.commit in (await site.change(again.id)).covers
+
+
+async def test_one_from_before_the_upgrade_does_not_get_a_landed_commit_back(site, monkeypatch):  # noqa: F811
+    """The two share a commit, and neither needs the other."""
+    await site.elect()
+    host, backup = site.host, await take_backup(site)
+    await site.ask(lambda service: service.pause("so that only one lands"))
+    shared = host.change("Secret")
+    with earlier_release(monkeypatch):
+        first, second = [await site.approve(host.change(name, shared)) for name in ("First", "Second")]
+        await site.ask(lambda service: service.promote(first.id, urgent=True))
+        await site.verdict(first.id)
+        await push(site, host.first)
+    await site.approve(host.change("After the upgrade"))
+    await catch_up_from(site, backup)
+    assert shared not in (await site.change(second.id)).covers

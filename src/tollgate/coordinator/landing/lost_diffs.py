@@ -4,14 +4,14 @@ Every file would be a simpler bound. But many a main can't pass that, and the ga
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from tollgate.coordinator.landing.orders import orders_of
 from tollgate.core.bases import oldest_in_use
 from tollgate.core.debts import merged
-from tollgate.core.model import Base, Change, Ending, Span
+from tollgate.core.model import Approval, Base, Change, Ending, Span
 from tollgate.core.state import State
 from tollgate.git.commits import Landed
 from tollgate.git.origin.fence import Orders
@@ -37,7 +37,7 @@ class LostDiffs:
         if not state.queue:
             return ()
         first = min(state.queue)
-        upgraded = first_id_since_upgrade(endings)
+        upgraded = first_id_since_upgrade(endings, map(state.changes.__getitem__, state.queue))
         beside = [each for each in endings if first < (each.change.next_change or upgraded)]
         knows_main = state.main and not state.took_over
         bases = [state.main, *self._bases] if knows_main else self._mains_before(first, endings)
@@ -95,10 +95,15 @@ def with_failure(ending: Ending) -> Ending:
     return replace(ending, failed_with=(Span(build.base, main, of_main=True),))
 
 
-def first_id_since_upgrade(endings: Sequence[Ending]) -> float:
-    """An earlier release's endings don't say who was queued, but they came before all of this release's."""
+def first_id_since_upgrade(endings: Sequence[Ending], queued: Iterable[Approval]) -> float:
+    """Endings from before format 4 don't say who was queued, but they came before all that is of format 4."""
     last_old = max((each.change.id for each in endings if not each.change.next_change), default=0)
-    return min((id for each in endings if (id := each.change.next_change) > last_old), default=math.inf)
+    later = [each.change.next_change for each in endings]
+    # No approval had that field before.
+    later += (
+        each.id for each in (*queued, *(each.change for each in endings)) if each.title_given is not None
+    )
+    return min((id for id in later if id > last_old), default=math.inf)
 
 
 def _first_later_id(ended: Change) -> float:

@@ -221,7 +221,7 @@ class Recovery:
 
     async def approve(self, pins: Sequence[Pin], endings: Sequence[Ending] = ()) -> None:
         """Queues those whose id and key are new here, and whose commit is not queued."""
-        upgraded = first_id_since_upgrade(endings)
+        upgraded = first_id_since_upgrade(endings, (pin.approval for pin in pins))
         merged = (each.change for each in endings if each.change.state == "merged")
         merges = sorted((each.next_change or upgraded, each.covers) for each in merged)
         # By commit, the first id that is known to have been given after it last landed.
