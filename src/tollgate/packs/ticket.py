@@ -12,13 +12,13 @@ Fetch = Callable[[str], Awaitable[None]]
 
 
 class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
-    """`tree` and `base` are complete in a cache with the tree `root` and `length` bytes of `stream`."""
+    """`tree` and `bases` are complete in a cache with the tree `root` and `length` bytes of `stream`."""
 
     tree: str
     root: str
     stream: str
     length: int
-    # The commit of `branch` that the build is on.
+    # The commit that the job compares the tree with, and knows as `branch`.
     base: str
     branch: str = "main"
     planned_at: float = 0.0
@@ -27,6 +27,13 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     parcels: tuple[str, ...] = ()
     # The build's, which its job is told.
     kind: str = "chain"
+    # If the gate made `base`: its one parent, a real commit of the branch.
+    true_base: str = ""
+
+    @property
+    def bases(self) -> tuple[str, ...]:
+        """The last is a real commit of the branch."""
+        return (self.base, self.true_base) if self.true_base else (self.base,)
 
 
 class Supply(NamedTuple):

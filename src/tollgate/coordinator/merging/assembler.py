@@ -278,7 +278,7 @@ class Assembler:
 
     async def _dispatch(self, batch: list[Dispatch]) -> None:
         """The whole batch is packed at once, since each pack costs two runs of git."""
-        state, ready = self._state, list[tuple[Dispatch, Build, str]]()
+        state, ready = self._state, list[tuple[Dispatch, Build, tuple[str, ...]]]()
         pairs, seen = list[tuple[int, str, str]](), set[int]()
         has_commit = functools.cache(self._mirror.has)
         for dispatch in batch:
@@ -291,13 +291,15 @@ class Assembler:
                 self._give_up(candidate.id)
             elif build.live:
                 pairs += self._differences_to(candidate, dispatch.tree, seen)
-                ready.append((dispatch, build, await self._base_for_job(build, dispatch.tree)))
+                base = await self._base_for_job(build, dispatch.tree)
+                ready.append((dispatch, build, self._bases.with_true_base(build, base)))
             await self._turns.take()
         main, publish = self.require_main(), self._publisher.publish
-        bases = (publish(main, [(main.tree, dispatch.tree)], base) for dispatch, _, base in ready)
-        await all_of([publish(main, [pair[1:] for pair in sorted(pairs)]), *bases])
-        for dispatch, build, base in ready:
-            ticket = await self._publisher.ticket(self.require_main(), dispatch.tree, base, build.planned_at)
+        with_bases = (publish(main, [(main.tree, dispatch.tree)], *bases) for dispatch, _, bases in ready)
+        await all_of([publish(main, [pair[1:] for pair in sorted(pairs)]), *with_bases])
+        for dispatch, build, bases in ready:
+            main, at = self.require_main(), build.planned_at
+            ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
             if build.live:
                 self._pool.dispatch(dispatch, replace(ticket, kind=build.kind))
 

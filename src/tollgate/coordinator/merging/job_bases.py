@@ -42,8 +42,7 @@ class JobBases:
         if self._state.runs_all_tests:
             return build.base
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
-        before = selection.before_recent_landings(objects, build.base) if build.with_landed else build.base
-        base = build.base if subject else before
+        base = self._true_base(build)
         made, widest_on = await self._showing(build, base, tree, await self._held(build, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
@@ -61,6 +60,7 @@ class JobBases:
             made = await self._widened(build, widest_on, made, tree)
         if subject and build.with_landed:
             # After the suspect's, so that each file keeps the status which the suspect's own diff gives it.
+            before = selection.before_recent_landings(objects, build.base)
             landed = await self._landed_between(before, build.base, main)
             made = self._made[build.id] = await selection.write_showing(
                 objects, self._moves, made, tree, landed, [], at
@@ -73,6 +73,21 @@ class JobBases:
                 objects, self._moves, made, tree, subject.commit, fork, at, and_moves=not has_failed_so
             )
         return made
+
+    def with_true_base(self, build: Build, base: str) -> tuple[str, ...]:
+        """As `Ticket.bases`. A base that was made, in however many steps, becomes one commit."""
+        objects, true_base = self._mirror.objects, self._true_base(build)
+        if base == true_base:
+            return (base,)
+        tree, message, at = objects.tree_of(base), "A base that selects tests\n", int(build.planned_at)
+        made = self._made[build.id] = objects.write_commit(tree, [true_base], message, at=at)
+        return made, true_base
+
+    def _true_base(self, build: Build) -> str:
+        """The real commit of main from which its base is made."""
+        if build.with_landed and not build.subject and not self._state.runs_all_tests:
+            return selection.before_recent_landings(self._mirror.objects, build.base)
+        return build.base
 
     async def base_of_probe(self, build: Build, probe: Probe, tree: str, main: Main) -> str:
         if self._state.runs_all_tests:

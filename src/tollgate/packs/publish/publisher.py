@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from tollgate.base.config import Checkout
 from tollgate.base.errors import NotFound
@@ -80,12 +81,13 @@ class Publisher:
         # Oldest first. Only the last one grows.
         self._streams: list[_Stream] = []
         self._trees = ResponseCache(self._pack_tree)
-        self._pending: dict[tuple[str, str], str] = {}
+        # By a tree and its bases, the tree to compare it with.
+        self._pending: dict[tuple[str, ...], str] = {}
         self._turn = asyncio.Lock()
 
-    async def publish(self, main: Main, pairs: Iterable[tuple[str, str]], base: str | None = None) -> None:
+    async def publish(self, main: Main, pairs: Iterable[tuple[str, str]], *bases: str) -> None:
         """Takes (parent tree, tree) pairs, parents first. Calls that overlap share one pack."""
-        wanted = {(tree, base or main.commit): parent for parent, tree in pairs}
+        wanted = {(tree, *(bases or [main.commit])): parent for parent, tree in pairs}
         self._pending |= wanted
         async with self._turn:
             wanted, self._pending = self._pending | wanted, {}
@@ -93,19 +95,16 @@ class Publisher:
             if wanted:
                 await self._append(main, wanted)
 
-    async def ticket(
-        self, main: Main, tree: str, base: str | None = None, planned_at: float | None = None
-    ) -> Ticket:
-        """Immediate for a tree that was published. `base` is main, unless the build is on an earlier one."""
-        base = base or main.commit
-        while not (stream := self._stream_with(tree, base)):
-            await self.publish(main, [(main.tree, tree)], base)
-        length = max(stream.complete_at[tree], stream.complete_at[base])
+    async def ticket(self, main: Main, tree: str, *bases: str, planned_at: float | None = None) -> Ticket:
+        """Immediate for a tree that was published. `bases` are as in a ticket, and by default main."""
+        base, *true_base = bases = bases or (main.commit,)
+        while not (stream := self._stream_with(tree, *bases)):
+            await self.publish(main, [(main.tree, tree)], *bases)
+        length = max(stream.complete_at[oid] for oid in (tree, *bases))
         branch, at = self._mirror.repo.branch, planned_at or time.time()
-        parcels = sorted({each.name for oid in (tree, base) for each in stream.parcels_of.get(oid, ())})
-        return Ticket(
-            tree, stream.root, stream.name, length, base, branch, at, self._checkout, tuple(parcels)
-        )
+        parcels = sorted({each.name for oid in (tree, *bases) for each in stream.parcels_of.get(oid, ())})
+        ticket = Ticket(tree, stream.root, stream.name, length, base, branch, at, self._checkout, (*parcels,))
+        return replace(ticket, true_base=true_base[0]) if true_base else ticket
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves `/internal/packs/{tail:.*}` to cells."""
@@ -121,23 +120,22 @@ class Publisher:
                 return await stream.log.send(request, wanted.start)
         raise NotFound(f"this leader has no stream {wanted.name} of that length")
 
-    def _stream_with(self, tree: str, base: str) -> _Stream | None:
+    def _stream_with(self, *oids: str) -> _Stream | None:
         # The stream before the present one still serves the trees published just before the switch.
         for stream in reversed(self._streams[-2:]):
-            if tree in stream.complete_at and base in stream.complete_at:
+            if all(oid in stream.complete_at for oid in oids):
                 return stream
         return None
 
-    async def _append(self, main: Main, parents: dict[tuple[str, str], str]) -> None:
+    async def _append(self, main: Main, parents: dict[tuple[str, ...], str]) -> None:
         try:
             stream = self._open_stream(main)
             complete = stream.complete_at
-            commits = {
-                base: self._mirror.objects.tree_of(base) for _, base in parents if base not in complete
-            }
+            lacking = (base for _, *bases in parents for base in bases if base not in complete)
+            commits = {base: self._mirror.objects.tree_of(base) for base in lacking}
             # Each tree is compared with one that is complete in the stream, so the rest of it is there.
             others = {} if main.tree in complete else {main.tree: stream.last_main}
-            trees = {tree: parent for (tree, _), parent in parents.items()}
+            trees = {tree: parent for (tree, *_), parent in parents.items()}
             for tree, parent in (dict.fromkeys(commits.values(), main.tree) | trees).items():
                 if tree not in complete and tree not in others:
                     others[tree] = parent if parent in complete or parent in others else main.tree

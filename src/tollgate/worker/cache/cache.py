@@ -42,7 +42,7 @@ class ObjectCache(SharedRepository):
             await self.discard()
 
     async def ensure(self, cell_url: str, ticket: Ticket) -> None:
-        """Returns once the ticket's tree and base are complete in `git_dir`."""
+        """Returns once the ticket's tree and bases are complete in `git_dir`."""
         what = f"tree {ticket.tree}"
         while not _covers(holdings := self._read(), ticket):
             if _has_stream(holdings, ticket):
@@ -70,7 +70,7 @@ class ObjectCache(SharedRepository):
 
     async def _fetch_alone(self, ticket: Ticket, url: str, holdings: CacheManifest, fresh: bool) -> None:
         """The stream went with its leader, or is damaged. Any leader can serve the tree by itself."""
-        for oid in (ticket.base, ticket.tree):
+        for oid in (*ticket.bases, ticket.tree):
             if holdings.singles.get(oid) != ticket.stream:
                 await self.receive(f"{url}/trees/{oid}?have={ticket.root}", ticket.stream, fresh)
                 holdings.singles[oid] = ticket.stream
@@ -118,5 +118,5 @@ def _has_stream(holdings: CacheManifest, ticket: Ticket) -> bool:
 
 def _covers(holdings: CacheManifest, ticket: Ticket) -> bool:
     has_parcels = all(ticket.stream in holdings.parcels.get(name, ()) for name in ticket.parcels)
-    alone = all(holdings.singles.get(oid) == ticket.stream for oid in (ticket.tree, ticket.base))
+    alone = all(holdings.singles.get(oid) == ticket.stream for oid in (ticket.tree, *ticket.bases))
     return (_has_stream(holdings, ticket) and has_parcels) or (ticket.root in holdings.roots and alone)
